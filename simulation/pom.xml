@@ -1,0 +1,62 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.orderbus</groupId>
+    <artifactId>orderbus-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>orderbus-simulation</artifactId>
+  <description>Seeded, deterministic simulation of a whole cluster.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-storage</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-broker</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-controller</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>ch.qos.logback</groupId>
+      <artifactId>logback-classic</artifactId>
+      <scope>test</scope>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <configuration>
+          <rules>
+            <bannedDependencies>
+              <includes>
+                <include>io.orderbus:orderbus-protocol</include>
+                <include>io.orderbus:orderbus-transport</include>
+                <include>io.orderbus:orderbus-client</include>
+                <include>io.orderbus:orderbus-node</include>
+                <include>io.orderbus:orderbus-storage</include>
+                <include>io.orderbus:orderbus-controller</include>
+                <include>io.orderbus:orderbus-broker</include>
+              </includes>
+            </bannedDependencies>
+          </rules>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>

@@ -1,0 +1,5 @@
+/** Tests that run real processes through the launcher. */
+@NullMarked
+package io.orderbus.systemtests;
+
+import org.jspecify.annotations.NullMarked;
