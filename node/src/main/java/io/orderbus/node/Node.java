@@ -1,0 +1,11 @@
+package io.orderbus.node;
+
+/** A running broker, storage target or controller. Called on its event loop. */
+public interface Node {
+  /**
+   * Moves this node's work to other nodes, and then runs {@code onDrained}. That may never happen,
+   * such as when the whole cluster stops, so the caller ends the process after a timeout. Ending
+   * the process at any moment is safe.
+   */
+  void drain(Runnable onDrained);
+}

@@ -1,0 +1,54 @@
+package io.orderbus.protocol;
+
+import java.util.regex.Pattern;
+
+/** Size limits of the wire, disk and object formats, and the rules for names. */
+public final class Limits {
+  /** Largest record payload. */
+  public static final int MAX_RECORD_BYTES = 1 << 20;
+
+  /** Largest batch, including its header and the length prefix of each record. */
+  public static final int MAX_BATCH_BYTES = 2 << 20;
+
+  public static final int MAX_BATCH_RECORDS = 65_535;
+
+  /** Largest log entry, including its header. */
+  public static final int MAX_ENTRY_BYTES = 4 << 20;
+
+  /** Largest wire frame. */
+  public static final int MAX_FRAME_BYTES = 16 << 20;
+
+  /** Most batches that a producer may have transmitted and not yet seen acknowledged. */
+  public static final int MAX_UNACKNOWLEDGED_BATCHES = 65_536;
+
+  /** Most distinct producer names in one stream. Their checkpoint fits in one entry. */
+  public static final int MAX_PRODUCERS_PER_STREAM = 10_000;
+
+  public static final int MAX_NAME_LENGTH = 128;
+
+  private static final Pattern NAME =
+      Pattern.compile("[A-Za-z0-9][A-Za-z0-9._-]{0," + (MAX_NAME_LENGTH - 1) + "}");
+
+  private Limits() {}
+
+  /**
+   * Returns {@code name} if it is valid for a stream, producer, node, zone or cluster.
+   *
+   * @param description what the name identifies, for the error message
+   * @throws IllegalArgumentException if it is not
+   */
+  public static String checkName(String description, String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw new IllegalArgumentException(
+          ("%s must be 1 to %d characters from A-Z, a-z, 0-9, '.', '_' and '-', and start with a"
+                  + " letter or digit: \"%s\"")
+              .formatted(description, MAX_NAME_LENGTH, toPrintable(name)));
+    }
+    return name;
+  }
+
+  private static String toPrintable(String name) {
+    return name.substring(0, Math.min(name.length(), MAX_NAME_LENGTH + 1))
+        .replaceAll("\\p{Cntrl}", "?");
+  }
+}

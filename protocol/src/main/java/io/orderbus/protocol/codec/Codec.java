@@ -1,0 +1,70 @@
+package io.orderbus.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.MalformedDataException;
+import java.lang.invoke.MethodHandle;
+
+/**
+ * The big-endian binary encoding of one type.
+ *
+ * <ul>
+ *   <li>{@code boolean}, {@code int}, {@code long}: 1, 4 and 8 bytes.
+ *   <li>Enum: its ordinal in 1 byte, so constants may only be appended.
+ *   <li>{@code String} (UTF-8) and {@code ByteBuf}: a 4-byte length, then the bytes.
+ *   <li>{@code List}: a 4-byte count, then the elements.
+ *   <li>Record: its components in order.
+ *   <li>Sealed interface: the record's {@link TypeId} in 1 byte, then the record.
+ * </ul>
+ *
+ * A decoded {@code ByteBuf} is a slice of the input, and is valid only as long as the input is.
+ */
+public final class Codec<T> {
+  private final Class<T> type;
+  private final MethodHandle writer;
+  private final MethodHandle reader;
+
+  private Codec(Class<T> type) {
+    Encoding encoding = Encoding.derive(type).erase();
+    this.type = type;
+    this.writer = encoding.writer();
+    this.reader = encoding.reader();
+  }
+
+  /** Derives the codec of a public record or sealed interface. Slow: keep it in a constant. */
+  public static <T> Codec<T> of(Class<T> type) {
+    return new Codec<>(type);
+  }
+
+  /** Appends {@code value} to {@code output}. Does not move the indexes of buffers in it. */
+  public void encode(T value, ByteBuf output) {
+    try {
+      writer.invokeExact(output, (Object) value);
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot encode " + type.getSimpleName(), e);
+    }
+  }
+
+  /**
+   * Consumes all readable bytes of {@code input} as one value.
+   *
+   * @throws MalformedDataException if they are not exactly one valid value
+   */
+  public T decode(ByteBuf input) {
+    Object value;
+    try {
+      value = (Object) reader.invokeExact(input);
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new MalformedDataException(
+          "malformed %s: %s".formatted(type.getSimpleName(), e.getMessage()), e);
+    }
+    if (input.isReadable()) {
+      throw new MalformedDataException(
+          "malformed %s: %d trailing bytes".formatted(type.getSimpleName(), input.readableBytes()));
+    }
+    return type.cast(value);
+  }
+}

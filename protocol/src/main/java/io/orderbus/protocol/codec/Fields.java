@@ -1,0 +1,105 @@
+package io.orderbus.protocol.codec;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.orderbus.protocol.MalformedDataException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/** Writes and reads each kind of field. {@link Encoding} finds these methods by name. */
+final class Fields {
+  private Fields() {}
+
+  static void writeBoolean(ByteBuf output, boolean value) {
+    output.writeBoolean(value);
+  }
+
+  static boolean readBoolean(ByteBuf input) {
+    return input.readBoolean();
+  }
+
+  static void writeInt(ByteBuf output, int value) {
+    output.writeInt(value);
+  }
+
+  static int readInt(ByteBuf input) {
+    return input.readInt();
+  }
+
+  static void writeLong(ByteBuf output, long value) {
+    output.writeLong(value);
+  }
+
+  static long readLong(ByteBuf input) {
+    return input.readLong();
+  }
+
+  static void writeString(ByteBuf output, String value) {
+    output.writeInt(ByteBufUtil.utf8Bytes(value));
+    ByteBufUtil.writeUtf8(output, value);
+  }
+
+  static String readString(ByteBuf input) {
+    return readBytes(input).toString(StandardCharsets.UTF_8);
+  }
+
+  static void writeBytes(ByteBuf output, ByteBuf value) {
+    output.writeInt(value.readableBytes());
+    output.writeBytes(value, value.readerIndex(), value.readableBytes());
+  }
+
+  static ByteBuf readBytes(ByteBuf input) {
+    return input.readSlice(readLength(input));
+  }
+
+  static void writeEnum(Enum<?>[] constants, ByteBuf output, Enum<?> value) {
+    output.writeByte(Arrays.asList(constants).indexOf(value));
+  }
+
+  static Enum<?> readEnum(Enum<?>[] constants, ByteBuf input) {
+    int ordinal = input.readUnsignedByte();
+    if (ordinal >= constants.length) {
+      throw new MalformedDataException(
+          "unknown %s ordinal=%d"
+              .formatted(constants[0].getDeclaringClass().getSimpleName(), ordinal));
+    }
+    return constants[ordinal];
+  }
+
+  static void writeList(Encoding element, ByteBuf output, List<?> values) throws Throwable {
+    output.writeInt(values.size());
+    for (Object value : values) {
+      element.writer().invokeExact(output, value);
+    }
+  }
+
+  static List<?> readList(Encoding element, ByteBuf input) throws Throwable {
+    List<Object> values = new ArrayList<>();
+    for (int remaining = readLength(input); remaining > 0; remaining--) {
+      values.add((Object) element.reader().invokeExact(input));
+    }
+    return List.copyOf(values);
+  }
+
+  static void writeUnion(Union union, ByteBuf output, Object value) throws Throwable {
+    Union.Variant variant = union.getVariant(value.getClass());
+    output.writeByte(variant.getTypeId());
+    variant.getEncoding().writer().invokeExact(output, value);
+  }
+
+  static Object readUnion(Union union, ByteBuf input) throws Throwable {
+    return (Object)
+        union.getVariant(input.readUnsignedByte()).getEncoding().reader().invokeExact(input);
+  }
+
+  private static int readLength(ByteBuf input) {
+    int length = input.readInt();
+    if (length < 0 || length > input.readableBytes()) {
+      throw new MalformedDataException(
+          "length=%d is outside the %d remaining bytes".formatted(length, input.readableBytes()));
+    }
+    return length;
+  }
+}

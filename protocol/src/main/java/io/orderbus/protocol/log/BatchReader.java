@@ -1,0 +1,167 @@
+package io.orderbus.protocol.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.MalformedDataException;
+import java.nio.ByteBuffer;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Iterates over concatenated batches in {@link BatchFormat}, and over the records of the current
+ * batch. Reusable; allocates nothing per batch or record, and never moves the buffer's indexes.
+ */
+public final class BatchReader {
+  private final CRC32C checksum = new CRC32C();
+  private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
+  private @Nullable ByteBuffer checksumView;
+  private int start;
+  private int end;
+  private int recordIndex;
+  private int recordLength;
+
+  /** Positions this reader before the first batch in the readable bytes of {@code batches}. */
+  public BatchReader reset(ByteBuf batches) {
+    buffer = batches;
+    checksumView = null;
+    end = batches.readerIndex();
+    return this;
+  }
+
+  /**
+   * Moves to the next batch, or returns false at the end.
+   *
+   * @throws MalformedDataException if the batch's length is invalid
+   */
+  public boolean nextBatch() {
+    start = end;
+    int remaining = buffer.writerIndex() - start;
+    if (remaining == 0) {
+      return false;
+    }
+    int length = remaining < BatchFormat.HEADER_BYTES ? 0 : buffer.getInt(start);
+    if (length < BatchFormat.HEADER_BYTES || length > Math.min(remaining, Limits.MAX_BATCH_BYTES)) {
+      throw new MalformedDataException(
+          "batch length=%d is invalid with %d bytes remaining and a limit of %d"
+              .formatted(length, remaining, Limits.MAX_BATCH_BYTES));
+    }
+    end = start + length;
+    rewindRecords();
+    return true;
+  }
+
+  /**
+   * Checks the current batch's checksum, version and record framing.
+   *
+   * @throws MalformedDataException if one is invalid
+   */
+  public void verifyBatch() {
+    if (checksumView == null) {
+      checksumView = buffer.nioBuffer(0, buffer.writerIndex()).slice();
+    }
+    checksum.reset();
+    checksum.update(checksumView.limit(end).position(start + BatchFormat.VERSION));
+    if ((int) checksum.getValue() != buffer.getInt(start + BatchFormat.CHECKSUM)) {
+      throw createError("checksum mismatch");
+    }
+    int version = buffer.getUnsignedByte(start + BatchFormat.VERSION);
+    if (version != BatchFormat.FORMAT_VERSION || getFlags() > BatchFormat.CURSOR_FLAG) {
+      throw createError("unsupported version=%d or flags=%d".formatted(version, getFlags()));
+    }
+    int recordCount = 0;
+    while (nextRecord()) {
+      recordCount++;
+    }
+    if (recordCount == 0 || recordCount != getRecordCount()) {
+      throw createError("recordCount=%d with %d records".formatted(getRecordCount(), recordCount));
+    }
+    rewindRecords();
+  }
+
+  /**
+   * Moves to the next record of the current batch, or returns false at its end.
+   *
+   * @throws MalformedDataException if the record's length is invalid
+   */
+  public boolean nextRecord() {
+    int header = recordIndex + recordLength;
+    int remaining = end - (hasCursor() ? BatchFormat.CURSOR_BYTES : 0) - header;
+    if (remaining == 0) {
+      return false;
+    }
+    int available = remaining - BatchFormat.RECORD_HEADER_BYTES;
+    int length = available < 0 ? -1 : buffer.getInt(header);
+    if (length < 0 || length > Math.min(available, Limits.MAX_RECORD_BYTES)) {
+      throw createError(
+          "record length=%d is invalid with %d bytes remaining and a limit of %d"
+              .formatted(length, remaining, Limits.MAX_RECORD_BYTES));
+    }
+    recordIndex = header + BatchFormat.RECORD_HEADER_BYTES;
+    recordLength = length;
+    return true;
+  }
+
+  /** Returns the index in the buffer of the current record's payload. */
+  public int getRecordIndex() {
+    return recordIndex;
+  }
+
+  public int getRecordLength() {
+    return recordLength;
+  }
+
+  /** Appends the current batch to {@code output}. */
+  public void copyBatchTo(ByteBuf output) {
+    output.writeBytes(buffer, start, getLength());
+  }
+
+  public int getLength() {
+    return end - start;
+  }
+
+  public int getStreamId() {
+    return buffer.getInt(start + BatchFormat.STREAM_ID);
+  }
+
+  public long getProducerEpoch() {
+    return buffer.getLong(start + BatchFormat.PRODUCER_EPOCH);
+  }
+
+  public long getBaseSequence() {
+    return buffer.getLong(start + BatchFormat.BASE_SEQUENCE);
+  }
+
+  public int getRecordCount() {
+    return buffer.getUnsignedShort(start + BatchFormat.RECORD_COUNT);
+  }
+
+  /** Returns the sequence of the current batch's last record. */
+  public long getLastSequence() {
+    return getBaseSequence() + getRecordCount() - 1;
+  }
+
+  public boolean hasCursor() {
+    return (getFlags() & BatchFormat.CURSOR_FLAG) != 0;
+  }
+
+  /** Returns the cursor of a batch that {@link #hasCursor has one}. */
+  public long getCursor() {
+    return buffer.getLong(end - BatchFormat.CURSOR_BYTES);
+  }
+
+  private int getFlags() {
+    return buffer.getUnsignedByte(start + BatchFormat.FLAGS);
+  }
+
+  private void rewindRecords() {
+    recordIndex = start + BatchFormat.HEADER_BYTES;
+    recordLength = 0;
+  }
+
+  private MalformedDataException createError(String cause) {
+    return new MalformedDataException(
+        "invalid batch: %s: streamId=%d, producerEpoch=%d, baseSequence=%d"
+            .formatted(cause, getStreamId(), getProducerEpoch(), getBaseSequence()));
+  }
+}

@@ -1,0 +1,47 @@
+package io.orderbus.protocol.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.orderbus.protocol.Limits;
+import java.util.zip.CRC32C;
+
+/**
+ * Appends batches in {@link BatchFormat} to a buffer. Reusable, and allocates nothing. The caller
+ * keeps each batch within {@link Limits}.
+ */
+public final class BatchWriter {
+  private final CRC32C checksum = new CRC32C();
+  private ByteBuf output = Unpooled.EMPTY_BUFFER;
+  private int start;
+  private int recordCount;
+
+  /** Starts a batch at the writer index of {@code output}. */
+  public void begin(ByteBuf output, int streamId, long producerEpoch, long baseSequence) {
+    this.output = output;
+    start = output.writerIndex();
+    recordCount = 0;
+    output.writeLong(0).writeByte(BatchFormat.FORMAT_VERSION).writeByte(0).writeShort(0);
+    output.writeInt(streamId).writeLong(producerEpoch).writeLong(baseSequence);
+  }
+
+  public void addRecord(ByteBuf source, int index, int length) {
+    output.writeInt(length).writeBytes(source, index, length);
+    recordCount++;
+  }
+
+  /** Completes the batch with a cursor. */
+  public void finish(long cursor) {
+    output.setByte(start + BatchFormat.FLAGS, BatchFormat.CURSOR_FLAG).writeLong(cursor);
+    finish();
+  }
+
+  /** Completes the batch without a cursor. */
+  public void finish() {
+    int length = output.writerIndex() - start;
+    output.setInt(start, length).setShort(start + BatchFormat.RECORD_COUNT, recordCount);
+    checksum.reset();
+    checksum.update(
+        output.internalNioBuffer(start + BatchFormat.VERSION, length - BatchFormat.VERSION));
+    output.setInt(start + BatchFormat.CHECKSUM, (int) checksum.getValue());
+  }
+}

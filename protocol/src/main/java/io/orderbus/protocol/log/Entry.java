@@ -1,0 +1,157 @@
+package io.orderbus.protocol.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.MalformedDataException;
+import java.util.zip.CRC32C;
+
+/**
+ * A view of one log entry: the readable bytes of {@code bytes}, whose indexes it never moves.
+ *
+ * <pre>
+ *  0  int32  length of the whole entry
+ *  4  int32  CRC32C of bytes 8 to length
+ *  8  uint8  format version
+ *  9  uint8  type
+ * 10  uint16 reserved, 0
+ * 12  int32  recordCount
+ * 16  int64  index
+ * 24  int64  baseOffset: the number of records in all earlier entries
+ * 32  int64  timestamp, in microseconds since 1970; never decreases within a stream
+ * 40         body
+ * </pre>
+ *
+ * The first entry of a stream has index 1. Call {@link #verify} on bytes from outside the process.
+ */
+public record Entry(ByteBuf bytes) {
+  public static final int HEADER_BYTES = 40;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int CHECKSUM = 4;
+  private static final int VERSION = 8;
+  private static final int TYPE = 9;
+  private static final int RECORD_COUNT = 12;
+  private static final int INDEX = 16;
+  private static final int BASE_OFFSET = 24;
+  private static final int TIMESTAMP = 32;
+  private static final EntryType[] TYPES = EntryType.values();
+
+  /** Builds an entry around a copy of {@code body}. The caller releases the entry's bytes. */
+  public static Entry create(
+      ByteBufAllocator allocator,
+      EntryType type,
+      long index,
+      long baseOffset,
+      int recordCount,
+      long timestampMicros,
+      ByteBuf body) {
+    int length = HEADER_BYTES + body.readableBytes();
+    ByteBuf bytes = allocator.buffer(length, length);
+    bytes.writeInt(length).writeInt(0).writeByte(FORMAT_VERSION).writeByte(type.ordinal());
+    bytes.writeShort(0).writeInt(recordCount).writeLong(index).writeLong(baseOffset);
+    bytes.writeLong(timestampMicros).writeBytes(body, body.readerIndex(), body.readableBytes());
+    Entry entry = new Entry(bytes);
+    bytes.setInt(CHECKSUM, entry.computeChecksum());
+    return entry;
+  }
+
+  /**
+   * Consumes the next of the concatenated entries in {@code input}, and returns a view of it.
+   * Checks its length only.
+   */
+  public static Entry read(ByteBuf input) {
+    int remaining = input.readableBytes();
+    int length = remaining < HEADER_BYTES ? 0 : input.getInt(input.readerIndex());
+    if (length < HEADER_BYTES || length > remaining) {
+      throw new MalformedDataException(
+          "entry length=%d is invalid with %d bytes remaining".formatted(length, remaining));
+    }
+    return new Entry(input.readSlice(length));
+  }
+
+  /**
+   * Checks the length, checksum, version and type, and returns this entry.
+   *
+   * @throws MalformedDataException if one is invalid
+   */
+  public Entry verify() {
+    int length = getLength();
+    if (length < HEADER_BYTES || length > Limits.MAX_ENTRY_BYTES || getInt(0) != length) {
+      throw new MalformedDataException("entry of %d bytes has an invalid length".formatted(length));
+    }
+    if (getInt(CHECKSUM) != computeChecksum()) {
+      throw new MalformedDataException("entry checksum mismatch: index=" + getIndex());
+    }
+    if (getByte(VERSION) != FORMAT_VERSION || getByte(TYPE) >= TYPES.length) {
+      throw new MalformedDataException(
+          "entry has an unsupported version=%d or type=%d: index=%d"
+              .formatted(getByte(VERSION), getByte(TYPE), getIndex()));
+    }
+    return this;
+  }
+
+  /** Returns a copy that outlives this view. The caller releases its bytes. */
+  public Entry copy(ByteBufAllocator allocator) {
+    int length = getLength();
+    return new Entry(
+        allocator.buffer(length, length).writeBytes(bytes, bytes.readerIndex(), length));
+  }
+
+  public int getLength() {
+    return bytes.readableBytes();
+  }
+
+  public EntryType getType() {
+    return TYPES[getByte(TYPE)];
+  }
+
+  public int getRecordCount() {
+    return getInt(RECORD_COUNT);
+  }
+
+  public long getIndex() {
+    return getLong(INDEX);
+  }
+
+  public long getBaseOffset() {
+    return getLong(BASE_OFFSET);
+  }
+
+  /** Returns the offset after this entry's last record. */
+  public long getEndOffset() {
+    return getBaseOffset() + getRecordCount();
+  }
+
+  public long getTimestampMicros() {
+    return getLong(TIMESTAMP);
+  }
+
+  /** Returns the position of the entry that follows this one. */
+  public LogPosition getNextPosition() {
+    return new LogPosition(getIndex() + 1, getEndOffset());
+  }
+
+  /** Returns a slice with its own indexes. */
+  public ByteBuf getBody() {
+    return bytes.slice(bytes.readerIndex() + HEADER_BYTES, getLength() - HEADER_BYTES);
+  }
+
+  private int computeChecksum() {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.nioBuffer(bytes.readerIndex() + VERSION, getLength() - VERSION));
+    return (int) checksum.getValue();
+  }
+
+  private int getByte(int field) {
+    return bytes.getUnsignedByte(bytes.readerIndex() + field);
+  }
+
+  private int getInt(int field) {
+    return bytes.getInt(bytes.readerIndex() + field);
+  }
+
+  private long getLong(int field) {
+    return bytes.getLong(bytes.readerIndex() + field);
+  }
+}

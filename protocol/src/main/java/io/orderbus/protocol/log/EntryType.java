@@ -1,0 +1,15 @@
+package io.orderbus.protocol.log;
+
+/** What an {@link Entry} holds. Only {@link #DATA} entries take offsets. */
+public enum EntryType {
+  /** One or more producer batches; see {@link BatchReader}. */
+  DATA,
+  /** The {@link ProducerState} after an open. The entry's index is the new producer epoch. */
+  PRODUCER_OPENED,
+  /** The {@link ProducerState} after its epoch has ended. */
+  PRODUCER_CLOSED,
+  /** A {@link Checkpoint}: all that is needed to apply the following entries. */
+  CHECKPOINT,
+  /** No body. Its commit proves that the owner was current when it was appended. */
+  BARRIER
+}

@@ -1,0 +1,33 @@
+package io.orderbus.protocol.log;
+
+import io.orderbus.protocol.codec.Codec;
+import java.util.List;
+
+/**
+ * One named producer's row in a stream's producer table.
+ *
+ * @param nonce the client's nonce in the request that opened the newest epoch
+ * @param open whether the newest epoch accepts batches
+ * @param cursor the cursor of the last batch that had one, if {@code hasCursor}
+ * @param epochs the most recent epochs, newest first. The entry that opened the oldest of them
+ *     lists the ones before it.
+ */
+public record ProducerState(
+    String name,
+    long nonce,
+    boolean open,
+    boolean hasCursor,
+    long cursor,
+    List<EpochSummary> epochs) {
+  public static final Codec<ProducerState> CODEC = Codec.of(ProducerState.class);
+
+  public ProducerState {
+    if (epochs.isEmpty()) {
+      throw new IllegalArgumentException("producer state has no epoch: name=" + name);
+    }
+  }
+
+  public EpochSummary getNewestEpoch() {
+    return epochs.get(0);
+  }
+}

@@ -1,0 +1,145 @@
+package io.orderbus.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.codec.TypeId;
+import io.orderbus.protocol.log.Entry;
+
+/**
+ * Appends and reads between a client and a broker. Any broker serves any stream: one that is not
+ * the owner follows the owner, forwards appends to it, and acknowledges from its own committed
+ * copy. Sessions and subscriptions end with their connection.
+ */
+public sealed interface ClientMessage extends Message {
+
+  /**
+   * Client to broker: starts a session for a producer epoch, replacing one on this connection. The
+   * broker sends {@link Acks} for every committed batch above {@code ackedSequence}, in order and
+   * without gaps, whichever broker or connection carried it. The session starts suspended. An epoch
+   * may have sessions on several brokers at once, and may have ended already.
+   *
+   * @param ackedSequence the last sequence of a batch, or the last sequence before the epoch
+   */
+  @TypeId(10)
+  record AttachProducer(int streamId, String producerName, long producerEpoch, long ackedSequence)
+      implements ClientMessage {
+    public AttachProducer {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
+  /** Client to broker: ends a session. The epoch stays open. */
+  @TypeId(11)
+  record DetachProducer(int streamId, long producerEpoch) implements ClientMessage {}
+
+  /**
+   * Broker to client: the broker reaches an owner that has a quorum. Earlier batches may have been
+   * dropped, so the client retransmits every unacknowledged batch, unchanged and in order. This
+   * message, on a connection that has not timed out, is the client's proof of a quorum.
+   */
+  @TypeId(12)
+  record ProducerReady(int streamId, long producerEpoch) implements ClientMessage {}
+
+  /**
+   * Broker to client: transmit nothing until the next {@link ProducerReady}, which follows by
+   * itself. Batches that were transmitted may still commit, and acknowledgements continue.
+   */
+  @TypeId(13)
+  record ProducerSuspended(int streamId, long producerEpoch, SuspendReason reason)
+      implements ClientMessage {}
+
+  /**
+   * Broker to client: the epoch has ended, and no sequence above {@code lastSequence} will ever
+   * commit in it. Follows all acknowledgements of the session, and ends the session.
+   *
+   * @param superseded whether a newer epoch of the producer has been opened
+   */
+  @TypeId(14)
+  record ProducerEnded(int streamId, long producerEpoch, long lastSequence, boolean superseded)
+      implements ClientMessage {}
+
+  /**
+   * Client to broker, and follower to owner: concatenated batches, of any streams. The owner orders
+   * a batch only if it has its epoch's next sequence, and drops duplicates and gaps silently. A
+   * broker drops the batches of a session that is absent or suspended. A malformed batch closes the
+   * connection, with the cause.
+   */
+  @TypeId(15)
+  record Append(ByteBuf batches) implements ClientMessage {}
+
+  /** Broker to client: concatenated acknowledgements of committed batches, of any streams. */
+  @TypeId(16)
+  record Acks(ByteBuf acks) implements ClientMessage {
+    /** Receives one acknowledgement. */
+    @FunctionalInterface
+    public interface Handler {
+      void handleAck(
+          int streamId, long producerEpoch, long baseSequence, int recordCount, long baseOffset);
+    }
+
+    private static final int ACK_BYTES = 32;
+
+    public Acks {
+      if (acks.readableBytes() % ACK_BYTES != 0) {
+        throw new IllegalArgumentException(
+            "acks length=%d is not a multiple of %d".formatted(acks.readableBytes(), ACK_BYTES));
+      }
+    }
+
+    /** Appends one acknowledgement to {@code output}. */
+    public static void writeAck(
+        ByteBuf output,
+        int streamId,
+        long producerEpoch,
+        long baseSequence,
+        int recordCount,
+        long baseOffset) {
+      output.writeInt(streamId).writeLong(producerEpoch).writeLong(baseSequence);
+      output.writeInt(recordCount).writeLong(baseOffset);
+    }
+
+    /** Consumes the acknowledgements in order. */
+    public void readAcks(Handler handler) {
+      while (acks.isReadable()) {
+        handler.handleAck(
+            acks.readInt(), acks.readLong(), acks.readLong(), acks.readInt(), acks.readLong());
+      }
+    }
+  }
+
+  /**
+   * Client to broker: delivers committed data entries in order, starting with the one that holds
+   * {@code fromOffset}, and waits at the end of the stream. The broker sends an entry while the
+   * credit is positive, and subtracts its length. The subscription starts as unavailable.
+   *
+   * @param subscriptionId unique within the connection
+   */
+  @TypeId(17)
+  record Subscribe(int subscriptionId, int streamId, long fromOffset, int creditBytes)
+      implements ClientMessage {
+    public Subscribe {
+      if (fromOffset < 0) {
+        throw new IllegalArgumentException("fromOffset=%d is negative".formatted(fromOffset));
+      }
+    }
+  }
+
+  /** Client to broker: adds to a subscription's credit. */
+  @TypeId(18)
+  record GrantCredit(int subscriptionId, int creditBytes) implements ClientMessage {}
+
+  /** Client to broker: ends a subscription. */
+  @TypeId(19)
+  record Unsubscribe(int subscriptionId) implements ClientMessage {}
+
+  /** Broker to client: the next data entry of a subscription. */
+  @TypeId(20)
+  record Deliver(int subscriptionId, Entry entry) implements ClientMessage {}
+
+  /**
+   * Broker to client: whether the broker receives the stream's new commits. While it does not, it
+   * still delivers what it has, and the client should try another broker.
+   */
+  @TypeId(21)
+  record SubscriptionStatus(int subscriptionId, boolean available) implements ClientMessage {}
+}

@@ -1,0 +1,131 @@
+package io.orderbus.protocol.message;
+
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.codec.TypeId;
+import io.orderbus.protocol.log.LogPosition;
+
+/** The body of a request. Every command is idempotent, and any can end in a failure result. */
+public sealed interface Command {
+
+  /** Client to any broker, which forwards it to a controller, which forwards it to its leader. */
+  sealed interface AdminCommand extends Command {}
+
+  /** Client to any broker, which forwards it to the stream's owner. */
+  sealed interface StreamCommand extends Command {
+    int streamId();
+  }
+
+  /** Broker to storage target. */
+  sealed interface TargetCommand extends Command {}
+
+  /**
+   * Result: {@link Result.StreamCreated}, also for a retry with the same {@code nonce}; otherwise
+   * {@link ErrorCode#STREAM_EXISTS}.
+   */
+  @TypeId(1)
+  record CreateStream(String name, long nonce) implements AdminCommand {
+    public CreateStream {
+      Limits.checkName("stream name", name);
+    }
+  }
+
+  /**
+   * A linearizable read of the metadata that changed after {@code baseVersion}. Result: {@link
+   * Result.ClusterDescribed}.
+   */
+  @TypeId(2)
+  record DescribeCluster(long baseVersion) implements AdminCommand {}
+
+  /**
+   * Client to any broker. Needs no controller if the broker knows the stream. Result: {@link
+   * Result.StreamRoute} or {@link ErrorCode#STREAM_NOT_FOUND}.
+   *
+   * @param zone the client's zone, or empty
+   */
+  @TypeId(3)
+  record LookupStream(String name, String zone) implements Command {
+    public LookupStream {
+      Limits.checkName("stream name", name);
+    }
+  }
+
+  /** Result: {@link Result.ProducerInfo} as of some recent commit. */
+  @TypeId(10)
+  record DescribeProducer(int streamId, String producerName) implements StreamCommand {
+    public DescribeProducer {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
+  /**
+   * Ends the producer's newest epoch and opens another, if the newest is {@code expectedEpoch} (0
+   * for a new producer). Result: {@link Result.ProducerInfo} once that is committed, also for a
+   * retry with the same {@code nonce}; otherwise {@link ErrorCode#PRODUCER_FENCED}.
+   */
+  @TypeId(11)
+  record OpenProducer(int streamId, String producerName, long expectedEpoch, long nonce)
+      implements StreamCommand {
+    public OpenProducer {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
+  /**
+   * Ends {@code producerEpoch} if it is open. Result: {@link Result.ProducerInfo} of the producer's
+   * newest epoch, once the end is committed.
+   */
+  @TypeId(12)
+  record CloseProducer(int streamId, String producerName, long producerEpoch)
+      implements StreamCommand {
+    public CloseProducer {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
+  /**
+   * Decides a write for good: unless it is committed, this ends {@code producerEpoch}. Result:
+   * {@link Result.WriteCommitted}, {@link Result.WriteNotCommitted} or {@link
+   * ErrorCode#INVALID_ARGUMENT} if the producer has no such epoch or the sequence precedes it.
+   */
+  @TypeId(13)
+  record QueryOutcome(int streamId, String producerName, long producerEpoch, long sequence)
+      implements StreamCommand {
+    public QueryOutcome {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
+  /** A linearizable read. Result: {@link Result.EndOffset}. */
+  @TypeId(14)
+  record GetEndOffset(int streamId) implements StreamCommand {}
+
+  /** Answered after a synced write. Result: {@link Result.TargetStatus}. */
+  @TypeId(20)
+  record ProbeTarget() implements TargetCommand {}
+
+  /**
+   * Makes the target reject the stream's segments of epochs below {@code epoch} until it restarts.
+   * Result: {@link Result.SegmentStatus} of {@code segmentId}, after every entry that the target
+   * accepted earlier is synced.
+   */
+  @TypeId(21)
+  record FenceSegment(int streamId, int epoch, long segmentId) implements TargetCommand {}
+
+  /**
+   * Reads consecutive synced entries of a segment, from {@code position} to at most {@code
+   * lastIndex}: at least one, and then no more than {@code maxBytes}. Result: {@link
+   * Result.EntriesRead}, or {@link ErrorCode#ENTRY_NOT_FOUND} if the target lacks the entry at
+   * {@code position} or it is corrupt.
+   *
+   * @param urgent whether a takeover waits for it; other reads yield to appends
+   */
+  @TypeId(22)
+  record ReadEntries(
+      int streamId,
+      long segmentId,
+      LogPosition position,
+      long lastIndex,
+      int maxBytes,
+      boolean urgent)
+      implements TargetCommand {}
+}

@@ -1,0 +1,46 @@
+package io.orderbus.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.codec.TypeId;
+import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.NodeInfo;
+import java.util.List;
+
+/** Messages to and from controllers. Every broker and target connects to all controllers. */
+public sealed interface ControllerMessage extends Message {
+
+  /**
+   * Node to controller, from the node's event loop: the first message on a connection, and then at
+   * a fixed interval. It registers the node. The controller pushes {@link MetadataChanged} from the
+   * first heartbeat's {@code metadataVersion} on. The lists are empty for a target.
+   *
+   * @param draining whether the node was asked to stop
+   * @param reachableTargetIds the targets that recently answered this broker's synced probe
+   * @param unavailableStreamIds the streams that this broker owns as of {@code metadataVersion} and
+   *     cannot commit to: the takeover is incomplete, or the quorum is lost
+   */
+  @TypeId(50)
+  record Heartbeat(
+      NodeInfo node,
+      long metadataVersion,
+      boolean draining,
+      List<String> reachableTargetIds,
+      List<Integer> unavailableStreamIds)
+      implements ControllerMessage {}
+
+  /** Any controller to node, as soon as it has applied a committed change. */
+  @TypeId(51)
+  record MetadataChanged(MetadataUpdate update) implements ControllerMessage {}
+
+  /**
+   * Owner to every controller: a change to one of its streams. A controller that is not the leader
+   * forwards it. It has no answer: the owner repeats it until the metadata shows the change or a
+   * higher epoch.
+   */
+  @TypeId(52)
+  record ProposeChange(int streamId, int epoch, StreamChange change) implements ControllerMessage {}
+
+  /** Controller to controller. The controller module defines the payload. */
+  @TypeId(53)
+  record ControllerPayload(ByteBuf payload) implements ControllerMessage {}
+}

@@ -1,0 +1,14 @@
+package io.orderbus.protocol.message;
+
+/** Why a command failed. */
+public enum ErrorCode {
+  /** No answer is possible now, and the command may have taken effect. Retry it. */
+  UNAVAILABLE,
+  INVALID_ARGUMENT,
+  STREAM_NOT_FOUND,
+  STREAM_EXISTS,
+  /** The producer's newest epoch is not the expected one. */
+  PRODUCER_FENCED,
+  LIMIT_EXCEEDED,
+  ENTRY_NOT_FOUND
+}

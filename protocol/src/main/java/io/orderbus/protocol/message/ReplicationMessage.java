@@ -1,0 +1,45 @@
+package io.orderbus.protocol.message;
+
+import io.orderbus.protocol.codec.TypeId;
+import io.orderbus.protocol.log.Entry;
+
+/** Messages between a stream's owner and a follower. The follower opens the connection. */
+public sealed interface ReplicationMessage extends Message {
+  int streamId();
+
+  /**
+   * Follower to owner: replicate from {@code nextIndex}; the follower has committed all earlier
+   * entries. The owner answers once it has a quorum in {@code epoch}.
+   */
+  @TypeId(30)
+  record Follow(int streamId, int epoch, long nextIndex) implements ReplicationMessage {}
+
+  /** Follower to owner: stop replicating. */
+  @TypeId(31)
+  record Unfollow(int streamId) implements ReplicationMessage {}
+
+  /** Owner to follower: whether the owner takes appends. Sent first, and on every change. */
+  @TypeId(32)
+  record OwnerStatus(int streamId, int epoch, boolean hasQuorum, boolean hasSpace)
+      implements ReplicationMessage {}
+
+  /**
+   * Owner to follower: the follower is too far behind, and continues after {@code checkpoint}, a
+   * checkpoint entry that stands for the committed log up to its index.
+   */
+  @TypeId(33)
+  record InstallCheckpoint(int streamId, int epoch, Entry checkpoint)
+      implements ReplicationMessage {}
+
+  /** Owner to follower: the next entry, which may be uncommitted. */
+  @TypeId(34)
+  record Replicate(int streamId, int epoch, Entry entry) implements ReplicationMessage {}
+
+  /** Owner to follower: entries up to {@code commitIndex}, all of them sent, are committed. */
+  @TypeId(35)
+  record Commit(int streamId, int epoch, long commitIndex) implements ReplicationMessage {}
+
+  /** Owner to follower: a forwarded batch was dropped, and its producer must retransmit. */
+  @TypeId(36)
+  record AppendRefused(int streamId, long producerEpoch) implements ReplicationMessage {}
+}

@@ -1,0 +1,86 @@
+package io.orderbus.protocol.message;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.codec.TypeId;
+import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.NodeInfo;
+import java.util.List;
+
+/** The body of a response. Each {@link Command} names its results. */
+public sealed interface Result {
+
+  /** A failure, with a {@code message} that names its cause for a user. */
+  @TypeId(0)
+  record Failure(ErrorCode code, String message) implements Result {
+    public static Failure createUnavailable(String message) {
+      return new Failure(ErrorCode.UNAVAILABLE, message);
+    }
+  }
+
+  /** The stream exists. It may not have an owner yet. */
+  @TypeId(1)
+  record StreamCreated(int streamId) implements Result {}
+
+  /** The metadata, and the controller that served it as the leader. */
+  @TypeId(2)
+  record ClusterDescribed(String leaderControllerId, MetadataUpdate update) implements Result {}
+
+  /** The brokers through which a client can use a stream, best first. A hint that can be stale. */
+  @TypeId(3)
+  record StreamRoute(int streamId, List<NodeInfo> brokers) implements Result {}
+
+  /**
+   * The committed state of a producer.
+   *
+   * @param producerEpoch its newest epoch, or 0 if it was never opened
+   * @param lastSequence the sequence of its last record, or 0
+   */
+  @TypeId(10)
+  record ProducerInfo(
+      long producerEpoch, boolean open, long lastSequence, boolean hasCursor, long cursor)
+      implements Result {}
+
+  /** The write is the record at {@code offset}. */
+  @TypeId(11)
+  record WriteCommitted(long offset) implements Result {}
+
+  /** The write is not in the stream, and never will be. */
+  @TypeId(12)
+  record WriteNotCommitted() implements Result {}
+
+  /** The offset after the last committed record. */
+  @TypeId(13)
+  record EndOffset(long endOffset) implements Result {}
+
+  /**
+   * A target that can sync.
+   *
+   * @param hasSpace false once only the reserve is left. The target still stores entries then, for
+   *     takeovers and control entries, and owners stop sending it new records.
+   */
+  @TypeId(20)
+  record TargetStatus(long diskId, long bootId, boolean hasSpace) implements Result {}
+
+  /**
+   * What a target has of one segment. Each index is -1 if it has nothing.
+   *
+   * @param intact false if the target found corruption that may have cost it synced entries of this
+   *     segment, in this run or an earlier one
+   * @param lastIndex the highest synced entry, also if it has since been trimmed in this run
+   * @param commitIndex the highest commit index that came with a synced entry
+   * @param checkpointIndex the highest checkpoint index that came with a synced entry
+   */
+  @TypeId(21)
+  record SegmentStatus(
+      long diskId,
+      long bootId,
+      boolean intact,
+      long lastIndex,
+      long commitIndex,
+      long checkpointIndex)
+      implements Result {}
+
+  /** Concatenated entries. */
+  @TypeId(22)
+  record EntriesRead(ByteBuf entries) implements Result {}
+}

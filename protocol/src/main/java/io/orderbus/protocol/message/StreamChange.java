@@ -1,0 +1,34 @@
+package io.orderbus.protocol.message;
+
+import io.orderbus.protocol.codec.TypeId;
+import io.orderbus.protocol.metadata.Segment;
+
+/**
+ * A change that an owner proposes to its stream's metadata. It takes effect only if the proposal's
+ * epoch is the stream's, and its own condition holds; so repeating it is harmless.
+ */
+public sealed interface StreamChange {
+
+  /**
+   * Closes the open segment at {@code segment.startIndex - 1}, and opens {@code segment}. Requires
+   * that the open segment is {@code previousSegmentId}, and that the new id is higher and of the
+   * stream's epoch.
+   */
+  @TypeId(1)
+  record OpenSegment(long previousSegmentId, Segment segment) implements StreamChange {}
+
+  /**
+   * Replaces the closed segment {@code replacedSegmentId} with a repaired copy, which may omit
+   * entries that are offloaded. Requires that the chain has that closed segment, and that the
+   * copy's id is of the stream's epoch and higher than the open segment's.
+   */
+  @TypeId(2)
+  record ReplaceSegment(long replacedSegmentId, Segment copy) implements StreamChange {}
+
+  /**
+   * States that the object store has all entries up to the checkpoint at {@code offloadedIndex}.
+   * Requires that the index is higher than the stream's.
+   */
+  @TypeId(3)
+  record AdvanceWatermark(long offloadedIndex, long offloadedOffset) implements StreamChange {}
+}

@@ -1,0 +1,11 @@
+package io.orderbus.protocol.message;
+
+/** Why a broker takes no batches from a producer for now. */
+public enum SuspendReason {
+  /** The broker reaches no owner that has a quorum, or is stopping. Another broker may do. */
+  UNAVAILABLE,
+  /** The stream has too many uncommitted bytes, and this producer has had its share. */
+  OVERLOADED,
+  /** Fewer than two zones have storage space. */
+  NO_SPACE
+}

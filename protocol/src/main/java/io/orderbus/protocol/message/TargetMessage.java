@@ -1,0 +1,52 @@
+package io.orderbus.protocol.message;
+
+import io.orderbus.protocol.codec.TypeId;
+import io.orderbus.protocol.log.Entry;
+
+/** The append path between a stream's owner and a storage target. */
+public sealed interface TargetMessage extends Message {
+
+  /**
+   * Owner to target: stores the next entry of a segment. The entry at {@code firstIndex} creates
+   * the segment. An entry that the target already has is not stored again, and is answered with the
+   * segment's synced index, if any: an owner resends after it reconnects.
+   *
+   * @param targetBootId the target's boot id in the ensemble; the target rejects any other
+   * @param commitIndex the owner's commit index, which may be above the entry's index
+   * @param checkpointIndex the index of a checkpoint entry or header, at most {@code commitIndex}
+   */
+  @TypeId(40)
+  record StoreEntry(
+      int streamId,
+      long segmentId,
+      long targetBootId,
+      long firstIndex,
+      long commitIndex,
+      long checkpointIndex,
+      Entry entry)
+      implements TargetMessage {}
+
+  /**
+   * Target to the connection that last wrote to the segment: all its entries up to {@code
+   * syncedIndex} are durable.
+   */
+  @TypeId(41)
+  record Synced(int streamId, long segmentId, long syncedIndex) implements TargetMessage {}
+
+  /** Target to owner: the entry was not stored. The owner stops writing the segment there. */
+  @TypeId(42)
+  record StoreRejected(int streamId, long segmentId, RejectReason reason)
+      implements TargetMessage {}
+
+  /** Why a target did not store an entry. */
+  enum RejectReason {
+    /** The target knows a higher epoch, or that the segment is obsolete. */
+    FENCED,
+    WRONG_BOOT_ID,
+    /** The entry's index is above the segment's next index. */
+    GAP,
+    /** The target's write queue or disk is full, including the reserve. */
+    NO_SPACE,
+    DISK_FAILED
+  }
+}

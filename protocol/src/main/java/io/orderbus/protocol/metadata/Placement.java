@@ -1,0 +1,59 @@
+package io.orderbus.protocol.metadata;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Which nodes serve an owner's streams. The n-th broker of a zone works with the n-th broker and
+ * the n-th target of every zone, so that its streams share connections, system calls and syncs.
+ */
+public final class Placement {
+  private Placement() {}
+
+  /** Returns the zones that have a node of {@code role}, in order. */
+  public static List<String> getZones(ClusterMetadata metadata, Role role) {
+    return metadata.getNodes().stream()
+        .map(NodeMetadata::info)
+        .filter(node -> node.role() == role)
+        .map(NodeInfo::zone)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /**
+   * Returns the nodes of {@code role} in {@code zone}, of any status, best first for the streams
+   * that {@code ownerId} owns.
+   */
+  public static List<NodeMetadata> rankNodes(
+      ClusterMetadata metadata, Role role, String zone, String ownerId) {
+    List<NodeMetadata> nodes = new ArrayList<>(getNodes(metadata, role, zone));
+    int ownerRank =
+        metadata
+            .findNode(ownerId)
+            .map(owner -> getNodes(metadata, Role.BROKER, owner.info().zone()).indexOf(owner))
+            .orElse(0);
+    Collections.rotate(nodes, -ownerRank);
+    return nodes;
+  }
+
+  /**
+   * Returns the broker that should serve the clients of {@code zone}: the owner in its own zone,
+   * and a follower in the others.
+   */
+  public static Optional<NodeInfo> findServingBroker(
+      ClusterMetadata metadata, StreamMetadata stream, String zone) {
+    return rankNodes(metadata, Role.BROKER, zone, stream.ownerId()).stream()
+        .filter(node -> node.status() == NodeStatus.UP)
+        .map(NodeMetadata::info)
+        .findFirst();
+  }
+
+  private static List<NodeMetadata> getNodes(ClusterMetadata metadata, Role role, String zone) {
+    return metadata.getNodes().stream()
+        .filter(node -> node.info().role() == role && node.info().zone().equals(zone))
+        .toList();
+  }
+}

@@ -1,0 +1,34 @@
+package io.orderbus.transport;
+
+import io.orderbus.protocol.message.Message;
+
+/** An ordered, reliable sequence of messages in each direction, until it closes. */
+public interface Connection {
+  /** {@link #isWritable} is false while more than this is queued. */
+  int HIGH_WATERMARK_BYTES = 4 << 20;
+
+  /** A connection with more than this queued is aborted. */
+  int MAX_QUEUED_BYTES = 128 << 20;
+
+  /** Returns the other end. Valid once the connection has opened. */
+  Identity getPeer();
+
+  /**
+   * Encodes {@code message} at once, so that the caller keeps its buffers, and writes it at the end
+   * of the event loop's iteration. Does nothing unless the connection is open. Never calls a
+   * handler.
+   */
+  void send(Message message);
+
+  /**
+   * Returns whether the connection is open and its send queue is short. A sender of bulk data stops
+   * when it is false, and resumes in {@link ConnectionHandler#handleWritable}.
+   */
+  boolean isWritable();
+
+  /**
+   * Closes the connection, and passes {@code reason} to the other end's handler if possible. No
+   * more messages are received. This end's {@code handleClose} runs later, in a task of its own.
+   */
+  void close(String reason);
+}

@@ -1,0 +1,26 @@
+package io.orderbus.transport;
+
+import io.orderbus.protocol.message.Message;
+
+/** Receives the events of connections. */
+public interface ConnectionHandler {
+  /** The handshake is complete. */
+  void handleOpen(Connection connection);
+
+  /**
+   * Handles the next message. Its buffers are valid only until this method returns.
+   *
+   * @throws MalformedDataException to close this connection with the exception's message
+   */
+  void handleMessage(Connection connection, Message message);
+
+  /** The connection is writable again. */
+  default void handleWritable(Connection connection) {}
+
+  /**
+   * The last event of every connection that opened, or that {@link Network#connect} returned.
+   *
+   * @param timedOut whether the peer was silent, as opposed to closing, resetting or refusing
+   */
+  void handleClose(Connection connection, String reason, boolean timedOut);
+}

@@ -1,0 +1,44 @@
+package io.orderbus.transport;
+
+import io.netty.buffer.ByteBufAllocator;
+import java.util.random.RandomGenerator;
+
+/**
+ * The single thread that owns a node's or a client's state. An exception that escapes a task is
+ * fatal to the node or client.
+ */
+public interface EventLoop {
+  /** Returns monotonic time. Compare two values by subtracting them. Thread-safe. */
+  long getTimeNanos();
+
+  /** Returns the time since 1970, which can jump. For entry timestamps only. */
+  long getWallTimeMicros();
+
+  /** Returns the loop's generator, which is seeded securely in production. */
+  RandomGenerator getRandom();
+
+  /** Returns the allocator for buffers that outlive a callback; off-heap in production. */
+  ByteBufAllocator getAllocator();
+
+  /**
+   * Runs {@code task} on the loop. Thread-safe; one thread's tasks run in order. A task that
+   * resubmits itself does not starve network input.
+   */
+  void execute(Runnable task);
+
+  /**
+   * Runs {@code task} when the loop has handled the input that is ready now, and before it writes
+   * to the sockets. This is how work is batched without a linger timer. A task that a deferred task
+   * defers runs in the same pass.
+   */
+  void defer(Runnable task);
+
+  /** Runs {@code task} once, after {@code delayNanos}. */
+  Cancellable schedule(long delayNanos, Runnable task);
+
+  /**
+   * Runs {@code task} repeatedly, with {@code intervalNanos} between runs. Missed runs are skipped,
+   * so a count of runs measures only time in which this process was running.
+   */
+  Cancellable scheduleRepeating(long intervalNanos, Runnable task);
+}

@@ -1,0 +1,167 @@
+package io.orderbus.transport;
+
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Result;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A connection to one address that is redialed until it is closed, and that carries requests. */
+public final class Link {
+  /** Receives the events of a link. None follows {@link Link#close}. */
+  public interface Listener {
+    /** The link has a new connection. The peer remembers nothing of an earlier one. */
+    void handleConnect();
+
+    /** Handles any message but a response, like {@link ConnectionHandler#handleMessage}. */
+    void handleMessage(Message message);
+
+    default void handleWritable() {}
+
+    /** An open connection has closed. Messages that were sent on it may be lost. */
+    void handleDisconnect(String reason);
+  }
+
+  private record PendingCall(Consumer<Result> callback, Cancellable timeout) {}
+
+  private static final long MIN_REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+  private static final long MAX_REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
+
+  private final EventLoop eventLoop;
+  private final Network network;
+  private final Address address;
+  private final Listener listener;
+  private final ConnectionHandler handler = new Handler();
+  private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
+
+  private Connection connection;
+  private Cancellable redialTimer = Cancellable.NONE;
+  private long redialDelayNanos = MIN_REDIAL_DELAY_NANOS;
+  private long nextRequestId;
+  private boolean connected;
+  private boolean closed;
+  private String disconnectReason = "connecting";
+
+  /** Starts to connect. */
+  public Link(EventLoop eventLoop, Network network, Address address, Listener listener) {
+    this.eventLoop = eventLoop;
+    this.network = network;
+    this.address = address;
+    this.listener = listener;
+    this.connection = network.connect(address, handler);
+  }
+
+  public Address getAddress() {
+    return address;
+  }
+
+  public boolean isConnected() {
+    return connected;
+  }
+
+  public boolean isWritable() {
+    return connection.isWritable();
+  }
+
+  /** Returns the other end of a link that {@link #isConnected is connected}. */
+  public Identity getPeer() {
+    return connection.getPeer();
+  }
+
+  /** Returns why the last connection closed or failed to open. */
+  public String getDisconnectReason() {
+    return disconnectReason;
+  }
+
+  /** Sends {@code message} if the link is connected, and otherwise drops it. */
+  public void send(Message message) {
+    connection.send(message);
+  }
+
+  /**
+   * Sends a request. Unless cancelled, {@code callback} runs exactly once, never within this call.
+   * It gets {@link ErrorCode#UNAVAILABLE} on a timeout, and if the link is or becomes disconnected.
+   */
+  public Cancellable call(Command command, long timeoutNanos, Consumer<Result> callback) {
+    long requestId = nextRequestId++;
+    String cause = connected ? "request timed out" : disconnectReason;
+    Cancellable timeout =
+        eventLoop.schedule(connected ? timeoutNanos : 0, () -> failCall(requestId, cause));
+    pendingCalls.put(requestId, new PendingCall(callback, timeout));
+    send(new Message.Request(requestId, command));
+    return () -> {
+      pendingCalls.remove(requestId);
+      timeout.cancel();
+    };
+  }
+
+  /** Closes the connection for good. Pending calls fail later. */
+  public void close() {
+    closed = true;
+    connected = false;
+    redialTimer.cancel();
+    connection.close("link closed");
+  }
+
+  private void failCall(long requestId, String cause) {
+    completeCall(requestId, Result.Failure.createUnavailable(address + ": " + cause));
+  }
+
+  private void completeCall(long requestId, Result result) {
+    PendingCall call = pendingCalls.remove(requestId);
+    if (call != null) {
+      call.timeout.cancel();
+      call.callback.accept(result);
+    }
+  }
+
+  private void scheduleRedial() {
+    // The jitter keeps the links of many processes from redialing together after a partition heals.
+    long delayNanos = eventLoop.getRandom().nextLong(redialDelayNanos / 2, redialDelayNanos);
+    redialDelayNanos = Math.min(2 * redialDelayNanos, MAX_REDIAL_DELAY_NANOS);
+    redialTimer =
+        eventLoop.schedule(delayNanos, () -> connection = network.connect(address, handler));
+  }
+
+  private final class Handler implements ConnectionHandler {
+    @Override
+    public void handleOpen(Connection opened) {
+      connected = true;
+      redialDelayNanos = MIN_REDIAL_DELAY_NANOS;
+      listener.handleConnect();
+    }
+
+    @Override
+    public void handleMessage(Connection source, Message message) {
+      if (message instanceof Message.Response response) {
+        completeCall(response.requestId(), response.result());
+      } else {
+        listener.handleMessage(message);
+      }
+    }
+
+    @Override
+    public void handleWritable(Connection writable) {
+      listener.handleWritable();
+    }
+
+    @Override
+    public void handleClose(Connection source, String reason, boolean timedOut) {
+      boolean wasConnected = connected;
+      connected = false;
+      disconnectReason = reason;
+      if (!closed) {
+        scheduleRedial();
+      }
+      if (wasConnected) {
+        listener.handleDisconnect(reason);
+      }
+      List.copyOf(pendingCalls.keySet()).forEach(requestId -> failCall(requestId, reason));
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package io.orderbus.transport;
+
+import io.orderbus.protocol.Address;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Opens and accepts connections for one {@link Identity}.
+ *
+ * <p>Each end of a connection sends a keepalive when it has sent nothing else for a while, and
+ * aborts the connection when it has received nothing for its idle timeout. Time during which this
+ * process was paused does not count. Connecting and the handshake have the same timeout.
+ */
+public interface Network {
+  /** The longest that an open connection stays silent while its event loop runs. */
+  long KEEPALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /**
+   * Starts to connect. Later, {@code handler} gets {@code handleOpen} or {@code handleClose}. Never
+   * blocks, also not to resolve the host name.
+   */
+  Connection connect(Address address, ConnectionHandler handler);
+
+  /**
+   * Accepts connections, and gives each to {@code handler} after its handshake.
+   *
+   * @throws java.io.UncheckedIOException if {@code address} cannot be bound
+   */
+  Cancellable listen(Address address, ConnectionHandler handler);
+}
