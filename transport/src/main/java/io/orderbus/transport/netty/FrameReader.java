@@ -1,0 +1,103 @@
+package io.orderbus.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.MalformedDataException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Splits one connection's input into the preamble and frames of {@link WireFormat}. A frame that
+ * arrives in one read is handled in place; only a frame that spans reads is copied.
+ */
+final class FrameReader {
+  /** Receives frames. */
+  interface Handler {
+    /** Returns whether to continue with the next frame. {@code body} is valid during the call. */
+    boolean handleFrame(int type, ByteBuf body);
+  }
+
+  private final ByteBufAllocator allocator;
+  private final Handler handler;
+  private boolean preambleRead;
+  private boolean helloRead;
+
+  /** The start of an incomplete preamble or frame. */
+  private @Nullable ByteBuf partial;
+
+  FrameReader(ByteBufAllocator allocator, Handler handler) {
+    this.allocator = allocator;
+    this.handler = handler;
+  }
+
+  /**
+   * Consumes {@code input}, unless the handler stops. Keeps no reference to it.
+   *
+   * @throws MalformedDataException if the preamble or a frame's length is invalid
+   */
+  void read(ByteBuf input) {
+    boolean reading = true;
+    while (reading && input.isReadable()) {
+      if (partial == null && input.readableBytes() >= getRequiredBytes(input)) {
+        reading = dispatch(input);
+      } else {
+        reading = accumulate(input);
+      }
+    }
+  }
+
+  void release() {
+    if (partial != null) {
+      partial.release();
+      partial = null;
+    }
+  }
+
+  private boolean accumulate(ByteBuf input) {
+    if (partial == null) {
+      partial = allocator.directBuffer(getRequiredBytes(input));
+    }
+    ByteBuf frame = partial;
+    int missingBytes = getRequiredBytes(frame) - frame.readableBytes();
+    frame.ensureWritable(missingBytes);
+    frame.writeBytes(input, Math.min(missingBytes, input.readableBytes()));
+    if (frame.readableBytes() < getRequiredBytes(frame)) {
+      return true;
+    }
+    partial = null;
+    try {
+      return dispatch(frame);
+    } finally {
+      frame.release();
+    }
+  }
+
+  /**
+   * Returns the length of the next preamble or frame, or of its length field if that is partial.
+   */
+  private int getRequiredBytes(ByteBuf source) {
+    if (!preambleRead) {
+      return WireFormat.PREAMBLE_BYTES;
+    }
+    return source.readableBytes() < Integer.BYTES
+        ? Integer.BYTES
+        : WireFormat.checkFrameLength(source.getInt(source.readerIndex()), !helloRead);
+  }
+
+  private boolean dispatch(ByteBuf source) {
+    if (!preambleRead) {
+      WireFormat.checkPreamble(source.readInt(), source.readInt());
+      preambleRead = true;
+      return true;
+    }
+    helloRead = true;
+    int bodyLength = source.readInt() - WireFormat.FRAME_HEADER_BYTES;
+    int referenceCount = source.refCnt();
+    boolean reading = handler.handleFrame(source.readUnsignedByte(), source.readSlice(bodyLength));
+    if (source.refCnt() != referenceCount) {
+      throw new InvariantViolationError(
+          "a handler retained or released a received buffer, which the next read overwrites");
+    }
+    return reading;
+  }
+}

@@ -1,0 +1,115 @@
+package io.orderbus.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.transport.Identity;
+import java.util.ArrayDeque;
+import java.util.Deque;
+
+/**
+ * Encodes one connection's frames back to back into direct buffers, until they are written to the
+ * socket. Holds no buffer while it is empty.
+ */
+final class FrameWriter {
+  private static final int MIN_BUFFER_BYTES = 1 << 10;
+
+  /** A buffer of this size takes no further frame, which bounds the copying as buffers grow. */
+  private static final int FULL_BUFFER_BYTES = 128 << 10;
+
+  private static final int MAX_CLOSE_REASON_LENGTH = 1024;
+
+  private final ByteBufAllocator allocator;
+  private final Deque<ByteBuf> buffers = new ArrayDeque<>(2);
+  private int queuedBytes;
+  private int nextBufferBytes = MIN_BUFFER_BYTES;
+
+  FrameWriter(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  int getQueuedBytes() {
+    return queuedBytes;
+  }
+
+  void addHandshake(Identity identity) {
+    ByteBuf output = getOutput().writeInt(WireFormat.MAGIC).writeInt(WireFormat.VERSION);
+    queuedBytes += WireFormat.PREAMBLE_BYTES;
+    int start = beginFrame(output, WireFormat.HELLO);
+    WireFormat.IDENTITY_CODEC.encode(identity, output);
+    finishFrame(output, start);
+  }
+
+  /** Adds nothing and returns false if the frame would exceed {@link Limits#MAX_FRAME_BYTES}. */
+  boolean addMessage(Message message) {
+    ByteBuf output = getOutput();
+    int start = beginFrame(output, WireFormat.MESSAGE);
+    boolean added = false;
+    try {
+      Message.CODEC.encode(message, output);
+      added = output.writerIndex() - start <= Limits.MAX_FRAME_BYTES;
+    } finally {
+      if (added) {
+        finishFrame(output, start);
+      } else {
+        output.writerIndex(start);
+      }
+    }
+    return added;
+  }
+
+  void addKeepalive() {
+    ByteBuf output = getOutput();
+    finishFrame(output, beginFrame(output, WireFormat.KEEPALIVE));
+  }
+
+  void addClose(String reason) {
+    ByteBuf output = getOutput();
+    int start = beginFrame(output, WireFormat.CLOSE);
+    ByteBufUtil.writeUtf8(output, reason, 0, Math.min(reason.length(), MAX_CLOSE_REASON_LENGTH));
+    finishFrame(output, start);
+  }
+
+  /** Passes all queued frames, at least one, to {@code channel} for one gathering write. */
+  ChannelFuture writeTo(Channel channel) {
+    // The next iteration probably sends about as much. A surplus costs nothing: it is not touched.
+    nextBufferBytes = Math.max(MIN_BUFFER_BYTES, 2 * Math.min(queuedBytes, FULL_BUFFER_BYTES));
+    queuedBytes = 0;
+    while (buffers.size() > 1) {
+      channel.write(buffers.removeFirst());
+    }
+    return channel.writeAndFlush(buffers.removeFirst());
+  }
+
+  void release() {
+    while (!buffers.isEmpty()) {
+      buffers.removeFirst().release();
+    }
+    queuedBytes = 0;
+  }
+
+  private ByteBuf getOutput() {
+    ByteBuf output = buffers.peekLast();
+    if (output == null || output.writerIndex() >= FULL_BUFFER_BYTES) {
+      output = allocator.directBuffer(output == null ? nextBufferBytes : 2 * FULL_BUFFER_BYTES);
+      buffers.addLast(output);
+    }
+    return output;
+  }
+
+  private static int beginFrame(ByteBuf output, int type) {
+    int start = output.writerIndex();
+    output.writeInt(0).writeByte(type);
+    return start;
+  }
+
+  private void finishFrame(ByteBuf output, int start) {
+    int length = output.writerIndex() - start;
+    output.setInt(start, length);
+    queuedBytes += length;
+  }
+}

@@ -1,0 +1,333 @@
+package io.orderbus.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.netty.util.concurrent.Future;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.ConnectionHandler;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Network;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life cycle of one TCP connection: handshake, keepalives, backpressure and closing. */
+final class NettyConnection implements Connection {
+  /** States only advance, and any can be skipped. */
+  private enum State {
+    /** Resolving, connecting, or waiting for the peer's {@code HELLO}. */
+    OPENING,
+    OPEN,
+    /**
+     * Closed for the handler. Writes the queued frames and discards input until the peer closes the
+     * socket: closing it with unread input would reset it, and could lose the {@code CLOSE} frame.
+     */
+    DRAINING,
+    ABORTED
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
+
+  // Silence is counted in timer ticks, so a pause of this process counts as one tick at most.
+  private static final long TICK_NANOS = Network.KEEPALIVE_INTERVAL_NANOS * 2 / 5;
+  private static final int KEEPALIVE_TICKS = 2;
+
+  private final NettyEventLoop eventLoop;
+  private final Identity identity;
+  private final long idleTimeoutNanos;
+  private final ConnectionHandler handler;
+  private final boolean outbound;
+  private final FrameReader reader;
+  private final FrameWriter writer;
+  private final Cancellable tickTimer;
+  private final Runnable flushTask = this::flush;
+
+  private State state = State.OPENING;
+  private @Nullable Channel channel;
+  private @Nullable Identity peer;
+  private int ticksSinceRead;
+  private int ticksSinceWrite;
+  private boolean flushRequested;
+  private boolean writableEventPending;
+
+  /** The size of the write that the socket has not fully accepted. Later frames wait for it. */
+  private int inFlightBytes;
+
+  NettyConnection(
+      NettyEventLoop eventLoop,
+      Identity identity,
+      long idleTimeoutNanos,
+      ConnectionHandler handler,
+      boolean outbound) {
+    this.eventLoop = eventLoop;
+    this.identity = identity;
+    this.idleTimeoutNanos = idleTimeoutNanos;
+    this.handler = handler;
+    this.outbound = outbound;
+    this.reader = new FrameReader(eventLoop.getAllocator(), this::handleFrame);
+    this.writer = new FrameWriter(eventLoop.getAllocator());
+    this.tickTimer = eventLoop.scheduleRepeating(TICK_NANOS, this::handleTick);
+  }
+
+  @Override
+  public Identity getPeer() {
+    return Objects.requireNonNull(peer, "the connection has not opened");
+  }
+
+  @Override
+  public void send(Message message) {
+    eventLoop.checkThread();
+    if (state != State.OPEN) {
+      return;
+    }
+    if (!writer.addMessage(message)) {
+      closeOnViolation(
+          "%s exceeds the frame limit of %d bytes"
+              .formatted(message.getClass().getSimpleName(), Limits.MAX_FRAME_BYTES));
+    } else if (getQueuedBytes() > MAX_QUEUED_BYTES) {
+      reset("the send queue exceeds %d bytes".formatted(MAX_QUEUED_BYTES), /* timedOut= */ false);
+    } else {
+      writableEventPending |= !isWritable();
+      requestFlush();
+    }
+  }
+
+  @Override
+  public boolean isWritable() {
+    return state == State.OPEN && getQueuedBytes() <= HIGH_WATERMARK_BYTES;
+  }
+
+  @Override
+  public void close(String reason) {
+    eventLoop.checkThread();
+    if (state == State.OPENING) {
+      // After a refusal, the peer needs this end's handshake to report the same mismatch.
+      flush();
+      abort(reason);
+    } else if (state == State.OPEN) {
+      reportClose(reason, /* timedOut= */ false);
+      state = State.DRAINING;
+      ticksSinceRead = 0;
+      writer.addClose(reason);
+      requestFlush();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return "connection to %s at %s"
+        .formatted(peer, channel == null ? "no address" : channel.remoteAddress());
+  }
+
+  void attach(Channel socket) {
+    channel = socket;
+    socket.pipeline().addLast(new SocketHandler());
+  }
+
+  boolean isAborted() {
+    return state == State.ABORTED;
+  }
+
+  /** Closes the socket now, and drops the queued frames. */
+  void abort(String reason) {
+    reportClose(reason, /* timedOut= */ false);
+    closeSocket();
+  }
+
+  void abortOnFailure(Future<?> operation) {
+    if (!operation.isSuccess()) {
+      abort(describeError(operation.cause()));
+    }
+  }
+
+  static String describeError(Throwable error) {
+    return Objects.requireNonNullElse(error.getMessage(), error.getClass().getSimpleName());
+  }
+
+  private void handleConnect(Channel socket) {
+    // Dialing an unbound local port in the ephemeral range can connect a socket to itself.
+    if (Objects.equals(socket.localAddress(), socket.remoteAddress())) {
+      reset("connection refused", /* timedOut= */ false);
+    } else if (state == State.OPENING) {
+      writer.addHandshake(identity);
+      requestFlush();
+    }
+  }
+
+  private void handleInput(ByteBuf input) {
+    if (isReading()) {
+      ticksSinceRead = 0;
+      try {
+        reader.read(input);
+      } catch (MalformedDataException e) {
+        closeOnViolation(describeError(e));
+      }
+    }
+  }
+
+  private boolean handleFrame(int type, ByteBuf body) {
+    if (state == State.OPEN && type == WireFormat.MESSAGE) {
+      handler.handleMessage(this, Message.CODEC.decode(body));
+    } else if (state == State.OPEN && type == WireFormat.CLOSE) {
+      abort(body.toString(StandardCharsets.UTF_8));
+    } else if (state == State.OPENING && type == WireFormat.HELLO) {
+      handleHello(WireFormat.IDENTITY_CODEC.decode(body));
+    } else if (state != State.OPEN || type != WireFormat.KEEPALIVE) {
+      throw new MalformedDataException("unexpected frame type=" + type);
+    }
+    return isReading();
+  }
+
+  private void handleHello(Identity peerIdentity) {
+    WireFormat.checkCluster(identity, peerIdentity);
+    peer = peerIdentity;
+    if (!outbound && !getChannel().parent().isOpen()) {
+      close("the listener has closed");
+      return;
+    }
+    state = State.OPEN;
+    handler.handleOpen(this);
+  }
+
+  private void handleTick() {
+    // The first tick comes at any time after the read, so it does not count.
+    if (ticksSinceRead++ * TICK_NANOS >= idleTimeoutNanos) {
+      reset(
+          "%s for %d ms"
+              .formatted(
+                  state == State.OPENING ? "no handshake" : "nothing received",
+                  TimeUnit.NANOSECONDS.toMillis(idleTimeoutNanos)),
+          /* timedOut= */ true);
+    } else if (state == State.OPEN
+        && ++ticksSinceWrite >= KEEPALIVE_TICKS
+        && getQueuedBytes() == 0) {
+      writer.addKeepalive();
+      requestFlush();
+    }
+  }
+
+  private void requestFlush() {
+    if (!flushRequested) {
+      flushRequested = true;
+      eventLoop.deferFlush(flushTask);
+    }
+  }
+
+  private void flush() {
+    flushRequested = false;
+    if (inFlightBytes == 0 && writer.getQueuedBytes() > 0) {
+      ticksSinceWrite = 0;
+      inFlightBytes = writer.getQueuedBytes();
+      writer.writeTo(getChannel()).addListener(this::handleWriteCompletion);
+    }
+  }
+
+  private void handleWriteCompletion(Future<?> write) {
+    inFlightBytes = 0;
+    abortOnFailure(write);
+    if (writer.getQueuedBytes() > 0) {
+      requestFlush();
+    }
+    if (writableEventPending) {
+      // In the next iteration, so that a bulk sender with a fast peer does not starve input.
+      eventLoop.execute(this::reportWritable);
+    }
+  }
+
+  private void reportWritable() {
+    if (writableEventPending && isWritable()) {
+      writableEventPending = false;
+      handler.handleWritable(this);
+    }
+  }
+
+  private void closeOnViolation(String reason) {
+    if (state == State.OPEN) {
+      LOG.warn("Closing {}: {}", this, reason);
+    }
+    close(reason);
+  }
+
+  /** Aborts with a TCP reset, so that the kernel does not deliver stale bytes much later. */
+  private void reset(String reason, boolean timedOut) {
+    reportClose(reason, timedOut);
+    if (channel != null && channel.isActive()) {
+      channel.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+    closeSocket();
+  }
+
+  private void reportClose(String reason, boolean timedOut) {
+    if (state == State.OPEN || (state == State.OPENING && outbound)) {
+      eventLoop.execute(() -> handler.handleClose(this, reason, timedOut));
+    }
+  }
+
+  private void closeSocket() {
+    state = State.ABORTED;
+    tickTimer.cancel();
+    reader.release();
+    writer.release();
+    if (channel != null && channel.isRegistered()) {
+      channel.close();
+    }
+  }
+
+  private boolean isReading() {
+    return state == State.OPENING || state == State.OPEN;
+  }
+
+  private int getQueuedBytes() {
+    return inFlightBytes + writer.getQueuedBytes();
+  }
+
+  private Channel getChannel() {
+    return Objects.requireNonNull(channel);
+  }
+
+  private final class SocketHandler extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelActive(ChannelHandlerContext context) {
+      handleConnect(context.channel());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      ByteBuf input = (ByteBuf) bytes;
+      try {
+        if (!eventLoop.isStopped()) {
+          handleInput(input);
+        }
+      } catch (Throwable error) {
+        eventLoop.fail(error);
+      } finally {
+        input.release();
+      }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      abort("connection closed by the peer");
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      if (error instanceof IOException) {
+        abort(describeError(error));
+      } else {
+        eventLoop.fail(error);
+      }
+    }
+  }
+}

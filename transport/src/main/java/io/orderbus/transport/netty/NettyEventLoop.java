@@ -1,0 +1,230 @@
+package io.orderbus.transport.netty;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.Future;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.security.SecureRandom;
+import java.time.Instant;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * An {@link EventLoop} on one Netty thread. An iteration reads each ready socket once, then runs
+ * the due timers, the tasks submitted so far and the deferred tasks, and then writes each socket
+ * that has output once.
+ */
+final class NettyEventLoop implements EventLoop {
+  private static final Runnable END_OF_TASKS = () -> {};
+
+  // Netty drains its own queue until it is empty, so a task that resubmitted itself there would
+  // starve the sockets.
+  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private final Queue<Runnable> flushTasks = new ArrayDeque<>();
+  private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final ByteBufAllocator allocator;
+  private final SharedReadBuffer readBuffer;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final IoLoop ioLoop;
+  private volatile boolean stopped;
+
+  NettyEventLoop(
+      String threadName,
+      SocketDriver driver,
+      ByteBufAllocator allocator,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.allocator = allocator;
+    this.readBuffer = new SharedReadBuffer(allocator);
+    this.fatalErrorHandler = fatalErrorHandler;
+    this.ioLoop = new IoLoop(threadName, driver);
+    ioLoop.execute(() -> {}); // Netty starts the thread with its first task.
+  }
+
+  @Override
+  public long getTimeNanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public long getWallTimeMicros() {
+    Instant now = Instant.now();
+    return TimeUnit.SECONDS.toMicros(now.getEpochSecond())
+        + TimeUnit.NANOSECONDS.toMicros(now.getNano());
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return allocator;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    if (!stopped) {
+      tasks.add(task);
+      ioLoop.wakeUp();
+    }
+  }
+
+  @Override
+  public void defer(Runnable task) {
+    checkThread();
+    deferredTasks.add(task);
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    return stopped
+        ? Cancellable.NONE
+        : toCancellable(ioLoop.schedule(() -> runTask(task), delayNanos, TimeUnit.NANOSECONDS));
+  }
+
+  @Override
+  public Cancellable scheduleRepeating(long intervalNanos, Runnable task) {
+    return stopped
+        ? Cancellable.NONE
+        : toCancellable(
+            ioLoop.scheduleWithFixedDelay(
+                () -> runTask(task), intervalNanos, intervalNanos, TimeUnit.NANOSECONDS));
+  }
+
+  /** Runs {@code task}, which writes to a socket, after this iteration's deferred tasks. */
+  void deferFlush(Runnable task) {
+    flushTasks.add(task);
+  }
+
+  /** Runs {@code task} now, unless the loop has stopped. An exception stops the loop. */
+  void runTask(Runnable task) {
+    if (!stopped) {
+      try {
+        task.run();
+      } catch (Throwable error) {
+        fail(error);
+      }
+    }
+  }
+
+  /** Stops the loop without writing queued output, and reports {@code error}. */
+  void fail(Throwable error) {
+    if (!stopped) {
+      stop();
+      fatalErrorHandler.accept(error);
+    }
+  }
+
+  /** Stops the loop once it has run the tasks submitted so far and written their output. */
+  void requestStop() {
+    execute(
+        () -> {
+          runAll(deferredTasks);
+          runAll(flushTasks);
+          stop();
+        });
+  }
+
+  /** Returns a future that completes when the loop has stopped and closed its sockets. */
+  CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  ChannelFuture register(Channel channel) {
+    return ioLoop.register(channel);
+  }
+
+  SharedReadBuffer getReadBuffer() {
+    return readBuffer;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  boolean isLoopThread() {
+    return ioLoop.inEventLoop();
+  }
+
+  void checkThread() {
+    if (!isLoopThread()) {
+      throw new IllegalStateException(
+          "called outside the event loop: thread=" + Thread.currentThread().getName());
+    }
+  }
+
+  private void stop() {
+    stopped = true;
+    ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+  }
+
+  private void finishIteration() {
+    if (!tasks.isEmpty()) {
+      tasks.add(END_OF_TASKS);
+      for (Runnable task = tasks.remove(); !END_OF_TASKS.equals(task); task = tasks.remove()) {
+        runTask(task);
+      }
+    }
+    runAll(deferredTasks);
+    runAll(flushTasks);
+  }
+
+  private void runAll(Queue<Runnable> queue) {
+    for (Runnable task = queue.poll(); task != null; task = queue.poll()) {
+      runTask(task);
+    }
+  }
+
+  private static Cancellable toCancellable(Future<?> timer) {
+    return () -> timer.cancel(false);
+  }
+
+  private final class IoLoop extends SingleThreadIoEventLoop {
+    IoLoop(String threadName, SocketDriver driver) {
+      super(null, new DefaultThreadFactory(threadName), driver.createIoHandlerFactory());
+    }
+
+    void wakeUp() {
+      wakeup(inEventLoop());
+    }
+
+    @Override
+    protected boolean hasTasks() {
+      return super.hasTasks() || !tasks.isEmpty();
+    }
+
+    @Override
+    protected void afterRunningAllTasks() {
+      super.afterRunningAllTasks();
+      finishIteration();
+    }
+
+    @Override
+    protected void run() {
+      try {
+        super.run();
+      } catch (Throwable error) {
+        fail(error);
+      } finally {
+        // Netty closes the sockets only in an iteration that starts during shutdown.
+        ioHandler().prepareToDestroy();
+        runAllTasks();
+        readBuffer.release();
+        termination.complete(null);
+      }
+    }
+  }
+}

@@ -1,0 +1,142 @@
+package io.orderbus.transport.netty;
+
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.ChannelOption;
+import io.orderbus.protocol.Address;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.ConnectionHandler;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Creates the TCP sockets of one identity, and gives each to a {@link NettyConnection}. */
+final class NettyNetwork implements Network {
+  private static final Logger LOG = LoggerFactory.getLogger(NettyNetwork.class);
+  private static final long ACCEPT_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final NettyEventLoop eventLoop;
+  private final SocketDriver driver;
+  private final HostResolver resolver;
+  private final Identity identity;
+  private final long idleTimeoutNanos;
+
+  NettyNetwork(
+      NettyEventLoop eventLoop,
+      SocketDriver driver,
+      HostResolver resolver,
+      Identity identity,
+      long idleTimeoutNanos) {
+    if (idleTimeoutNanos < 2 * KEEPALIVE_INTERVAL_NANOS) {
+      throw new IllegalArgumentException(
+          "idleTimeoutNanos=%d is below the minimum of %d"
+              .formatted(idleTimeoutNanos, 2 * KEEPALIVE_INTERVAL_NANOS));
+    }
+    this.eventLoop = eventLoop;
+    this.driver = driver;
+    this.resolver = resolver;
+    this.identity = identity;
+    this.idleTimeoutNanos = idleTimeoutNanos;
+    WireFormat.warmUp(identity);
+  }
+
+  @Override
+  public Connection connect(Address address, ConnectionHandler handler) {
+    eventLoop.checkThread();
+    NettyConnection connection = createConnection(handler, /* outbound= */ true);
+    resolver.resolve(address, resolved -> connectSocket(connection, resolved));
+    return connection;
+  }
+
+  @Override
+  public Cancellable listen(Address address, ConnectionHandler handler) {
+    InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+    if (resolved.isUnresolved()) {
+      throw createListenError(address, new IOException("unknown host"));
+    }
+    Channel channel = driver.createServerChannel();
+    channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    channel.pipeline().addLast(new Acceptor(handler));
+    // On the loop's thread, both operations are complete when they return.
+    eventLoop.register(channel).syncUninterruptibly();
+    ChannelFuture bind = channel.bind(resolved).awaitUninterruptibly();
+    if (!bind.isSuccess()) {
+      channel.close();
+      throw createListenError(address, bind.cause());
+    }
+    return channel::close;
+  }
+
+  private NettyConnection createConnection(ConnectionHandler handler, boolean outbound) {
+    return new NettyConnection(eventLoop, identity, idleTimeoutNanos, handler, outbound);
+  }
+
+  private void connectSocket(NettyConnection connection, InetSocketAddress address) {
+    if (connection.isAborted()) {
+      return;
+    }
+    if (address.isUnresolved()) {
+      connection.abort("unknown host " + address.getHostString());
+      return;
+    }
+    try {
+      Channel channel = driver.createChannel();
+      attachSocket(connection, channel);
+      channel.connect(address).addListener(connection::abortOnFailure);
+    } catch (ChannelException e) {
+      connection.abort("cannot create a socket: " + NettyConnection.describeError(e));
+    }
+  }
+
+  private void attachSocket(NettyConnection connection, Channel channel) {
+    connection.attach(channel);
+    channel.config().setAllocator(eventLoop.getAllocator());
+    channel.config().setRecvByteBufAllocator(eventLoop.getReadBuffer());
+    channel.config().setConnectTimeoutMillis(0); // The connection's idle timeout applies.
+    channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    eventLoop.register(channel).addListener(connection::abortOnFailure);
+  }
+
+  private static UncheckedIOException createListenError(Address address, Throwable cause) {
+    return new UncheckedIOException(
+        "cannot listen on %s: %s".formatted(address, NettyConnection.describeError(cause)),
+        cause instanceof IOException ioException ? ioException : new IOException(cause));
+  }
+
+  private final class Acceptor extends ChannelInboundHandlerAdapter {
+    private final ConnectionHandler handler;
+
+    Acceptor(ConnectionHandler handler) {
+      this.handler = handler;
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object accepted) {
+      Channel channel = (Channel) accepted;
+      try {
+        attachSocket(createConnection(handler, /* outbound= */ false), channel);
+      } catch (ChannelException e) {
+        // The peer reset the socket before its options were set.
+        channel.unsafe().closeForcibly();
+      }
+    }
+
+    /** Pauses accepting: an error such as EMFILE would otherwise repeat in every iteration. */
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+      Channel channel = context.channel();
+      LOG.warn("Cannot accept on {}: {}", channel.localAddress(), error.toString());
+      channel.config().setAutoRead(false);
+      eventLoop.schedule(ACCEPT_RETRY_DELAY_NANOS, () -> channel.config().setAutoRead(true));
+    }
+  }
+}

@@ -1,0 +1,90 @@
+package io.orderbus.transport.netty;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Network;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * One thread that runs an {@link EventLoop} and the sockets of its {@link Network}s: epoll on
+ * Linux, NIO elsewhere. The thread keeps the JVM alive until {@link #close}. Thread-safe.
+ */
+public final class NettyRuntime implements AutoCloseable {
+  private final NettyEventLoop eventLoop;
+  private final SocketDriver driver;
+  private final HostResolver resolver;
+
+  NettyRuntime(
+      String threadName,
+      SocketDriver driver,
+      ByteBufAllocator allocator,
+      Consumer<Throwable> fatalErrorHandler) {
+    this.eventLoop = new NettyEventLoop(threadName, driver, allocator, fatalErrorHandler);
+    this.driver = driver;
+    this.resolver = new HostResolver(threadName + "-resolver", eventLoop);
+  }
+
+  /**
+   * Starts the thread.
+   *
+   * @param fatalErrorHandler receives the first exception that escapes a task or a handler, on the
+   *     loop's thread. No callback runs and no byte is written after it, and the sockets close.
+   */
+  public static NettyRuntime start(String threadName, Consumer<Throwable> fatalErrorHandler) {
+    return new NettyRuntime(
+        threadName, SocketDriver.getDefault(), PooledByteBufAllocator.DEFAULT, fatalErrorHandler);
+  }
+
+  public EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  /**
+   * Returns a network whose connections present {@code identity}.
+   *
+   * @param idleTimeoutNanos how long a peer may be silent; at least two keepalive intervals
+   */
+  public Network createNetwork(Identity identity, long idleTimeoutNanos) {
+    return new NettyNetwork(eventLoop, driver, resolver, identity, idleTimeoutNanos);
+  }
+
+  /**
+   * Runs {@code task} on the loop, from another thread, and returns its result. A runtime exception
+   * of {@code task} is rethrown here and is not fatal to the loop.
+   *
+   * @throws IllegalStateException if the loop stops before it runs {@code task}
+   */
+  public <T> T invokeAndWait(Supplier<T> task) {
+    if (eventLoop.isLoopThread()) {
+      throw new IllegalStateException("invokeAndWait would block the event loop");
+    }
+    CompletableFuture<T> result = CompletableFuture.supplyAsync(task, eventLoop::execute);
+    try {
+      CompletableFuture.anyOf(result, eventLoop.getTermination()).join();
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+    if (!result.isDone()) {
+      throw new IllegalStateException("the event loop has stopped");
+    }
+    return result.join();
+  }
+
+  /**
+   * Runs the tasks submitted so far, writes what the sockets accept of the queued output, and
+   * closes them. Later tasks, timers and connection events are dropped. Waits for all this, unless
+   * it is called on the loop's thread.
+   */
+  @Override
+  public void close() {
+    eventLoop.requestStop();
+    if (!eventLoop.isLoopThread()) {
+      eventLoop.getTermination().join();
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.orderbus.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.transport.Identity;
+
+/**
+ * The bytes on a connection, big-endian. Each end sends the preamble and a {@code HELLO} frame as
+ * soon as the socket connects, and checks those of the other end.
+ *
+ * <pre>
+ * preamble   int32 magic "OBUS", int32 wire version
+ * frame      int32 length of the whole frame, uint8 type, body
+ *
+ * type 0     HELLO      {@link Identity}; the first frame, and only that
+ * type 1     MESSAGE    {@link Message}
+ * type 2     KEEPALIVE  no body
+ * type 3     CLOSE      the reason in UTF-8; the last frame
+ * </pre>
+ */
+final class WireFormat {
+  static final int MAGIC = 0x4F425553;
+
+  /** Changes with the framing, and with the encoding of any message. */
+  static final int VERSION = 1;
+
+  static final int PREAMBLE_BYTES = 8;
+  static final int FRAME_HEADER_BYTES = 5;
+  static final int MAX_HELLO_FRAME_BYTES = 1024;
+
+  static final int HELLO = 0;
+  static final int MESSAGE = 1;
+  static final int KEEPALIVE = 2;
+  static final int CLOSE = 3;
+
+  static final Codec<Identity> IDENTITY_CODEC = Codec.of(Identity.class);
+
+  private WireFormat() {}
+
+  /** Derives the handshake's codec now, so that the first handshake's timeout excludes it. */
+  static void warmUp(Identity identity) {
+    ByteBuf buffer = Unpooled.buffer();
+    IDENTITY_CODEC.encode(identity, buffer);
+    IDENTITY_CODEC.decode(buffer);
+    buffer.release();
+  }
+
+  static void checkPreamble(int magic, int version) {
+    if (magic != MAGIC) {
+      throw new MalformedDataException(
+          "the peer does not use the orderbus protocol: magic=0x%08x".formatted(magic));
+    }
+    if (version != VERSION) {
+      throw new MalformedDataException(
+          "wire version mismatch: local=%d, peer=%d".formatted(VERSION, version));
+    }
+  }
+
+  /** Returns {@code length} if it is valid for a frame. */
+  static int checkFrameLength(int length, boolean hello) {
+    int maxLength = hello ? MAX_HELLO_FRAME_BYTES : Limits.MAX_FRAME_BYTES;
+    if (length < FRAME_HEADER_BYTES || length > maxLength) {
+      throw new MalformedDataException(
+          "frame length=%d is outside %d to %d".formatted(length, FRAME_HEADER_BYTES, maxLength));
+    }
+    return length;
+  }
+
+  static void checkCluster(Identity local, Identity peer) {
+    if (!local.clusterId().isEmpty()
+        && !peer.clusterId().isEmpty()
+        && !local.clusterId().equals(peer.clusterId())) {
+      throw new MalformedDataException(
+          "cluster mismatch: local clusterId=\"%s\", peer clusterId=\"%s\""
+              .formatted(local.clusterId(), peer.clusterId()));
+    }
+  }
+}
