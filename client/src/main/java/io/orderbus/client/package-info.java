@@ -1,4 +1,8 @@
-/** The client library for producers, readers and administration. */
+/**
+ * The client library: producers, readers and administration. Start at {@link
+ * io.orderbus.client.OrderbusClient}. Each type states its thread safety. No type here exposes a
+ * transport or wire type.
+ */
 @NullMarked
 package io.orderbus.client;
 

@@ -1,0 +1,9 @@
+package io.orderbus.client;
+
+/** Whether a producer took a write. Only an accepted write is reported to the listener. */
+public enum AppendStatus {
+  ACCEPTED,
+  /** The queue is full. Retry the write later, or refuse it upstream. */
+  BACKPRESSURE,
+  CLOSED
+}

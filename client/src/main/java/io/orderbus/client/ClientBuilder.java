@@ -1,0 +1,67 @@
+package io.orderbus.client;
+
+import io.orderbus.client.internal.ClientConfig;
+import io.orderbus.protocol.Address;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+
+/** Configures an {@link OrderbusClient}. Only {@link #bootstrap} is required. Not thread-safe. */
+public final class ClientBuilder {
+  private List<Address> bootstrap = List.of();
+  private String zone = "";
+  private Duration writeTimeout = ClientConfig.DEFAULT_WRITE_TIMEOUT;
+  private Duration requestTimeout = ClientConfig.DEFAULT_REQUEST_TIMEOUT;
+  private long producerQueueBytes = ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES;
+
+  ClientBuilder() {}
+
+  /** Sets the brokers to contact first, as {@code HOST:PORT,...}. Name one in each zone. */
+  public ClientBuilder bootstrap(String addresses) {
+    return bootstrap(Arrays.asList(addresses.split(",")));
+  }
+
+  /** Sets the brokers to contact first, each as {@code HOST:PORT}. */
+  public ClientBuilder bootstrap(List<String> addresses) {
+    bootstrap = addresses.stream().map(Address::parse).distinct().toList();
+    return this;
+  }
+
+  /** Sets the zone of this process, whose brokers the client then prefers. */
+  public ClientBuilder zone(String zone) {
+    this.zone = zone;
+    return this;
+  }
+
+  /** Sets the time from an append to its first result. The default is 1.5 s. */
+  public ClientBuilder writeTimeout(Duration writeTimeout) {
+    this.writeTimeout = writeTimeout;
+    return this;
+  }
+
+  /** Sets the limit on a request other than an append, with its retries. The default is 10 s. */
+  public ClientBuilder requestTimeout(Duration requestTimeout) {
+    this.requestTimeout = requestTimeout;
+    return this;
+  }
+
+  /**
+   * Sets how many untransmitted bytes each producer may hold before it reports backpressure. The
+   * memory is allocated only while it is in use. The default is 64 MiB.
+   */
+  public ClientBuilder producerQueueBytes(long producerQueueBytes) {
+    this.producerQueueBytes = producerQueueBytes;
+    return this;
+  }
+
+  /**
+   * Starts the client. It connects in the background, so this succeeds while the cluster is down.
+   *
+   * @throws IllegalArgumentException if a setting is invalid
+   */
+  public OrderbusClient build() {
+    ClientConfig config =
+        new ClientConfig(bootstrap, zone, writeTimeout, requestTimeout, producerQueueBytes);
+    throw new UnsupportedOperationException("client is not implemented yet: " + config);
+  }
+}

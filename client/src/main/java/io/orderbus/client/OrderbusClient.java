@@ -1,0 +1,70 @@
+package io.orderbus.client;
+
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A connection to a cluster. Thread-safe; one per process is usually enough.
+ *
+ * <pre>{@code
+ * try (OrderbusClient client = OrderbusClient.builder().bootstrap("10.0.1.5:7400").build();
+ *     Producer producer = client.openProducer("shard-7", "gateway-1")) {
+ *   AppendResult result = producer.appendRecordAsync(order).join();
+ * }
+ * }</pre>
+ *
+ * <p>A client has one event loop thread. Listeners run on it, and futures complete on it, so their
+ * callbacks must not block; a blocking method throws {@link IllegalStateException} there.
+ *
+ * <p>A request is retried across brokers until the request timeout. A blocking method throws {@link
+ * OrderbusException}, and its {@code Async} variant fails its future with it. Both throw {@link
+ * IllegalArgumentException} for an invalid name or offset.
+ */
+public interface OrderbusClient extends AutoCloseable {
+  static ClientBuilder builder() {
+    return new ClientBuilder();
+  }
+
+  /**
+   * Opens the producer {@code producerName} of a stream, which fences its previous instance. The
+   * producer has no listener, so it offers only the future-returning appends.
+   */
+  Producer openProducer(String streamName, String producerName);
+
+  /** Opens a producer whose {@code try} appends report to {@code listener}. */
+  Producer openProducer(String streamName, String producerName, AppendListener listener);
+
+  CompletableFuture<Producer> openProducerAsync(String streamName, String producerName);
+
+  CompletableFuture<Producer> openProducerAsync(
+      String streamName, String producerName, AppendListener listener);
+
+  /** Opens a reader at {@code fromOffset}, inclusive. Beyond the end of the stream, it waits. */
+  StreamReader openReader(String streamName, long fromOffset);
+
+  CompletableFuture<StreamReader> openReaderAsync(String streamName, long fromOffset);
+
+  /** Returns the offset after the last record that was committed before this call. */
+  long getEndOffset(String streamName);
+
+  CompletableFuture<Long> getEndOffsetAsync(String streamName);
+
+  /**
+   * Returns the final outcome of a write, from any process and at any time. Unless the write is
+   * committed, this ends its producer epoch, so that it never will be. A later epoch of the
+   * producer is not affected.
+   */
+  AppendResult.Outcome getAppendOutcome(WriteId writeId);
+
+  CompletableFuture<AppendResult.Outcome> getAppendOutcomeAsync(WriteId writeId);
+
+  Admin getAdmin();
+
+  /**
+   * Closes all producers as {@link Producer#close} does, then the readers and the connections.
+   * Pending requests fail. On the event loop thread it starts this and returns. Idempotent.
+   */
+  @Override
+  void close();
+
+  CompletableFuture<Void> closeAsync();
+}

@@ -1,0 +1,37 @@
+package io.orderbus.client;
+
+import java.io.Serial;
+
+/** A request or a reader failed. The message names the cause. */
+public final class OrderbusException extends RuntimeException {
+  @Serial private static final long serialVersionUID = 1;
+
+  /** The kind of failure. */
+  public enum Code {
+    /** No answer came within the request timeout. The request may have taken effect. */
+    UNAVAILABLE,
+    INVALID_ARGUMENT,
+    STREAM_NOT_FOUND,
+    STREAM_EXISTS,
+    LIMIT_EXCEEDED,
+    /** The producer's queue stayed full, so the write was not accepted. */
+    BACKPRESSURE,
+    /** A broker sent data that has a wrong checksum or offset, or an unexpected result. */
+    CORRUPT_DATA,
+    /** The client, producer or reader is closed. */
+    CLOSED,
+    /** The waiting thread was interrupted, and its interrupt status is set. */
+    INTERRUPTED
+  }
+
+  private final Code code;
+
+  public OrderbusException(Code code, String message) {
+    super(message);
+    this.code = code;
+  }
+
+  public Code getCode() {
+    return code;
+  }
+}

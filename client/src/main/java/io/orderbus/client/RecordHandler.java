@@ -1,0 +1,16 @@
+package io.orderbus.client;
+
+import java.nio.ByteBuffer;
+
+/** Receives the records of a {@link StreamReader}. */
+@FunctionalInterface
+public interface RecordHandler {
+  /**
+   * Handles the record at {@code offset}.
+   *
+   * @param timestampMicros when the record was ordered, since 1970; never decreases in a stream
+   * @param payload the bytes from its position to its limit; read-only, big-endian, and valid only
+   *     until this method returns
+   */
+  void handleRecord(long offset, long timestampMicros, ByteBuffer payload);
+}

@@ -1,0 +1,19 @@
+package io.orderbus.client;
+
+/** Why a write will never commit. */
+public enum RejectReason {
+  /** No broker with a quorum was reachable within the write timeout. */
+  UNAVAILABLE,
+  /** The stream did not take the write within the write timeout, because of its load. */
+  OVERLOADED,
+  /** Fewer than two zones have storage space. */
+  NO_SPACE,
+  /** An earlier write was rejected or unknown. */
+  EARLIER_WRITE_FAILED,
+  /** The write's producer epoch ended before the write was committed. */
+  EPOCH_ENDED,
+  /** Another instance has opened the producer's name. Every later write is rejected too. */
+  FENCED,
+  /** The client stopped before it transmitted the write. */
+  CLOSED
+}

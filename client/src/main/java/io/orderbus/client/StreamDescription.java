@@ -1,0 +1,21 @@
+package io.orderbus.client;
+
+import java.util.List;
+
+/**
+ * A stream, as the controllers know it.
+ *
+ * @param ownerId the broker that orders its appends; empty before the first assignment
+ * @param epoch incremented with every assignment of an owner
+ * @param takeoverComplete whether the owner has finished its takeover
+ * @param ensemble the ids of the storage targets that get its new entries
+ * @param offloadedOffset the watermark: the object store has every record below this offset
+ */
+public record StreamDescription(
+    String name,
+    int streamId,
+    String ownerId,
+    int epoch,
+    boolean takeoverComplete,
+    List<String> ensemble,
+    long offloadedOffset) {}
