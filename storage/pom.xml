@@ -19,6 +19,11 @@
       <artifactId>orderbus-node</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-node</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
       <groupId>com.code-intelligence</groupId>
       <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>

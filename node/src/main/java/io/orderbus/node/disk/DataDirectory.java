@@ -1,0 +1,125 @@
+package io.orderbus.node.disk;
+
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.codec.Codec;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A directory that belongs to one node of one cluster, and that one process uses at a time.
+ *
+ * <p>Its identity is stored twice, and a missing or corrupt copy is restored from the other.
+ * Formatting is complete when the first copy exists.
+ */
+public final class DataDirectory implements Closeable {
+  /** The contents of an identity file. */
+  public record Identity(String clusterId, String nodeId, long diskId) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
+  private static final ChecksummedFile<Identity> FORMAT =
+      new ChecksummedFile<>(Codec.of(Identity.class), 1);
+  private static final String LOCK_FILE = "lock";
+  private static final List<String> IDENTITY_FILES = List.of("identity", "identity.copy");
+
+  private final Path path;
+  private final Closeable lock;
+  private final long diskId;
+
+  private DataDirectory(Path path, Closeable lock, long diskId) {
+    this.path = path;
+    this.lock = lock;
+    this.diskId = diskId;
+  }
+
+  /**
+   * Locks {@code path}. Creates it if it is missing, and gives it a new disk id if it has no
+   * identity. Blocks.
+   *
+   * @throws IOException with a message for the operator, if the directory is in use, belongs to
+   *     another cluster or node, or has only corrupt identity files
+   */
+  public static DataDirectory open(Disk disk, Path path, NodeConfig node, RandomGenerator random)
+      throws IOException {
+    disk.createDirectories(path);
+    Closeable lock =
+        disk.tryLock(path.resolve(LOCK_FILE))
+            .orElseThrow(
+                () -> new IOException("directory %s is in use by another process".formatted(path)));
+    try {
+      return new DataDirectory(path, lock, loadIdentity(disk, path, node, random).diskId());
+    } catch (IOException | RuntimeException e) {
+      lock.close();
+      throw e;
+    }
+  }
+
+  public Path getPath() {
+    return path;
+  }
+
+  /** Returns the positive random id that was assigned when the directory was formatted. */
+  public long getDiskId() {
+    return diskId;
+  }
+
+  /** Releases the lock. */
+  @Override
+  public void close() throws IOException {
+    lock.close();
+  }
+
+  private static Identity loadIdentity(
+      Disk disk, Path path, NodeConfig node, RandomGenerator random) throws IOException {
+    Identity identity = null;
+    boolean corrupt = false;
+    List<Path> invalidFiles = new ArrayList<>();
+    for (String name : IDENTITY_FILES) {
+      Path file = path.resolve(name);
+      if (!disk.exists(file)) {
+        invalidFiles.add(file);
+        continue;
+      }
+      try {
+        identity = checkOwner(FORMAT.read(disk, file), path, node);
+      } catch (MalformedDataException e) {
+        LOG.error("{}", e.getMessage());
+        corrupt = true;
+        invalidFiles.add(file);
+      }
+    }
+    if (identity == null) {
+      if (corrupt) {
+        throw new IOException(
+            ("directory %s has no valid identity file. If it belongs to node_id=%s, delete %s to"
+                    + " start with a new disk id.")
+                .formatted(path, node.nodeId(), IDENTITY_FILES));
+      }
+      identity = new Identity(node.clusterId(), node.nodeId(), random.nextLong(1, Long.MAX_VALUE));
+    }
+    for (Path file : invalidFiles) {
+      FORMAT.write(disk, file, identity);
+    }
+    // A process that was killed may have left directory changes that are visible but not durable.
+    disk.syncDirectory(path);
+    return identity;
+  }
+
+  private static Identity checkOwner(Identity identity, Path path, NodeConfig node)
+      throws IOException {
+    if (!identity.clusterId().equals(node.clusterId())
+        || !identity.nodeId().equals(node.nodeId())) {
+      throw new IOException(
+          "directory %s belongs to cluster_id=%s, node_id=%s, not to cluster_id=%s, node_id=%s"
+              .formatted(
+                  path, identity.clusterId(), identity.nodeId(), node.clusterId(), node.nodeId()));
+    }
+    return identity;
+  }
+}

@@ -1,0 +1,352 @@
+package io.orderbus.node.disk;
+
+import io.orderbus.transport.EventLoop;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * A deterministic in-memory disk of one machine, which outlives the processes that use it.
+ * Single-threaded. Blocking calls take no simulated time; each task of an {@link IoThread} does.
+ */
+public final class SimulatedDisk implements Disk {
+  /** Thrown by the operation that {@link #scheduleCrash} interrupts, and by all that follow. */
+  public static final class CrashError extends Error {}
+
+  /** The durable state of a disk at one moment. */
+  public static final class Snapshot {
+    private final Map<Path, SimulatedInode> files = new TreeMap<>();
+    private final Set<Path> directories = new TreeSet<>();
+  }
+
+  /** An atomic change of one directory. Each of the two names can be null. */
+  private record NameChange(Path directory, Path removed, Path added, SimulatedInode inode) {
+    void applyTo(Map<Path, SimulatedInode> names) {
+      if (removed != null) {
+        names.remove(removed, inode);
+      }
+      if (added != null) {
+        names.put(added, inode);
+      }
+    }
+  }
+
+  private final SplittableRandom random;
+  private final Map<Path, SimulatedInode> files = new TreeMap<>();
+  private final Map<Path, SimulatedInode> durableFiles = new TreeMap<>();
+  private final List<NameChange> unsyncedChanges = new ArrayList<>();
+  private final Set<Path> directories = new TreeSet<>();
+  private final Set<Path> lockedFiles = new TreeSet<>();
+  private final List<SimulatedIoThread> threads = new ArrayList<>();
+  private long operationsUntilCrash = Long.MAX_VALUE;
+  private long capacityBytes = Long.MAX_VALUE / 2;
+  private long minLatencyNanos = 100_000;
+  private long maxLatencyNanos = 700_000;
+  private boolean syncFailing;
+
+  public SimulatedDisk(long seed) {
+    this.random = new SplittableRandom(seed);
+  }
+
+  /** Sets the range of a task's duration; by default 100 to 700 microseconds. */
+  public void setLatency(long minNanos, long maxNanos) {
+    minLatencyNanos = minNanos;
+    maxLatencyNanos = maxNanos;
+  }
+
+  /** While set, every sync and every {@link Mode#DIRECT_SYNC} write fails. */
+  public void setSyncFailing(boolean failing) {
+    syncFailing = failing;
+  }
+
+  /** Limits the total size of all files. A write that would exceed it fails. */
+  public void setCapacityBytes(long capacity) {
+    capacityBytes = capacity;
+  }
+
+  public long getUsedBytes() {
+    return files.values().stream().mapToLong(SimulatedInode::getSize).sum();
+  }
+
+  /** Lets {@code operationCount} changes succeed, and then throws {@link CrashError}. */
+  public void scheduleCrash(int operationCount) {
+    operationsUntilCrash = operationCount;
+  }
+
+  /**
+   * Ends the process: each running task stops at a random operation, no callback runs, and locks
+   * are released. Unsynced changes stay visible, and stay unsynced.
+   */
+  public void killProcess() {
+    for (SimulatedIoThread thread : threads) {
+      scheduleCrash(random.nextInt(1 << random.nextInt(5)));
+      try {
+        thread.close();
+      } catch (CrashError expected) {
+        // The task did not finish.
+      }
+    }
+    threads.clear();
+    lockedFiles.clear();
+    operationsUntilCrash = Long.MAX_VALUE;
+  }
+
+  /** Ends the process, and drops a random subset of unsynced sectors and directory changes. */
+  public void losePower() {
+    killProcess();
+    for (NameChange change : unsyncedChanges) {
+      if (random.nextBoolean()) {
+        change.applyTo(durableFiles);
+      }
+    }
+    unsyncedChanges.clear();
+    files.clear();
+    files.putAll(durableFiles);
+    files.values().forEach(inode -> inode.losePower(random));
+  }
+
+  public Snapshot takeSnapshot() {
+    Snapshot snapshot = new Snapshot();
+    durableFiles.forEach((path, inode) -> snapshot.files.put(path, inode.copyDurableState()));
+    snapshot.directories.addAll(directories);
+    return snapshot;
+  }
+
+  /** Ends the process, and rolls the disk back to {@code snapshot}. */
+  public void restore(Snapshot snapshot) {
+    erase();
+    snapshot.files.forEach((path, inode) -> files.put(path, inode.copyDurableState()));
+    durableFiles.putAll(files);
+    directories.addAll(snapshot.directories);
+  }
+
+  /** Ends the process, and replaces the disk with an empty one. */
+  public void erase() {
+    killProcess();
+    files.clear();
+    durableFiles.clear();
+    unsyncedChanges.clear();
+    directories.clear();
+  }
+
+  /** Returns all files, sorted. */
+  public List<Path> listFiles() {
+    return List.copyOf(files.keySet());
+  }
+
+  public void flipBit(Path file, long position, int bit) {
+    files.get(file).flipBit(position, bit);
+  }
+
+  /** Flips one bit in a random block of {@code file} that is not all zeros, if there is one. */
+  public void flipRandomBit(Path file) {
+    long position = files.get(file).pickWrittenPosition(random);
+    if (position >= 0) {
+      flipBit(file, position, random.nextInt(Byte.SIZE));
+    }
+  }
+
+  @Override
+  public DiskFile open(Path file, Mode mode) throws IOException {
+    if (!files.containsKey(file) && (mode == Mode.READ_WRITE || mode == Mode.DIRECT_SYNC)) {
+      checkDirectory(file.resolveSibling(""));
+      changeName(new NameChange(file.resolveSibling(""), null, file, new SimulatedInode()));
+    }
+    return new OpenFile(file, getInode(file), mode);
+  }
+
+  @Override
+  public boolean exists(Path path) {
+    return files.containsKey(path) || directories.contains(path);
+  }
+
+  @Override
+  public List<String> listNames(Path directory) throws IOException {
+    checkDirectory(directory);
+    return Stream.concat(files.keySet().stream(), directories.stream())
+        .filter(path -> directory.equals(path.getParent()))
+        .map(path -> path.getFileName().toString())
+        .sorted()
+        .toList();
+  }
+
+  @Override
+  public void createDirectories(Path directory) {
+    countOperation();
+    for (Path path = directory; path != null; path = path.getParent()) {
+      directories.add(path);
+    }
+  }
+
+  @Override
+  public void delete(Path file) {
+    if (files.containsKey(file)) {
+      changeName(new NameChange(file.resolveSibling(""), file, null, files.get(file)));
+    }
+  }
+
+  @Override
+  public void rename(Path source, Path target) throws IOException {
+    changeName(new NameChange(source.resolveSibling(""), source, target, getInode(source)));
+  }
+
+  @Override
+  public void syncDirectory(Path directory) throws IOException {
+    checkDirectory(directory);
+    countOperation();
+    checkSync(directory);
+    unsyncedChanges.stream()
+        .filter(change -> change.directory().equals(directory))
+        .forEach(change -> change.applyTo(durableFiles));
+    unsyncedChanges.removeIf(change -> change.directory().equals(directory));
+  }
+
+  @Override
+  public long getFreeBytes(Path directory) {
+    return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  @Override
+  public Optional<Closeable> tryLock(Path file) {
+    return lockedFiles.add(file) ? Optional.of(() -> lockedFiles.remove(file)) : Optional.empty();
+  }
+
+  @Override
+  public IoThread startThread(String name, EventLoop eventLoop) {
+    threads.add(
+        new SimulatedIoThread(
+            eventLoop, () -> random.nextLong(minLatencyNanos, maxLatencyNanos + 1)));
+    return threads.getLast();
+  }
+
+  private SimulatedInode getInode(Path file) throws NoSuchFileException {
+    SimulatedInode inode = files.get(file);
+    if (inode == null) {
+      throw new NoSuchFileException(file.toString());
+    }
+    return inode;
+  }
+
+  private void changeName(NameChange change) {
+    countOperation();
+    change.applyTo(files);
+    unsyncedChanges.add(change);
+  }
+
+  private void countOperation() {
+    if (operationsUntilCrash-- <= 0) {
+      throw new CrashError();
+    }
+  }
+
+  private void checkDirectory(Path directory) throws NoSuchFileException {
+    if (!directories.contains(directory)) {
+      throw new NoSuchFileException(directory.toString());
+    }
+  }
+
+  private void checkSync(Path path) throws IOException {
+    if (syncFailing) {
+      throw new IOException(path + ": Input/output error");
+    }
+  }
+
+  private final class OpenFile implements DiskFile {
+    private final Path path;
+    private final SimulatedInode inode;
+    private final Mode mode;
+    private boolean closed;
+
+    OpenFile(Path path, SimulatedInode inode, Mode mode) {
+      this.path = path;
+      this.inode = inode;
+      this.mode = mode;
+    }
+
+    @Override
+    public int read(ByteBuffer destination, long position) throws IOException {
+      checkAccess(destination, position);
+      return inode.read(destination, position);
+    }
+
+    @Override
+    public void write(ByteBuffer source, long position) throws IOException {
+      checkAccess(source, position);
+      if (mode == Mode.READ || mode == Mode.DIRECT_READ) {
+        throw new IllegalStateException(path + " is open with mode=" + mode);
+      }
+      long end = position + source.remaining();
+      if (end > inode.getSize() && end - inode.getSize() > getFreeBytes(path)) {
+        throw new IOException(path + ": No space left on device");
+      }
+      countOperation();
+      inode.write(source, position);
+      if (mode == Mode.DIRECT_SYNC) {
+        countOperation();
+        checkSync(path);
+        inode.sync(position, end);
+      }
+    }
+
+    @Override
+    public void sync() throws IOException {
+      checkOpen();
+      countOperation();
+      if (syncFailing && mode == Mode.READ_WRITE) {
+        inode.markClean();
+      }
+      checkSync(path);
+      inode.sync(0, Long.MAX_VALUE / 2);
+    }
+
+    @Override
+    public long getSize() throws IOException {
+      checkOpen();
+      return inode.getSize();
+    }
+
+    @Override
+    public void truncate(long size) throws IOException {
+      checkOpen();
+      countOperation();
+      inode.truncate(size);
+    }
+
+    @Override
+    public void close() {
+      closed = true;
+    }
+
+    @Override
+    public String toString() {
+      return path.toString();
+    }
+
+    private void checkOpen() throws ClosedChannelException {
+      if (closed) {
+        throw new ClosedChannelException();
+      }
+    }
+
+    private void checkAccess(ByteBuffer buffer, long position) throws IOException {
+      checkOpen();
+      boolean direct = mode == Mode.DIRECT_READ || mode == Mode.DIRECT_SYNC;
+      if (direct && (position % BLOCK_BYTES != 0 || buffer.remaining() % BLOCK_BYTES != 0)) {
+        throw new IllegalArgumentException(
+            "unaligned direct I/O: position=%d, length=%d".formatted(position, buffer.remaining()));
+      }
+    }
+  }
+}
