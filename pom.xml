@@ -212,10 +212,15 @@
       </dependency>
       <dependency>
         <groupId>software.amazon.awssdk</groupId>
+        <artifactId>apache5-client</artifactId>
+        <version>${aws.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
         <artifactId>s3</artifactId>
         <version>${aws.version}</version>
         <exclusions>
-          <!-- url-connection-client replaces both; netty-nio-client requires Netty 4.1. -->
+          <!-- Each module declares its HTTP client; netty-nio-client requires Netty 4.1. -->
           <exclusion>
             <groupId>software.amazon.awssdk</groupId>
             <artifactId>apache5-client</artifactId>

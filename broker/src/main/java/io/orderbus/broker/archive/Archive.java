@@ -1,0 +1,71 @@
+package io.orderbus.broker.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.util.function.Consumer;
+
+/**
+ * The offloaded entries of a cluster's streams. Both operations retry with backoff until they
+ * succeed or are cancelled, and no callback runs within the call that takes it.
+ */
+public final class Archive {
+  static final long CACHE_BYTES = 128L << 20;
+
+  private static final int MAX_UPLOAD_BYTES = ArchivedObject.MAX_OBJECT_BYTES - 1024;
+
+  private final String clusterId;
+  private final EventLoop loop;
+  private final ObjectStore store;
+  private final RetryScheduler retries;
+  private final ObjectCatalog catalog;
+  private final ObjectCache cache;
+
+  public Archive(String clusterId, EventLoop loop, ObjectStore store) {
+    this.clusterId = clusterId;
+    this.loop = loop;
+    this.store = store;
+    this.retries = new RetryScheduler(loop);
+    this.catalog = new ObjectCatalog(clusterId, store);
+    this.cache = new ObjectCache(loop, store, catalog, CACHE_BYTES);
+  }
+
+  /**
+   * Stores committed entries as one object. A cancelled upload may still be stored, which is
+   * harmless: objects may overlap, and equal keys have equal content.
+   *
+   * @param start the position of the first entry
+   * @param end the position after the last entry
+   * @param entries concatenated entries; this takes ownership, and other threads read them
+   */
+  public Cancellable upload(
+      int streamId, LogPosition start, LogPosition end, ByteBuf entries, Runnable onStored) {
+    ObjectKey key = new ObjectKey(clusterId, streamId, start, end);
+    if (entries.readableBytes() > MAX_UPLOAD_BYTES) {
+      throw new InvariantViolationError(
+          "upload of %d bytes exceeds %d: key=%s"
+              .formatted(entries.readableBytes(), MAX_UPLOAD_BYTES, key));
+    }
+    ArchiveUpload upload = new ArchiveUpload(store, retries, key, entries, onStored);
+    upload.startAttempt();
+    return upload;
+  }
+
+  /**
+   * Reads verified, concatenated entries from the first that {@code position} is within: at least
+   * one, and as many more of the same object as fit in {@code maxBytes}.
+   *
+   * @param position at or below the stream's offload watermark. If it has an index, its offset must
+   *     be that entry's base offset.
+   * @param onEntries gets a buffer that is valid during the callback, and must not modify its bytes
+   */
+  public Cancellable read(
+      int streamId, LogPosition position, int maxBytes, Consumer<ByteBuf> onEntries) {
+    ArchiveRead read =
+        new ArchiveRead(catalog, cache, retries, streamId, position, maxBytes, onEntries);
+    loop.execute(read::startAttempt);
+    return read;
+  }
+}

@@ -1,0 +1,97 @@
+package io.orderbus.broker.archive;
+
+import io.orderbus.protocol.log.LogPosition;
+import java.util.HashSet;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A bounded cache of listings, so that a sequential reader needs one for many objects. */
+final class ObjectCatalog {
+  private static final Logger LOG = LoggerFactory.getLogger(ObjectCatalog.class);
+  private static final int PAGE_KEY_COUNT = 256;
+  private static final int MAX_KEY_COUNT = 32_768;
+
+  /** An object that a listing showed. */
+  record Listed(ObjectKey key, ObjectStore.Summary summary) {}
+
+  private final String clusterId;
+  private final ObjectStore store;
+  private final NavigableMap<String, Listed> objectsByKey = new TreeMap<>();
+
+  /** The last key of each truncated page that has not been continued. */
+  private final Set<String> pageEndKeys = new HashSet<>();
+
+  ObjectCatalog(String clusterId, ObjectStore store) {
+    this.clusterId = clusterId;
+    this.store = store;
+  }
+
+  /** Returns the first known object that covers {@code position} and is not excluded. */
+  Optional<Listed> findObject(int streamId, LogPosition position, Set<ObjectKey> excludedKeys) {
+    for (Listed object : objectsByKey.tailMap(formatStartAfter(streamId, position)).values()) {
+      if (object.key().streamId() != streamId) {
+        break;
+      }
+      if (object.key().covers(position) && !excludedKeys.contains(object.key())) {
+        return Optional.of(object);
+      }
+    }
+    return Optional.empty();
+  }
+
+  String formatStartAfter(int streamId, LogPosition position) {
+    return ObjectKey.formatStartAfter(ObjectKey.formatPrefix(clusterId, streamId), position);
+  }
+
+  /** Adds the page of the stream's keys that follows {@code startAfter}, and then passes it on. */
+  void loadPage(
+      int streamId,
+      String startAfter,
+      Consumer<ObjectStore.Page> onLoaded,
+      Consumer<RuntimeException> onFailure) {
+    store.list(
+        ObjectKey.formatPrefix(clusterId, streamId),
+        startAfter,
+        PAGE_KEY_COUNT,
+        page -> {
+          addPage(page);
+          onLoaded.accept(page);
+        },
+        onFailure);
+  }
+
+  /** Loads the next page if {@code object} ended a truncated one. Makes one attempt. */
+  void prefetchPageAfter(Listed object) {
+    String key = object.summary().key();
+    if (pageEndKeys.remove(key)) {
+      loadPage(object.key().streamId(), key, _ -> {}, _ -> {});
+    }
+  }
+
+  void removeObject(Listed object) {
+    objectsByKey.remove(object.summary().key());
+  }
+
+  private void addPage(ObjectStore.Page page) {
+    if (objectsByKey.size() + pageEndKeys.size() >= MAX_KEY_COUNT) {
+      objectsByKey.clear();
+      pageEndKeys.clear();
+    }
+    for (ObjectStore.Summary summary : page.objects()) {
+      Optional<ObjectKey> key = ObjectKey.parse(summary.key());
+      if (key.isPresent() && summary.sizeBytes() <= ArchivedObject.MAX_OBJECT_BYTES) {
+        objectsByKey.put(summary.key(), new Listed(key.get(), summary));
+      } else {
+        LOG.warn("ignoring a foreign object: key={}, size={}", summary.key(), summary.sizeBytes());
+      }
+    }
+    if (page.isTruncated()) {
+      pageEndKeys.add(page.objects().getLast().key());
+    }
+  }
+}

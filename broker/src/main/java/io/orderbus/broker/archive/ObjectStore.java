@@ -1,0 +1,67 @@
+package io.orderbus.broker.archive;
+
+import io.netty.buffer.ByteBuf;
+import java.io.Serial;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Asynchronous requests to one bucket. Each is a single attempt with a timeout: exactly one of its
+ * two callbacks runs, on the event loop and never within the call. The caller bounds the number of
+ * requests in flight.
+ *
+ * <p>An encoder or decoder runs on a thread of the store, before the callback, so that checksums do
+ * not delay the event loop. A {@link RuntimeException} from it fails the request.
+ */
+public interface ObjectStore {
+  /**
+   * Stores an object durably. A request that failed may still take effect, at any later time.
+   *
+   * @param encoder returns the content, which the store releases
+   */
+  void put(
+      String key,
+      Supplier<ByteBuf> encoder,
+      Runnable onStored,
+      Consumer<RuntimeException> onFailure);
+
+  /**
+   * Reads a listed object. Fails with {@link NoSuchObjectException} if it does not exist.
+   *
+   * @param decoder receives at most {@code object.sizeBytes()} bytes, and may keep the array
+   */
+  <T> void get(
+      Summary object,
+      Function<byte[], T> decoder,
+      Consumer<T> onDecoded,
+      Consumer<RuntimeException> onFailure);
+
+  /** Lists the first keys that have {@code prefix} and sort after {@code startAfter}, in order. */
+  void list(
+      String prefix,
+      String startAfter,
+      int maxKeyCount,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure);
+
+  /** One object of a listing. */
+  record Summary(String key, long sizeBytes) {}
+
+  /**
+   * The result of a listing.
+   *
+   * @param isTruncated whether more keys follow; if so, {@code objects} is not empty
+   */
+  record Page(List<Summary> objects, boolean isTruncated) {}
+
+  /** The store answered that an object does not exist. */
+  final class NoSuchObjectException extends RuntimeException {
+    @Serial private static final long serialVersionUID = 1;
+
+    public NoSuchObjectException(String key) {
+      super("object does not exist: key=" + key);
+    }
+  }
+}

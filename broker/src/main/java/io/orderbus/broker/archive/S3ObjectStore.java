@@ -1,0 +1,224 @@
+package io.orderbus.broker.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufInputStream;
+import io.orderbus.transport.EventLoop;
+import java.io.IOException;
+import java.io.InputStream;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+
+/**
+ * An {@link ObjectStore} on the S3 API. Uploads and reads have separate threads, so that neither
+ * starves the other. The constructor takes about a second: call it before the event loop has work.
+ */
+public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+  private static final int UPLOAD_THREAD_COUNT = 48;
+  private static final int READ_THREAD_COUNT = 128;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration BASE_REQUEST_TIMEOUT = Duration.ofSeconds(4);
+
+  /** A transfer extends the request's timeout by the time that it takes at this rate. */
+  private static final long MIN_TRANSFER_BYTES_PER_MILLISECOND = 2_000;
+
+  private final String bucket;
+  private final EventLoop loop;
+  private final S3Client client;
+  private final ExecutorService uploadThreads = createThreads("s3-upload-", UPLOAD_THREAD_COUNT);
+  private final ExecutorService readThreads = createThreads("s3-read-", READ_THREAD_COUNT);
+
+  public S3ObjectStore(S3Config config, EventLoop loop) {
+    this.bucket = config.bucket();
+    this.loop = loop;
+    this.client = createClient(config);
+  }
+
+  @Override
+  public void put(
+      String key,
+      Supplier<ByteBuf> encoder,
+      Runnable onStored,
+      Consumer<RuntimeException> onFailure) {
+    submitRequest(
+        uploadThreads, () -> putObject(key, encoder.get()), _ -> onStored.run(), onFailure);
+  }
+
+  @Override
+  public <T> void get(
+      Summary object,
+      Function<byte[], T> decoder,
+      Consumer<T> onDecoded,
+      Consumer<RuntimeException> onFailure) {
+    submitRequest(readThreads, () -> decoder.apply(getObject(object)), onDecoded, onFailure);
+  }
+
+  @Override
+  public void list(
+      String prefix,
+      String startAfter,
+      int maxKeyCount,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    submitRequest(
+        readThreads, () -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
+  }
+
+  /** Aborts all requests. Call it after the event loop has stopped using this store. */
+  @Override
+  public void close() {
+    uploadThreads.shutdownNow();
+    readThreads.shutdownNow();
+    client.close();
+  }
+
+  private Object putObject(String key, ByteBuf content) {
+    try {
+      int length = content.readableBytes();
+      return client.putObject(
+          PutObjectRequest.builder()
+              .bucket(bucket)
+              .key(key)
+              .overrideConfiguration(createTimeout(length))
+              .build(),
+          RequestBody.fromContentProvider(
+              () -> new ByteBufInputStream(content.duplicate()),
+              length,
+              "application/octet-stream"));
+    } finally {
+      content.release();
+    }
+  }
+
+  private byte[] getObject(Summary object) {
+    try {
+      return client.getObject(
+          GetObjectRequest.builder()
+              .bucket(bucket)
+              .key(object.key())
+              .overrideConfiguration(createTimeout(object.sizeBytes()))
+              .build(),
+          (_, body) -> readBody(body, Math.toIntExact(object.sizeBytes())));
+    } catch (NoSuchKeyException _) {
+      throw new NoSuchObjectException(object.key());
+    }
+  }
+
+  private static byte[] readBody(InputStream body, int maxBytes) throws IOException {
+    byte[] content = new byte[maxBytes];
+    int length = body.readNBytes(content, 0, maxBytes);
+    return length == maxBytes ? content : Arrays.copyOf(content, length);
+  }
+
+  private Page listObjects(String prefix, String startAfter, int maxKeyCount) {
+    ListObjectsV2Request request =
+        ListObjectsV2Request.builder()
+            .bucket(bucket)
+            .prefix(prefix)
+            .startAfter(startAfter)
+            .maxKeys(maxKeyCount)
+            .overrideConfiguration(createTimeout(0))
+            .build();
+    // S3 may return an empty page that is truncated, which only a continuation token can pass.
+    for (ListObjectsV2Response page : client.listObjectsV2Paginator(request)) {
+      if (!page.contents().isEmpty()) {
+        return new Page(
+            page.contents().stream().map(item -> new Summary(item.key(), item.size())).toList(),
+            Boolean.TRUE.equals(page.isTruncated()));
+      }
+    }
+    return new Page(List.of(), false);
+  }
+
+  private <T> void submitRequest(
+      ExecutorService threads,
+      Supplier<T> request,
+      Consumer<T> onSuccess,
+      Consumer<RuntimeException> onFailure) {
+    threads.execute(
+        () -> {
+          Runnable callback;
+          try {
+            T result = request.get();
+            callback = () -> onSuccess.accept(result);
+          } catch (RuntimeException e) {
+            callback = () -> onFailure.accept(e);
+          }
+          if (!threads.isShutdown()) {
+            loop.execute(callback);
+          }
+        });
+  }
+
+  private static AwsRequestOverrideConfiguration createTimeout(long transferBytes) {
+    return AwsRequestOverrideConfiguration.builder()
+        .apiCallTimeout(
+            BASE_REQUEST_TIMEOUT.plusMillis(transferBytes / MIN_TRANSFER_BYTES_PER_MILLISECOND))
+        .build();
+  }
+
+  private static S3Client createClient(S3Config config) {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .defaultsMode(DefaultsMode.STANDARD)
+            .region(Region.of(config.region()))
+            .credentialsProvider(
+                StaticCredentialsProvider.create(
+                    AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(UPLOAD_THREAD_COUNT + READ_THREAD_COUNT)
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .connectionMaxIdleTime(IDLE_TIMEOUT)
+                    .expectContinueEnabled(false))
+            .overrideConfiguration(options -> options.retryStrategy(AwsRetryStrategy.doNotRetry()))
+            // Several S3-compatible servers reject checksum trailers. In transit, TLS or the signed
+            // SHA-256 covers the content; at rest, the object's own checksums do.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(options -> options.chunkedEncodingEnabled(false));
+    if (config.endpoint() != null) {
+      builder.endpointOverride(config.endpoint()).forcePathStyle(true);
+    }
+    return builder.build();
+  }
+
+  private static ExecutorService createThreads(String namePrefix, int threadCount) {
+    // Virtual threads, because starting a platform thread would stall the calling event loop.
+    ThreadPoolExecutor threads =
+        new ThreadPoolExecutor(
+            threadCount,
+            threadCount,
+            IDLE_TIMEOUT.toSeconds(),
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofVirtual().name(namePrefix, 0).factory());
+    threads.allowCoreThreadTimeOut(true);
+    return threads;
+  }
+}
