@@ -1,0 +1,231 @@
+package io.orderbus.transport.netty;
+
+import static io.orderbus.transport.netty.TestRuntime.LONG_TIMEOUT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.netty.RecordingHandler.Closed;
+import io.orderbus.transport.netty.RecordingHandler.Writable;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ConnectionTest extends LoopbackTestBase {
+  private static final int MEBIBYTE = 1 << 20;
+
+  /** The frame header, the message's type id and the length of its buffer. */
+  private static final int APPEND_OVERHEAD_BYTES = 10;
+
+  @Test
+  void deliversMessagesOfAllSizesInOrderAndThenHoldsNoBuffers() throws Exception {
+    Connection connection = openConnection(server.listen(LONG_TIMEOUT, serverHandler));
+    serverHandler.takeOpened();
+    List<Message> messages = new ArrayList<>();
+    new Random(1).ints(2_000, 0, 10_000).forEach(length -> messages.add(createAppend(length)));
+    messages.add(1_000, createAppend(Limits.MAX_FRAME_BYTES - APPEND_OVERHEAD_BYTES));
+
+    client.runOnLoop(() -> messages.forEach(connection::send));
+
+    for (Message expected : messages) {
+      assertThat(serverHandler.takeEvent(Message.class)).isEqualTo(expected);
+    }
+    for (TestRuntime runtime : List.of(client, server)) {
+      await().until(() -> runtime.getAllocatedBytes() == SharedReadBuffer.CAPACITY_BYTES);
+    }
+  }
+
+  @Test
+  void deliversQueuedMessagesAndThenCloseReason() throws Exception {
+    Connection connection = openConnection(server.listen(LONG_TIMEOUT, serverHandler));
+    serverHandler.takeOpened();
+    Message large = createAppend(12 * MEBIBYTE);
+
+    client.runOnLoop(
+        () -> {
+          connection.send(large);
+          connection.close("done");
+          connection.send(PING);
+          connection.close("done again");
+          assertThat(clientHandler.events).isEmpty();
+        });
+
+    assertThat(serverHandler.takeEvent(Message.class)).isEqualTo(large);
+    assertThat(serverHandler.takeClosed()).isEqualTo(new Closed("done", false));
+    assertThat(clientHandler.takeClosed()).isEqualTo(new Closed("done", false));
+    client.runtime.close();
+    assertThat(clientHandler.events).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          01000001                   | frame length=16777217 is outside 5 to 16777216
+          ffffffff                   | frame length=-1
+          00000004                   | frame length=4
+          00000005 09                | unexpected frame type=9
+          00000005 00                | unexpected frame type=0
+          00000006 01 ff             | unknown typeId=255
+          00000007 01 13 00          | malformed Message
+          0000000b 01 13 00000007 00 | 1 trailing bytes
+          """)
+  void closesOnlyTheConnectionWithMalformedFrame(String hex, String expectedReason)
+      throws Exception {
+    Address address = server.listen(LONG_TIMEOUT, serverHandler);
+    Connection healthy = openConnection(address);
+    serverHandler.takeOpened();
+
+    try (RawPeer peer = RawPeer.connect(address)) {
+      peer.writeHex(RawPeer.CLIENT_HANDSHAKE + hex);
+      assertThat(peer.readCloseReason()).contains(expectedReason);
+    }
+
+    serverHandler.takeOpened();
+    assertThat(serverHandler.takeClosed().reason()).contains(expectedReason);
+    client.runOnLoop(() -> healthy.send(PING));
+    assertThat(serverHandler.takeEvent(Message.class)).isEqualTo(PING);
+  }
+
+  @Test
+  void passesHandlerRejectionToPeerThatIsStillSending() throws Exception {
+    RecordingHandler rejecting =
+        new RecordingHandler() {
+          @Override
+          public void handleMessage(Connection connection, Message message) {
+            super.handleMessage(connection, message);
+            throw new MalformedDataException("checksum mismatch");
+          }
+        };
+    Connection connection = openConnection(server.listen(LONG_TIMEOUT, rejecting));
+    Message message = createAppend(1_000);
+
+    client.runOnLoop(() -> IntStream.range(0, 4_000).forEach(index -> connection.send(message)));
+
+    assertThat(clientHandler.takeClosed()).isEqualTo(new Closed("checksum mismatch", false));
+    rejecting.takeOpened();
+    rejecting.takeEvent(Message.class);
+    assertThat(rejecting.takeClosed().reason()).isEqualTo("checksum mismatch");
+  }
+
+  @Test
+  void closesInsteadOfSendingOversizedMessage() throws Exception {
+    Connection connection = openConnection(server.listen(LONG_TIMEOUT, serverHandler));
+    serverHandler.takeOpened();
+
+    client.runOnLoop(
+        () -> connection.send(createAppend(Limits.MAX_FRAME_BYTES - APPEND_OVERHEAD_BYTES + 1)));
+
+    Closed expected = new Closed("Append exceeds the frame limit of 16777216 bytes", false);
+    assertThat(clientHandler.takeClosed()).isEqualTo(expected);
+    assertThat(serverHandler.takeClosed()).isEqualTo(expected);
+  }
+
+  @Test
+  void reportsPeerThatClosesWithinFrame() throws Exception {
+    try (RawPeer peer = RawPeer.connect(server.listen(LONG_TIMEOUT, serverHandler))) {
+      peer.writeHex(RawPeer.CLIENT_HANDSHAKE + "00001000 01 0f");
+      serverHandler.takeOpened();
+    }
+
+    assertThat(serverHandler.takeClosed().timedOut()).isFalse();
+  }
+
+  @Test
+  void becomesWritableOnlyAfterPeerReads() throws Exception {
+    try (RawPeer peer = RawPeer.connect(server.listen(LONG_TIMEOUT, serverHandler))) {
+      peer.writeHex(RawPeer.CLIENT_HANDSHAKE);
+      Connection connection = serverHandler.takeOpened();
+      Message message = createAppend(MEBIBYTE - APPEND_OVERHEAD_BYTES);
+
+      server.runOnLoop(
+          () -> {
+            for (int queuedMebibytes = 1; queuedMebibytes <= 64; queuedMebibytes++) {
+              connection.send(message);
+              assertThat(connection.isWritable()).isEqualTo(queuedMebibytes <= 4);
+            }
+          });
+      assertThat(serverHandler.events.poll(100, TimeUnit.MILLISECONDS)).isNull();
+      assertThat(peer.readBytes(64 * MEBIBYTE)).hasSize(64 * MEBIBYTE);
+
+      serverHandler.takeEvent(Writable.class);
+      assertThat(server.runtime.invokeAndWait(connection::isWritable)).isTrue();
+    }
+  }
+
+  @Test
+  void abortsWhenSendQueueExceedsLimit() throws Exception {
+    try (RawPeer peer = RawPeer.connect(server.listen(LONG_TIMEOUT, serverHandler))) {
+      peer.writeHex(RawPeer.CLIENT_HANDSHAKE);
+      Connection connection = serverHandler.takeOpened();
+      Message message = createAppend(8 * MEBIBYTE);
+
+      for (int count = 0; count < 24; count++) {
+        server.runOnLoop(() -> connection.send(message));
+      }
+
+      serverHandler.events.removeIf(Writable.class::isInstance);
+      assertThat(serverHandler.takeClosed())
+          .isEqualTo(new Closed("the send queue exceeds 134217728 bytes", false));
+    }
+  }
+
+  @Test
+  void readsOtherConnectionsBetweenReadsOfBusyConnection() throws Exception {
+    Address address = server.listen(LONG_TIMEOUT, serverHandler);
+    Connection busy = openConnection(address);
+    Connection quiet = openConnection(address);
+    serverHandler.takeOpened();
+    serverHandler.takeOpened();
+    Message message = createAppend(1_000);
+
+    // The server's loop is blocked until both sockets have input.
+    server.runOnLoop(
+        () -> {
+          client.runOnLoop(
+              () -> {
+                IntStream.range(0, 4_000).forEach(index -> busy.send(message));
+                quiet.send(PING);
+              });
+          client.runOnLoop(() -> {});
+        });
+
+    int precedingCount = 0;
+    while (!serverHandler.takeEvent(Message.class).equals(PING)) {
+      precedingCount++;
+    }
+    assertThat(precedingCount * 1_000).isLessThanOrEqualTo(SharedReadBuffer.CAPACITY_BYTES);
+  }
+
+  @Test
+  void failsWhenHandlerRetainsReceivedBuffer() throws Exception {
+    CompletableFuture<ByteBuf> retained = new CompletableFuture<>();
+    RecordingHandler retaining =
+        new RecordingHandler() {
+          @Override
+          public void handleMessage(Connection connection, Message message) {
+            retained.complete(((ClientMessage.Append) message).batches().retain());
+          }
+        };
+    Connection connection = openConnection(server.listen(LONG_TIMEOUT, retaining));
+
+    client.runOnLoop(() -> connection.send(createAppend(10)));
+
+    assertThat(server.fatalErrors.take()).isInstanceOf(InvariantViolationError.class);
+    retained.get().release();
+  }
+}

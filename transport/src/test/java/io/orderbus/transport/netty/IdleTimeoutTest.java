@@ -1,0 +1,56 @@
+package io.orderbus.transport.netty;
+
+import static io.orderbus.transport.netty.TestRuntime.BROKER;
+import static io.orderbus.transport.netty.TestRuntime.CLIENT;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orderbus.protocol.message.Message;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.netty.RecordingHandler.Closed;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class IdleTimeoutTest extends LoopbackTestBase {
+  private static final Duration IDLE_TIMEOUT = Duration.ofMillis(400);
+
+  @Test
+  void abortsSilentPeerNoSoonerThanTimeout() throws Exception {
+    try (RawPeer peer = RawPeer.connect(server.listen(IDLE_TIMEOUT, serverHandler))) {
+      long startNanos = System.nanoTime();
+      peer.writeHex(RawPeer.CLIENT_HANDSHAKE);
+      serverHandler.takeOpened();
+
+      assertThat(serverHandler.takeClosed())
+          .isEqualTo(new Closed("nothing received for 400 ms", true));
+      assertThat(System.nanoTime() - startNanos).isGreaterThanOrEqualTo(IDLE_TIMEOUT.toNanos());
+    }
+  }
+
+  @Test
+  void keepsIdleConnectionOpenAcrossPauseOfOwnLoop() throws Exception {
+    // Both ends share one loop, so that blocking it pauses both.
+    server.connect(CLIENT, IDLE_TIMEOUT, server.listen(IDLE_TIMEOUT, serverHandler), clientHandler);
+    Connection connection = clientHandler.takeOpened();
+    serverHandler.takeOpened();
+    long waitMillis = 2 * IDLE_TIMEOUT.toMillis();
+
+    server.runOnLoop(
+        () ->
+            new CompletableFuture<>()
+                .completeOnTimeout(0, waitMillis, TimeUnit.MILLISECONDS)
+                .join());
+
+    assertThat(serverHandler.events.poll(waitMillis, TimeUnit.MILLISECONDS)).isNull();
+    server.runOnLoop(() -> connection.send(PING));
+    assertThat(serverHandler.takeEvent(Message.class)).isEqualTo(PING);
+  }
+
+  @Test
+  void rejectsTimeoutThatKeepalivesCannotMeet() {
+    assertThatThrownBy(() -> server.createNetwork(BROKER, Duration.ofMillis(99)))
+        .hasMessage("idleTimeoutNanos=99000000 is below the minimum of 100000000");
+  }
+}

@@ -1,0 +1,79 @@
+package io.orderbus.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.ConnectionHandler;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+
+/** A runtime that fails its test, when closed, if it leaked a buffer or had a fatal error. */
+final class TestRuntime implements AutoCloseable {
+  static final Identity BROKER = new Identity("venue", Role.BROKER, "broker-a1");
+  static final Identity CLIENT = new Identity("", Role.CLIENT, "");
+  static final Duration LONG_TIMEOUT = Duration.ofSeconds(60);
+
+  final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
+  final NettyRuntime runtime;
+  final EventLoop eventLoop;
+  private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
+
+  TestRuntime(SocketDriver driver) {
+    runtime = new NettyRuntime("test-loop", driver, allocator, fatalErrors::add);
+    eventLoop = runtime.getEventLoop();
+  }
+
+  static Address findFreeAddress() {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      return new Address("127.0.0.1", socket.getLocalPort());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  Network createNetwork(Identity identity, Duration idleTimeout) {
+    return runtime.createNetwork(identity, idleTimeout.toNanos());
+  }
+
+  Address listen(Duration idleTimeout, ConnectionHandler handler) {
+    Address address = findFreeAddress();
+    runtime.invokeAndWait(() -> createNetwork(BROKER, idleTimeout).listen(address, handler));
+    return address;
+  }
+
+  Connection connect(
+      Identity identity, Duration idleTimeout, Address address, ConnectionHandler handler) {
+    return runtime.invokeAndWait(
+        () -> createNetwork(identity, idleTimeout).connect(address, handler));
+  }
+
+  void runOnLoop(Runnable task) {
+    runtime.invokeAndWait(
+        () -> {
+          task.run();
+          return null;
+        });
+  }
+
+  long getAllocatedBytes() {
+    return allocator.metric().usedDirectMemory() + allocator.metric().usedHeapMemory();
+  }
+
+  @Override
+  public void close() {
+    runtime.close();
+    assertThat(fatalErrors).isEmpty();
+    assertThat(getAllocatedBytes()).as("bytes not released").isZero();
+  }
+}
