@@ -1,0 +1,219 @@
+package io.orderbus.broker.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.transport.EventLoop;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * A deterministic bucket with injectable faults. It outlives the processes that {@link #connect} to
+ * it. All of its event loops must run on one thread.
+ */
+public final class InMemoryObjectStore {
+  /** After this time a request that hangs fails, as with the timeout of {@link S3ObjectStore}. */
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private static final long MAX_LATE_PUT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** What happens to a request. */
+  public enum Fault {
+    NONE,
+    /** It fails after the usual delay, and has no effect. */
+    FAIL,
+    /** It times out, and has no effect. */
+    HANG,
+    /** It times out. A put takes effect up to 20 s after it started, even if its process died. */
+    LATE_PUT
+  }
+
+  private final EventLoop storeLoop;
+  private final RandomGenerator random;
+  private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private long minDelayNanos = TimeUnit.MILLISECONDS.toNanos(50);
+  private long maxDelayNanos = TimeUnit.MILLISECONDS.toNanos(200);
+  private Fault fault = Fault.NONE;
+  private double faultProbability;
+  private int getCount;
+  private int listCount;
+  private long downloadingBytes;
+  private long maxDownloadingBytes;
+
+  /** Creates an empty bucket. {@code storeLoop} runs late puts, so it must never be killed. */
+  public InMemoryObjectStore(EventLoop storeLoop, RandomGenerator random) {
+    this.storeLoop = storeLoop;
+    this.random = random;
+  }
+
+  /** Returns the view of the process that runs {@code loop}. */
+  public Client connect(EventLoop loop) {
+    return new Client(loop);
+  }
+
+  /** Sets the range of a request's duration, inclusive. The default is 50 to 200 ms. */
+  public void setDelay(long minNanos, long maxNanos) {
+    minDelayNanos = minNanos;
+    maxDelayNanos = maxNanos;
+  }
+
+  /** Applies {@code fault} to each later request with {@code probability}. */
+  public void setFault(Fault fault, double probability) {
+    this.fault = fault;
+    this.faultProbability = probability;
+  }
+
+  /** Returns the live contents by key, which a test may inspect, corrupt or delete. */
+  public NavigableMap<String, byte[]> getObjects() {
+    return objects;
+  }
+
+  public int getGetCount() {
+    return getCount;
+  }
+
+  public int getListCount() {
+    return listCount;
+  }
+
+  /** Returns the largest total size of the gets that were in flight at one time. */
+  public long getMaxDownloadingBytes() {
+    return maxDownloadingBytes;
+  }
+
+  private String storeObject(String key, byte[] content) {
+    byte[] previous = objects.put(key, content);
+    if (previous != null && !Arrays.equals(previous, content)) {
+      throw new InvariantViolationError("different contents were stored under key=" + key);
+    }
+    return key;
+  }
+
+  private byte[] readObject(ObjectStore.Summary object) {
+    byte[] content = objects.get(object.key());
+    if (content == null) {
+      throw new ObjectStore.NoSuchObjectException(object.key());
+    }
+    return Arrays.copyOf(content, (int) Math.min(content.length, object.sizeBytes()));
+  }
+
+  private ObjectStore.Page listObjects(String prefix, String startAfter, int maxKeyCount) {
+    List<ObjectStore.Summary> matches =
+        objects.tailMap(startAfter, false).entrySet().stream()
+            .filter(object -> object.getKey().startsWith(prefix))
+            .limit(maxKeyCount + 1L)
+            .map(object -> new ObjectStore.Summary(object.getKey(), object.getValue().length))
+            .toList();
+    return new ObjectStore.Page(
+        matches.subList(0, Math.min(maxKeyCount, matches.size())), matches.size() > maxKeyCount);
+  }
+
+  /** One process's connection to the bucket. */
+  public final class Client implements ObjectStore {
+    private final EventLoop loop;
+    private boolean isPartitioned;
+
+    private Client(EventLoop loop) {
+      this.loop = loop;
+    }
+
+    /** While set, every new request of this process hangs. */
+    public void setPartitioned(boolean isPartitioned) {
+      this.isPartitioned = isPartitioned;
+    }
+
+    @Override
+    public void put(
+        String key,
+        Supplier<ByteBuf> encoder,
+        Runnable onStored,
+        Consumer<RuntimeException> onFailure) {
+      ByteBuf encoded = encoder.get();
+      byte[] content = ByteBufUtil.getBytes(encoded);
+      encoded.release();
+      Fault requestFault = drawFault();
+      if (requestFault == Fault.LATE_PUT) {
+        storeLoop.schedule(
+            random.nextLong(MAX_LATE_PUT_DELAY_NANOS), () -> storeObject(key, content));
+      }
+      scheduleRequest(
+          requestFault, () -> storeObject(key, content), _ -> onStored.run(), onFailure);
+    }
+
+    @Override
+    public <T> void get(
+        Summary object,
+        Function<byte[], T> decoder,
+        Consumer<T> onDecoded,
+        Consumer<RuntimeException> onFailure) {
+      getCount++;
+      downloadingBytes += object.sizeBytes();
+      maxDownloadingBytes = Math.max(maxDownloadingBytes, downloadingBytes);
+      scheduleRequest(
+          drawFault(),
+          () -> decoder.apply(readObject(object)),
+          result -> {
+            downloadingBytes -= object.sizeBytes();
+            onDecoded.accept(result);
+          },
+          failure -> {
+            downloadingBytes -= object.sizeBytes();
+            onFailure.accept(failure);
+          });
+    }
+
+    @Override
+    public void list(
+        String prefix,
+        String startAfter,
+        int maxKeyCount,
+        Consumer<Page> onPage,
+        Consumer<RuntimeException> onFailure) {
+      listCount++;
+      scheduleRequest(
+          drawFault(), () -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
+    }
+
+    private Fault drawFault() {
+      if (isPartitioned) {
+        return Fault.HANG;
+      }
+      return random.nextDouble() < faultProbability ? fault : Fault.NONE;
+    }
+
+    private <T> void scheduleRequest(
+        Fault requestFault,
+        Supplier<T> request,
+        Consumer<T> onSuccess,
+        Consumer<RuntimeException> onFailure) {
+      long delayNanos =
+          switch (requestFault) {
+            case NONE, FAIL -> random.nextLong(minDelayNanos, maxDelayNanos + 1);
+            case HANG, LATE_PUT -> TIMEOUT_NANOS;
+          };
+      loop.schedule(
+          delayNanos,
+          () -> {
+            if (requestFault != Fault.NONE) {
+              onFailure.accept(new IllegalStateException("injected fault: " + requestFault));
+              return;
+            }
+            T result;
+            try {
+              result = request.get();
+            } catch (RuntimeException e) {
+              onFailure.accept(e);
+              return;
+            }
+            onSuccess.accept(result);
+          });
+    }
+  }
+}
