@@ -1,0 +1,179 @@
+package io.orderbus.rig.objectstore;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.net.URLDecoder;
+import java.nio.channels.Channels;
+import java.nio.channels.FileChannel;
+import java.nio.channels.WritableByteChannel;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** PutObject, GetObject, ListObjectsV2 and HeadBucket on one path-style bucket. Thread-safe. */
+final class S3Handler implements HttpHandler {
+  private static final int NO_BODY = -1;
+  private static final int MAX_KEYS_PER_PAGE = 1000;
+  private static final Pattern RANGE = Pattern.compile("bytes=(?:(\\d+)-(\\d+)?|-(\\d+))");
+  private static final Set<String> LIST_PARAMETERS =
+      Set.of("list-type", "prefix", "start-after", "continuation-token", "max-keys");
+
+  private final String bucketName;
+  private final Bucket bucket;
+
+  S3Handler(String bucketName, Bucket bucket) {
+    this.bucketName = bucketName;
+    this.bucket = bucket;
+  }
+
+  @Override
+  public void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      try {
+        dispatchRequest(exchange);
+      } catch (NumberFormatException e) {
+        sendError(exchange, new S3Error(400, "InvalidArgument", e.toString()));
+      } catch (S3Error e) {
+        sendError(exchange, e);
+      }
+    }
+  }
+
+  private void dispatchRequest(HttpExchange exchange) throws IOException {
+    String[] path = exchange.getRequestURI().getPath().split("/", 3);
+    if (!path[1].equals(bucketName)) {
+      throw new S3Error(404, "NoSuchBucket", "the only bucket is " + bucketName);
+    }
+    String key = path.length == 3 ? path[2] : "";
+    String method = exchange.getRequestMethod();
+    Map<String, String> query = parseQuery(exchange);
+    boolean isObjectRequest = !key.isEmpty() && query.isEmpty();
+    if (isObjectRequest && method.equals("PUT")) {
+      putObject(exchange, key);
+    } else if (isObjectRequest && method.equals("GET")) {
+      getObject(exchange, key);
+    } else if (key.isEmpty() && method.equals("HEAD")) {
+      exchange.sendResponseHeaders(200, NO_BODY);
+    } else if (query.containsKey("list-type") && LIST_PARAMETERS.containsAll(query.keySet())) {
+      listObjects(exchange, query);
+    } else {
+      throw new S3Error(
+          501, "NotImplemented", method + " " + exchange.getRequestURI() + " is not supported");
+    }
+  }
+
+  private void putObject(HttpExchange exchange, String key) throws IOException {
+    Headers headers = exchange.getRequestHeaders();
+    bucket.putObject(
+        key,
+        "*".equals(headers.getFirst("If-None-Match")),
+        output -> RequestBody.copyContent(headers, exchange.getRequestBody(), output));
+    exchange.sendResponseHeaders(200, NO_BODY);
+  }
+
+  private void getObject(HttpExchange exchange, String key) throws IOException {
+    try (FileChannel file = bucket.openObject(key)) {
+      String rangeHeader = exchange.getRequestHeaders().getFirst("Range");
+      ByteRange range = new ByteRange(0, file.size());
+      if (rangeHeader != null) {
+        range = parseRange(rangeHeader, file.size());
+        String contentRange = "bytes " + range.start + "-" + (range.end - 1) + "/" + file.size();
+        exchange.getResponseHeaders().set("Content-Range", contentRange);
+      }
+      long length = range.end - range.start;
+      exchange.sendResponseHeaders(rangeHeader == null ? 200 : 206, length == 0 ? NO_BODY : length);
+      WritableByteChannel body = Channels.newChannel(exchange.getResponseBody());
+      for (long position = range.start; position < range.end; ) {
+        position += file.transferTo(position, range.end - position, body);
+      }
+    }
+  }
+
+  /** {@code end} is exclusive. */
+  private record ByteRange(long start, long end) {}
+
+  private static ByteRange parseRange(String header, long size) {
+    Matcher matcher = RANGE.matcher(header);
+    if (matcher.matches()) {
+      String suffixLength = matcher.group(3);
+      String lastIndex = matcher.group(2);
+      long start =
+          suffixLength == null
+              ? Long.parseLong(matcher.group(1))
+              : Math.max(0, size - Long.parseLong(suffixLength));
+      long end = lastIndex == null ? size : Math.min(size - 1, Long.parseLong(lastIndex)) + 1;
+      if (start < end) {
+        return new ByteRange(start, end);
+      }
+    }
+    throw new S3Error(416, "InvalidRange", "Range=" + header + " is invalid for size=" + size);
+  }
+
+  /** A continuation token is the last key of its page. */
+  private void listObjects(HttpExchange exchange, Map<String, String> query) throws IOException {
+    String startAfter =
+        query.getOrDefault("continuation-token", query.getOrDefault("start-after", ""));
+    String maxKeys = query.get("max-keys");
+    int pageSize =
+        maxKeys == null
+            ? MAX_KEYS_PER_PAGE
+            : Math.clamp(Integer.parseInt(maxKeys), 1, MAX_KEYS_PER_PAGE);
+    List<Map.Entry<String, Long>> objects =
+        bucket.listObjects(query.getOrDefault("prefix", ""), startAfter, pageSize + 1);
+    boolean isTruncated = objects.size() > pageSize;
+    List<Map.Entry<String, Long>> page = isTruncated ? objects.subList(0, pageSize) : objects;
+    StringBuilder xml = new StringBuilder("<ListBucketResult>");
+    xml.append(formatElement("KeyCount", page.size()));
+    xml.append(formatElement("IsTruncated", isTruncated));
+    if (isTruncated) {
+      xml.append(formatElement("NextContinuationToken", page.getLast().getKey()));
+    }
+    for (Map.Entry<String, Long> object : page) {
+      xml.append("<Contents>").append(formatElement("Key", object.getKey()));
+      xml.append(formatElement("Size", object.getValue())).append("</Contents>");
+    }
+    sendXml(exchange, 200, xml + "</ListBucketResult>");
+  }
+
+  private static Map<String, String> parseQuery(HttpExchange exchange) {
+    Map<String, String> parameters = new HashMap<>();
+    String query = exchange.getRequestURI().getRawQuery();
+    for (String parameter : query == null ? new String[0] : query.split("&")) {
+      String[] parts = parameter.split("=", 2);
+      parameters.put(parts[0], parts.length == 2 ? URLDecoder.decode(parts[1], UTF_8) : "");
+    }
+    return parameters;
+  }
+
+  private static void sendError(HttpExchange exchange, S3Error error) throws IOException {
+    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+    if (exchange.getRequestMethod().equals("HEAD")) {
+      exchange.sendResponseHeaders(error.getHttpStatus(), NO_BODY);
+      return;
+    }
+    String elements =
+        formatElement("Code", error.getCode())
+            + formatElement("Message", String.valueOf(error.getMessage()));
+    sendXml(exchange, error.getHttpStatus(), "<Error>" + elements + "</Error>");
+  }
+
+  private static void sendXml(HttpExchange exchange, int status, String xml) throws IOException {
+    byte[] body = xml.getBytes(UTF_8);
+    exchange.getResponseHeaders().set("Content-Type", "application/xml");
+    exchange.sendResponseHeaders(status, body.length);
+    exchange.getResponseBody().write(body);
+  }
+
+  private static String formatElement(String name, Object value) {
+    String text = value.toString().replace("&", "&amp;").replace("<", "&lt;").replace(">", "&gt;");
+    return "<" + name + ">" + text + "</" + name + ">";
+  }
+}
