@@ -52,11 +52,17 @@ public final class Codec<T> {
    * @throws MalformedDataException if they are not exactly one valid value
    */
   public T decode(ByteBuf input) {
+    int length = input.readableBytes();
     Object value;
     try {
       value = (Object) reader.invokeExact(input);
     } catch (Error e) {
       throw e;
+    } catch (IndexOutOfBoundsException e) {
+      throw new MalformedDataException(
+          "malformed %s: the input of %d bytes is truncated"
+              .formatted(type.getSimpleName(), length),
+          e);
     } catch (Throwable e) {
       throw new MalformedDataException(
           "malformed %s: %s".formatted(type.getSimpleName(), e.getMessage()), e);

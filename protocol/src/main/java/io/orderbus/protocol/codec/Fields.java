@@ -17,7 +17,11 @@ final class Fields {
   }
 
   static boolean readBoolean(ByteBuf input) {
-    return input.readBoolean();
+    int value = input.readUnsignedByte();
+    if (value > 1) {
+      throw new MalformedDataException("boolean value=%d is not 0 or 1".formatted(value));
+    }
+    return value == 1;
   }
 
   static void writeInt(ByteBuf output, int value) {
@@ -42,7 +46,12 @@ final class Fields {
   }
 
   static String readString(ByteBuf input) {
-    return readBytes(input).toString(StandardCharsets.UTF_8);
+    ByteBuf bytes = readBytes(input);
+    if (!ByteBufUtil.isText(bytes, StandardCharsets.UTF_8)) {
+      throw new MalformedDataException(
+          "string of %d bytes is not valid UTF-8".formatted(bytes.readableBytes()));
+    }
+    return bytes.toString(StandardCharsets.UTF_8);
   }
 
   static void writeBytes(ByteBuf output, ByteBuf value) {

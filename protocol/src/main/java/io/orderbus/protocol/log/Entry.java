@@ -31,6 +31,7 @@ public record Entry(ByteBuf bytes) {
   private static final int CHECKSUM = 4;
   private static final int VERSION = 8;
   private static final int TYPE = 9;
+  private static final int RESERVED = 10;
   private static final int RECORD_COUNT = 12;
   private static final int INDEX = 16;
   private static final int BASE_OFFSET = 24;
@@ -71,7 +72,7 @@ public record Entry(ByteBuf bytes) {
   }
 
   /**
-   * Checks the length, checksum, version and type, and returns this entry.
+   * Checks the length, the checksum and the header's fields, and returns this entry.
    *
    * @throws MalformedDataException if one is invalid
    */
@@ -87,6 +88,12 @@ public record Entry(ByteBuf bytes) {
       throw new MalformedDataException(
           "entry has an unsupported version=%d or type=%d: index=%d"
               .formatted(getByte(VERSION), getByte(TYPE), getIndex()));
+    }
+    int reserved = bytes.getUnsignedShort(bytes.readerIndex() + RESERVED);
+    if (reserved != 0 || getRecordCount() < 0) {
+      throw new MalformedDataException(
+          "entry has an invalid reserved=%d or recordCount=%d: index=%d"
+              .formatted(reserved, getRecordCount(), getIndex()));
     }
     return this;
   }
