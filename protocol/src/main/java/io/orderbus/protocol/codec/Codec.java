@@ -1,6 +1,7 @@
 package io.orderbus.protocol.codec;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.MalformedDataException;
 import java.lang.invoke.MethodHandle;
 
@@ -44,6 +45,13 @@ public final class Codec<T> {
     } catch (Throwable e) {
       throw new IllegalStateException("cannot encode " + type.getSimpleName(), e);
     }
+  }
+
+  /** Returns {@code value} in a new heap buffer, which needs no release. */
+  public ByteBuf encode(T value) {
+    ByteBuf output = Unpooled.buffer();
+    encode(value, output);
+    return output;
   }
 
   /**

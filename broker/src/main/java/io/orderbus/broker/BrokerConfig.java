@@ -1,0 +1,18 @@
+package io.orderbus.broker;
+
+import io.orderbus.node.NodeConfig;
+
+/**
+ * The settings of a broker.
+ *
+ * @param cacheBytes the memory for the committed tails of all streams
+ */
+public record BrokerConfig(NodeConfig node, long cacheBytes) {
+  public static final long DEFAULT_CACHE_BYTES = 256L << 20;
+
+  public BrokerConfig {
+    if (cacheBytes <= 0) {
+      throw new IllegalArgumentException("cache_size=%d is not positive".formatted(cacheBytes));
+    }
+  }
+}

@@ -1,0 +1,148 @@
+package io.orderbus.broker;
+
+import io.orderbus.broker.follower.PeerPool;
+import io.orderbus.broker.log.TailCache;
+import io.orderbus.broker.owner.Owner;
+import io.orderbus.broker.read.BackgroundQueue;
+import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.broker.role.Permits;
+import io.orderbus.broker.role.TickClock;
+import io.orderbus.broker.target.Target;
+import io.orderbus.broker.target.TargetPool;
+import io.orderbus.node.ControllerClient;
+import io.orderbus.node.Node;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Network;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One run of a broker. It wires the broker's parts to the controllers, targets and clients. */
+public final class BrokerNode implements Node {
+  private static final Logger LOG = LoggerFactory.getLogger(BrokerNode.class);
+
+  /** The most objects, of about 4 MiB each, that the broker builds or uploads at once. */
+  private static final int MAX_UPLOAD_COUNT = 32;
+
+  private final BrokerContext context;
+  private final StreamRegistry streams;
+  private final InboundConnections connections;
+  private final Cancellable listener;
+
+  private boolean draining;
+  private @Nullable Runnable onDrained;
+
+  private BrokerNode(
+      BrokerConfig config, EventLoop eventLoop, Network network, ObjectStore objectStore) {
+    NodeConfig node = config.node();
+    ClusterMetadata metadata = new ClusterMetadata();
+    Events events = new Events();
+    context =
+        new BrokerContext(
+            node,
+            node.createNodeInfo(Role.BROKER, 0, eventLoop.getRandom()),
+            eventLoop,
+            metadata,
+            new ControllerClient(node, eventLoop, network, metadata, events),
+            new TargetPool(node, eventLoop, network, metadata, events),
+            new Archive(node.clusterId(), eventLoop, objectStore),
+            new TailCache(config.cacheBytes()),
+            new BackgroundQueue(eventLoop),
+            new TickClock(node.getHeartbeatIntervalNanos()),
+            new Permits(MAX_UPLOAD_COUNT));
+    streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, network));
+    connections = new InboundConnections(context, streams);
+    listener = network.listen(node.listen(), connections);
+    eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);
+    LOG.info("Broker {} listens on {}", node.nodeId(), node.listen());
+  }
+
+  /** Starts a broker. Call it on {@code eventLoop}. */
+  public static BrokerNode start(
+      BrokerConfig config, EventLoop eventLoop, Network network, ObjectStore objectStore) {
+    return new BrokerNode(config, eventLoop, network, objectStore);
+  }
+
+  @Override
+  public void drain(Runnable onDrained) {
+    draining = true;
+    this.onDrained = onDrained;
+    context.controllers().sendHeartbeat();
+  }
+
+  private void handleTick() {
+    context.clock().tick();
+    streams.updateRoles();
+    checkDrained();
+  }
+
+  /** The broker is drained once it owns nothing, and the controllers know to assign it nothing. */
+  private void checkDrained() {
+    Runnable callback = onDrained;
+    if (callback != null
+        && streams.getOwners().isEmpty()
+        && context
+            .metadata()
+            .findNode(context.self().nodeId())
+            .filter(node -> node.status() == NodeStatus.UP)
+            .isEmpty()) {
+      onDrained = null;
+      listener.cancel();
+      connections.disconnectClients("the broker is stopping");
+      callback.run();
+    }
+  }
+
+  private final class Events implements ControllerClient.Listener, TargetPool.Listener {
+    @Override
+    public Heartbeat createHeartbeat() {
+      return new Heartbeat(
+          context.self(),
+          context.metadata().getVersion(),
+          draining,
+          context.targets().getReachableTargetIds(),
+          streams.getUnavailableStreamIds());
+    }
+
+    @Override
+    public void handleMetadataUpdate(MetadataUpdate update) {
+      streams.applyUpdate(update);
+      checkDrained();
+    }
+
+    @Override
+    public void handleSynced(Target target, Synced synced) {
+      Owner owner = streams.findOwner(synced.streamId());
+      if (owner != null) {
+        owner.handleSynced(target, synced);
+      }
+    }
+
+    @Override
+    public void handleStoreRejected(Target target, StoreRejected rejected) {
+      Owner owner = streams.findOwner(rejected.streamId());
+      if (owner != null) {
+        owner.handleStoreRejected(target, rejected);
+      }
+    }
+
+    @Override
+    public void handleTargetWritable() {
+      streams.sendEntries();
+    }
+
+    @Override
+    public void handleTargetHealthChange() {
+      streams.getOwners().forEach(Owner::update);
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.orderbus.broker;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.broker.owner.Owner;
+import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.broker.session.ClientConnection;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.message.ClientMessage.Append;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Message.Request;
+import io.orderbus.protocol.message.ReplicationMessage.AppendRefused;
+import io.orderbus.protocol.message.ReplicationMessage.Follow;
+import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.ConnectionHandler;
+import io.orderbus.transport.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Handles the connections that clients and followers open to this broker. */
+final class InboundConnections implements ConnectionHandler {
+  private final EventLoop eventLoop;
+  private final StreamRegistry streams;
+  private final RequestRouter requests;
+  private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
+  private final BatchReader batchReader = new BatchReader();
+
+  InboundConnections(BrokerContext broker, StreamRegistry streams) {
+    this.eventLoop = broker.eventLoop();
+    this.streams = streams;
+    this.requests = new RequestRouter(broker, streams);
+  }
+
+  /** Closes all client connections, so that the clients move to other brokers at once. */
+  void disconnectClients(String reason) {
+    clients.keySet().forEach(connection -> connection.close(reason));
+  }
+
+  @Override
+  public void handleOpen(Connection connection) {
+    switch (connection.getPeer().role()) {
+      case CLIENT ->
+          clients.put(
+              connection, new ClientConnection(connection, eventLoop, streams::getOrCreateStream));
+      case BROKER -> {}
+      case STORAGE, CONTROLLER -> connection.close("this address belongs to a broker");
+    }
+  }
+
+  @Override
+  public void handleMessage(Connection connection, Message message) {
+    ClientConnection client = clients.get(connection);
+    if (message instanceof Request request) {
+      requests.handleRequest(connection, request);
+    } else if (client != null) {
+      client.handleMessage(message);
+    } else {
+      handleFollowerMessage(connection, message);
+    }
+  }
+
+  @Override
+  public void handleWritable(Connection connection) {
+    ClientConnection client = clients.get(connection);
+    if (client != null) {
+      client.handleWritable();
+    } else {
+      streams.sendEntries();
+    }
+  }
+
+  @Override
+  public void handleClose(Connection connection, String reason, boolean timedOut) {
+    ClientConnection client = clients.remove(connection);
+    if (client != null) {
+      client.handleClose();
+    } else {
+      streams.getOwners().forEach(owner -> owner.removeFollower(connection));
+    }
+  }
+
+  /** Ignores messages for streams of other owners: the follower's metadata will catch up. */
+  private void handleFollowerMessage(Connection connection, Message message) {
+    switch (message) {
+      case Append append -> appendBatches(connection, append.batches());
+      case Follow follow ->
+          Optional.ofNullable(streams.findOwner(follow.streamId()))
+              .ifPresent(owner -> owner.addFollower(connection, follow));
+      case Unfollow unfollow ->
+          Optional.ofNullable(streams.findOwner(unfollow.streamId()))
+              .ifPresent(owner -> owner.removeFollower(connection));
+      default -> throw MalformedDataException.createUnexpected(message);
+    }
+  }
+
+  private void appendBatches(Connection connection, ByteBuf batches) {
+    BatchReader batch = batchReader.reset(batches);
+    while (batch.nextBatch()) {
+      batch.verifyBatch();
+      Owner owner = streams.findOwner(batch.getStreamId());
+      if (owner != null && !owner.append(batch)) {
+        connection.send(new AppendRefused(batch.getStreamId(), batch.getProducerEpoch()));
+      }
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package io.orderbus.broker;
+
+import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Command.AdminCommand;
+import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.message.Command.LookupStream;
+import io.orderbus.protocol.message.Command.StreamCommand;
+import io.orderbus.protocol.message.Command.TargetCommand;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Message.Request;
+import io.orderbus.protocol.message.Message.Response;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.Result.StreamRoute;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.Placement;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Connection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Answers each request, or passes it to the stream's role or to a controller. */
+final class RequestRouter {
+  private final BrokerContext broker;
+  private final StreamRegistry streams;
+
+  RequestRouter(BrokerContext broker, StreamRegistry streams) {
+    this.broker = broker;
+    this.streams = streams;
+  }
+
+  void handleRequest(Connection connection, Request request) {
+    Consumer<Result> callback = result -> connection.send(new Response(request.requestId(), result));
+    switch (request.command()) {
+      case StreamCommand command -> executeStreamCommand(connection, command, callback);
+      case AdminCommand command -> broker.controllers().call(command, callback);
+      case LookupStream lookup -> lookUpStream(lookup, callback);
+      case TargetCommand command -> throw MalformedDataException.createUnexpected(command);
+    }
+  }
+
+  private void executeStreamCommand(
+      Connection connection, StreamCommand command, Consumer<Result> callback) {
+    int streamId = command.streamId();
+    // A forwarded command is not forwarded again: brokers with different metadata could loop.
+    boolean isForwarded = connection.getPeer().role() == Role.BROKER;
+    if (broker.metadata().findStream(streamId).isEmpty()
+        || (isForwarded && streams.findOwner(streamId) == null)) {
+      callback.accept(
+          Failure.createUnavailable(
+              "broker %s does not own streamId=%d".formatted(broker.self().nodeId(), streamId)));
+    } else {
+      streams.getOrCreateStream(streamId).getRole().execute(command, callback);
+    }
+  }
+
+  private void lookUpStream(LookupStream lookup, Consumer<Result> callback) {
+    ClusterMetadata metadata = broker.metadata();
+    if (metadata.findStream(lookup.name()).isPresent()) {
+      callback.accept(createRoute(lookup));
+      return;
+    }
+    // The stream may be newer than this broker's metadata, which this call brings up to date.
+    broker
+        .controllers()
+        .call(
+            new DescribeCluster(metadata.getVersion()),
+            result -> callback.accept(result instanceof Failure ? result : createRoute(lookup)));
+  }
+
+  private Result createRoute(LookupStream lookup) {
+    ClusterMetadata metadata = broker.metadata();
+    StreamMetadata stream = metadata.findStream(lookup.name()).orElse(null);
+    if (stream == null) {
+      return new Failure(
+          ErrorCode.STREAM_NOT_FOUND, "stream %s does not exist".formatted(lookup.name()));
+    }
+    // Within a zone, the stable sorts keep the order that makes its serving broker the first.
+    List<NodeInfo> brokers =
+        Placement.getZones(metadata, Role.BROKER).stream()
+            .flatMap(
+                zone -> Placement.rankNodes(metadata, Role.BROKER, zone, stream.ownerId()).stream())
+            .sorted(
+                Comparator.comparing((NodeMetadata node) -> node.status() != NodeStatus.UP)
+                    .thenComparing(node -> !node.info().zone().equals(lookup.zone()))
+                    .thenComparing(node -> !stream.isOwnedBy(node.info())))
+            .map(NodeMetadata::info)
+            .toList();
+    return new StreamRoute(stream.streamId(), brokers);
+  }
+}

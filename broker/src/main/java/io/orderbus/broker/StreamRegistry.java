@@ -1,0 +1,80 @@
+package io.orderbus.broker;
+
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import io.orderbus.broker.follower.PeerPool;
+import io.orderbus.broker.owner.Owner;
+import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** All streams of a broker. It passes broker-wide events to the streams that they concern. */
+final class StreamRegistry {
+  private final BrokerContext broker;
+  private final PeerPool peers;
+  private final IntObjectMap<BrokerStream> streamsById = new IntObjectHashMap<>();
+  private final List<Owner> owners = new ArrayList<>();
+
+  StreamRegistry(BrokerContext broker, PeerPool peers) {
+    this.broker = broker;
+    this.peers = peers;
+  }
+
+  BrokerStream getOrCreateStream(int streamId) {
+    return streamsById.computeIfAbsent(streamId, _ -> new BrokerStream(broker, peers, streamId));
+  }
+
+  @Nullable Owner findOwner(int streamId) {
+    BrokerStream stream = streamsById.get(streamId);
+    return stream != null && stream.getRole() instanceof Owner owner ? owner : null;
+  }
+
+  List<Owner> getOwners() {
+    return owners;
+  }
+
+  List<Integer> getUnavailableStreamIds() {
+    return owners.stream().filter(owner -> !owner.canCommit()).map(Owner::getStreamId).toList();
+  }
+
+  void applyUpdate(MetadataUpdate update) {
+    Collection<StreamMetadata> changedStreams = update.streams();
+    if (!update.nodes().isEmpty()) {
+      update.nodes().forEach(node -> peers.updateNode(node.info()));
+      broker.targets().updateNodes();
+      // A change of nodes can change which broker is a stream's standby.
+      changedStreams = broker.metadata().getStreams();
+    }
+    for (StreamMetadata metadata : changedStreams) {
+      getOrCreateStream(metadata.streamId()).setMetadata(metadata);
+    }
+    owners.clear();
+    for (BrokerStream stream : streamsById.values()) {
+      if (stream.getRole() instanceof Owner owner) {
+        owners.add(owner);
+      }
+    }
+  }
+
+  void updateRoles() {
+    for (BrokerStream stream : List.copyOf(streamsById.values())) {
+      if (stream.isUnused()) {
+        streamsById.remove(stream.getContext().getStreamId());
+        stream.getContext().log().close();
+      } else {
+        stream.getRole().update();
+      }
+    }
+  }
+
+  /** Lets the owners use a connection that has become writable, with another one first each time. */
+  void sendEntries() {
+    Collections.rotate(owners, 1);
+    owners.forEach(Owner::sendEntries);
+  }
+}

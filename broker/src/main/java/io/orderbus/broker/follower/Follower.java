@@ -1,0 +1,149 @@
+package io.orderbus.broker.follower;
+
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.role.Availability;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.StreamRole;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.message.Command.StreamCommand;
+import io.orderbus.protocol.message.ReplicationMessage;
+import io.orderbus.protocol.message.ReplicationMessage.AppendRefused;
+import io.orderbus.protocol.message.ReplicationMessage.Commit;
+import io.orderbus.protocol.message.ReplicationMessage.Follow;
+import io.orderbus.protocol.message.ReplicationMessage.InstallCheckpoint;
+import io.orderbus.protocol.message.ReplicationMessage.OwnerStatus;
+import io.orderbus.protocol.message.ReplicationMessage.Replicate;
+import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A broker's role in an epoch that another broker owns. While the broker needs the stream, it copies
+ * the owner's log and forwards appends and commands to it.
+ *
+ * <p>Every uncommitted entry in the log came from this epoch's owner after its takeover, so an index
+ * identifies an entry, and messages that an earlier {@link Follow} caused are harmless.
+ */
+public final class Follower implements StreamRole {
+  private static final long COMMAND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final StreamContext stream;
+  private final StreamLog log;
+  private final PeerPool peers;
+  private final BooleanSupplier isNeeded;
+  private final int epoch;
+
+  /** The link to the owner, while this broker follows it. */
+  private @Nullable Peer owner;
+
+  private Availability availability = Availability.UNAVAILABLE;
+
+  /** Creates a follower that replicates only while {@code isNeeded}. */
+  public Follower(StreamContext stream, PeerPool peers, BooleanSupplier isNeeded) {
+    this.stream = stream;
+    this.log = stream.log();
+    this.peers = peers;
+    this.isNeeded = isNeeded;
+    this.epoch = stream.getMetadata().epoch();
+  }
+
+  @Override
+  public boolean append(BatchReader batch) {
+    return owner != null && owner.forward(batch);
+  }
+
+  @Override
+  public void execute(StreamCommand command, Consumer<Result> callback) {
+    StreamMetadata metadata = stream.getMetadata();
+    Peer peer = peers.findPeer(metadata.ownerId());
+    if (peer == null) {
+      callback.accept(Failure.createUnavailable("stream %s has no owner".formatted(metadata.name())));
+    } else if (!peer.getLink().isWritable()) {
+      callback.accept(
+          Failure.createUnavailable(
+              "owner %s of stream %s is unreachable".formatted(metadata.ownerId(), metadata.name())));
+    } else {
+      peer.getLink().call(command, COMMAND_TIMEOUT_NANOS, callback);
+    }
+  }
+
+  @Override
+  public void update() {
+    StreamMetadata metadata = stream.getMetadata();
+    // Waiting for the takeover gives the log's reader the chain that covers this epoch's commits.
+    Peer peer =
+        metadata.isTakeoverComplete() && isNeeded.getAsBoolean()
+            ? peers.findPeer(metadata.ownerId())
+            : null;
+    if (peer != owner) {
+      close();
+      owner = peer;
+      if (peer != null) {
+        peer.addFollower(log.getStreamId(), this);
+        sendFollow();
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    if (owner != null) {
+      owner.removeFollower(log.getStreamId());
+      owner = null;
+    }
+    handleDisconnect();
+  }
+
+  void sendFollow() {
+    if (owner != null) {
+      owner.getLink().send(new Follow(log.getStreamId(), epoch, log.getCommitIndex() + 1));
+    }
+  }
+
+  void handleDisconnect() {
+    log.discardUncommitted();
+    setAvailability(Availability.UNAVAILABLE);
+  }
+
+  void handleMessage(ReplicationMessage message) {
+    switch (message) {
+      case Replicate replicate when replicate.epoch() == epoch -> appendEntry(replicate.entry());
+      case Commit commit when commit.epoch() == epoch ->
+          log.commit(Math.min(commit.commitIndex(), log.getLastIndex()));
+      case InstallCheckpoint install when install.epoch() == epoch ->
+          skipTo(install.checkpoint().verify());
+      case OwnerStatus status when status.epoch() == epoch ->
+          setAvailability(Availability.of(status.hasQuorum(), status.hasSpace()));
+      case AppendRefused refused -> stream.listener().handleAppendRefused(refused.producerEpoch());
+      case Replicate _, Commit _, InstallCheckpoint _, OwnerStatus _ -> {} // Of an earlier epoch.
+      case Follow _, Unfollow _ -> throw MalformedDataException.createUnexpected(message);
+    }
+  }
+
+  private void appendEntry(Entry entry) {
+    if (entry.verify().getIndex() == log.getLastIndex() + 1) {
+      log.append(entry.copy(stream.broker().eventLoop().getAllocator()));
+    }
+  }
+
+  private void skipTo(Entry checkpoint) {
+    log.commit(Math.min(checkpoint.getIndex(), log.getLastIndex()));
+    if (checkpoint.getIndex() > log.getCommitIndex()) {
+      log.installCheckpoint(checkpoint);
+    }
+  }
+
+  private void setAvailability(Availability newAvailability) {
+    if (availability != newAvailability) {
+      availability = newAvailability;
+      stream.listener().handleAvailabilityChange(newAvailability);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.orderbus.broker.follower;
+
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Network;
+import java.util.HashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Links to all other brokers. They are open before they are needed, to keep failover short. */
+public final class PeerPool {
+  private final String selfId;
+  private final EventLoop eventLoop;
+  private final Network network;
+  private final Map<String, Peer> peersById = new HashMap<>();
+
+  public PeerPool(String selfId, EventLoop eventLoop, Network network) {
+    this.selfId = selfId;
+    this.eventLoop = eventLoop;
+    this.network = network;
+  }
+
+  /** Connects to {@code node} if it is a broker that is new or has moved. */
+  public void updateNode(NodeInfo node) {
+    if (node.role() != Role.BROKER || node.nodeId().equals(selfId)) {
+      return;
+    }
+    Peer peer = peersById.get(node.nodeId());
+    if (peer != null && peer.getLink().getAddress().equals(node.address())) {
+      return;
+    }
+    if (peer != null) {
+      peer.close();
+    }
+    peersById.put(node.nodeId(), new Peer(eventLoop, network, node.address()));
+  }
+
+  @Nullable Peer findPeer(String brokerId) {
+    return peersById.get(brokerId);
+  }
+}

@@ -1,0 +1,108 @@
+package io.orderbus.broker.log;
+
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.EpochSummary;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.message.Result.ProducerInfo;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The mutable form of a {@link ProducerState}: one row of a {@link ProducerTable}. */
+public final class Producer {
+  /** How many epochs a row lists. Older ones are found in the log. */
+  private static final int MAX_EPOCH_COUNT = 4;
+
+  private final ProducerState initialState;
+  private final long producerEpoch;
+  private long lastSequence;
+  private long endOffset;
+  private boolean hasCursor;
+  private long cursor;
+
+  Producer(ProducerState state) {
+    EpochSummary epoch = state.getNewestEpoch();
+    initialState = state;
+    producerEpoch = epoch.producerEpoch();
+    lastSequence = epoch.lastSequence();
+    endOffset = epoch.endOffset();
+    hasCursor = state.hasCursor();
+    cursor = state.cursor();
+  }
+
+  /**
+   * Returns the state of producer {@code name} after the entry at {@code position} opens it.
+   *
+   * @param previous its row until then, if it has one
+   */
+  public static ProducerState createOpenedState(
+      String name, long nonce, LogPosition position, @Nullable Producer previous) {
+    long lastSequence = previous == null ? 0 : previous.lastSequence;
+    List<EpochSummary> epochs = new ArrayList<>();
+    epochs.add(
+        new EpochSummary(
+            position.index(), position.offset(), lastSequence + 1, lastSequence, position.offset()));
+    if (previous == null) {
+      return new ProducerState(name, nonce, true, false, 0, epochs);
+    }
+    previous.getEpochs().stream().limit(MAX_EPOCH_COUNT - 1).forEach(epochs::add);
+    return new ProducerState(name, nonce, true, previous.hasCursor, previous.cursor, epochs);
+  }
+
+  /** Returns this producer's state after its newest epoch has ended. */
+  public ProducerState createClosedState() {
+    return createState(false);
+  }
+
+  public ProducerState toState() {
+    return createState(initialState.open());
+  }
+
+  public ProducerInfo toInfo() {
+    return new ProducerInfo(producerEpoch, initialState.open(), lastSequence, hasCursor, cursor);
+  }
+
+  /** Returns the newest epoch. */
+  public long getProducerEpoch() {
+    return producerEpoch;
+  }
+
+  /** Returns whether {@code epoch} is the newest epoch, and accepts batches. */
+  public boolean isOpen(long epoch) {
+    return epoch == producerEpoch && initialState.open();
+  }
+
+  public long getNonce() {
+    return initialState.nonce();
+  }
+
+  public long getLastSequence() {
+    return lastSequence;
+  }
+
+  /** Returns the most recent epochs, newest first. */
+  public List<EpochSummary> getEpochs() {
+    List<EpochSummary> epochs = new ArrayList<>(initialState.epochs());
+    EpochSummary newest = initialState.getNewestEpoch();
+    epochs.set(
+        0,
+        new EpochSummary(
+            producerEpoch, newest.openOffset(), newest.firstSequence(), lastSequence, endOffset));
+    return epochs;
+  }
+
+  /** Records {@code batch}, which has the next sequence and starts at {@code baseOffset}. */
+  public void applyBatch(BatchReader batch, long baseOffset) {
+    lastSequence = batch.getLastSequence();
+    endOffset = baseOffset + batch.getRecordCount();
+    if (batch.hasCursor()) {
+      hasCursor = true;
+      cursor = batch.getCursor();
+    }
+  }
+
+  private ProducerState createState(boolean open) {
+    return new ProducerState(initialState.name(), getNonce(), open, hasCursor, cursor, getEpochs());
+  }
+}

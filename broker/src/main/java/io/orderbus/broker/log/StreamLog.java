@@ -1,0 +1,256 @@
+package io.orderbus.broker.log;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.Checkpoint;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.ProducerState;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The tail of one stream in memory: recent committed entries, then uncommitted ones, and the
+ * producer table as of the commit index. A new instance is the empty log, which is a true prefix of
+ * every stream. The committed part only grows, across all changes of owner and role.
+ *
+ * <p>An entry that this class returns is valid until the next commit on any stream.
+ */
+public final class StreamLog {
+  /** Observes commits. It must not change the log. */
+  public interface Listener {
+    /** Called for each batch in order, after the producer table has it. */
+    void handleCommittedBatch(BatchReader batch, long baseOffset);
+
+    /**
+     * Called after the commit index has advanced.
+     *
+     * @param producersChanged whether a producer was opened or closed, or entries were skipped
+     */
+    void handleCommit(boolean producersChanged);
+  }
+
+  /** An estimate of the heap and allocator memory that an entry needs besides its bytes. */
+  private static final int ENTRY_OVERHEAD_BYTES = 192;
+
+  private final int streamId;
+  private final TailCache cache;
+  private final ByteBufAllocator allocator;
+  private final Listener listener;
+  private final EntryRing entries = new EntryRing();
+  private final BatchReader batchReader = new BatchReader();
+
+  private ProducerTable producers = new ProducerTable(new Checkpoint(List.of()));
+  private long commitIndex;
+  private long commitOffset;
+  private long commitTimestampMicros;
+  private long checkpointIndex;
+  private long committedBytes;
+
+  public StreamLog(int streamId, TailCache cache, ByteBufAllocator allocator, Listener listener) {
+    this.streamId = streamId;
+    this.cache = cache;
+    this.allocator = allocator;
+    this.listener = listener;
+    cache.addLog(this);
+  }
+
+  public int getStreamId() {
+    return streamId;
+  }
+
+  public long getCommitIndex() {
+    return commitIndex;
+  }
+
+  /** Returns the offset after the last committed record. */
+  public long getCommitOffset() {
+    return commitOffset;
+  }
+
+  public long getCommitTimestampMicros() {
+    return commitTimestampMicros;
+  }
+
+  /** Returns the index of the last checkpoint entry that this copy has committed, or 0. */
+  public long getCheckpointIndex() {
+    return checkpointIndex;
+  }
+
+  public long getLastIndex() {
+    return entries.getLastIndex();
+  }
+
+  /** Returns the offset after the last record, committed or not. */
+  public long getEndOffset() {
+    return getLastIndex() == commitIndex ? commitOffset : entries.get(getLastIndex()).getEndOffset();
+  }
+
+  /** Returns the first offset that can be read from memory. */
+  public long getFirstCachedOffset() {
+    long firstIndex = entries.getFirstIndex();
+    return firstIndex > commitIndex ? commitOffset : entries.get(firstIndex).getBaseOffset();
+  }
+
+  /** Returns the producer table as of the commit index. */
+  public ProducerTable getProducers() {
+    return producers;
+  }
+
+  /** Returns the entry at {@code index}, committed or not, if it is in memory. */
+  public @Nullable Entry findEntry(long index) {
+    return index < entries.getFirstIndex() || index > getLastIndex() ? null : entries.get(index);
+  }
+
+  public boolean isCommitted(LogPosition position) {
+    return position.isWithin(commitIndex, commitOffset);
+  }
+
+  /** Returns the entry at {@code position}, which must be committed, if it is in memory. */
+  public @Nullable Entry findEntry(LogPosition position) {
+    if (position.index() != LogPosition.UNKNOWN_INDEX) {
+      return findEntry(position.index());
+    }
+    if (position.offset() < getFirstCachedOffset()) {
+      return null;
+    }
+    long low = entries.getFirstIndex();
+    long high = commitIndex;
+    while (low < high) {
+      long middle = (low + high) >>> 1;
+      if (position.isWithin(entries.get(middle))) {
+        high = middle;
+      } else {
+        low = middle + 1;
+      }
+    }
+    return entries.get(low);
+  }
+
+  /** Adds the next entry as uncommitted, and takes ownership of its buffer. */
+  public void append(Entry entry) {
+    if (entry.getIndex() != getLastIndex() + 1 || entry.getBaseOffset() != getEndOffset()) {
+      throw new InvariantViolationError(
+          "entry index=%d, baseOffset=%d does not follow lastIndex=%d, endOffset=%d: streamId=%d"
+              .formatted(
+                  entry.getIndex(), entry.getBaseOffset(), getLastIndex(), getEndOffset(), streamId));
+    }
+    entries.addLast(entry);
+    cache.addBytes(0, getFootprint(entry));
+  }
+
+  /** Commits the entries up to {@code index}. An index that is committed already has no effect. */
+  public void commit(long index) {
+    if (index > getLastIndex()) {
+      throw new InvariantViolationError(
+          "commit index=%d exceeds lastIndex=%d: streamId=%d"
+              .formatted(index, getLastIndex(), streamId));
+    }
+    if (index <= commitIndex) {
+      return;
+    }
+    boolean producersChanged = false;
+    while (commitIndex < index) {
+      Entry entry = entries.get(commitIndex + 1);
+      producersChanged |= apply(entry);
+      setCommitted(entry);
+      committedBytes += getFootprint(entry);
+      cache.addBytes(getFootprint(entry), -getFootprint(entry));
+    }
+    listener.handleCommit(producersChanged);
+    cache.evictExcess();
+  }
+
+  public void discardUncommitted() {
+    while (getLastIndex() > commitIndex) {
+      cache.addBytes(0, -getFootprint(entries.get(getLastIndex())));
+      entries.removeLast();
+    }
+  }
+
+  /** Returns a checkpoint entry that stands for the committed log. The caller releases it. */
+  public Entry createCheckpoint() {
+    ByteBuf body = Checkpoint.CODEC.encode(producers.toCheckpoint());
+    return Entry.create(
+        allocator, EntryType.CHECKPOINT, commitIndex, commitOffset, 0, commitTimestampMicros, body);
+  }
+
+  /** Skips to the committed {@code checkpoint}, which is ahead of the commit index. */
+  public void installCheckpoint(Entry checkpoint) {
+    if (checkpoint.getType() != EntryType.CHECKPOINT || checkpoint.getIndex() <= commitIndex) {
+      throw new InvariantViolationError(
+          "cannot install a %s entry with index=%d at commitIndex=%d: streamId=%d"
+              .formatted(checkpoint.getType(), checkpoint.getIndex(), commitIndex, streamId));
+    }
+    producers = new ProducerTable(Checkpoint.CODEC.decode(checkpoint.getBody()));
+    discardUncommitted();
+    evict(Long.MAX_VALUE);
+    entries.restartAt(checkpoint.getIndex() + 1);
+    setCommitted(checkpoint);
+    listener.handleCommit(true);
+  }
+
+  /** Releases all entries. */
+  public void close() {
+    discardUncommitted();
+    evict(Long.MAX_VALUE);
+    cache.removeLog(this);
+  }
+
+  long getCommittedBytes() {
+    return committedBytes;
+  }
+
+  /** Evicts the oldest committed entries, until more than {@code byteCount} are freed. */
+  void evict(long byteCount) {
+    long evictedBytes = 0;
+    while (evictedBytes <= byteCount && entries.getFirstIndex() <= commitIndex) {
+      evictedBytes += getFootprint(entries.get(entries.getFirstIndex()));
+      entries.removeFirst();
+    }
+    committedBytes -= evictedBytes;
+    cache.addBytes(-evictedBytes, 0);
+  }
+
+  /** Returns whether {@code entry} opened or closed a producer. */
+  private boolean apply(Entry entry) {
+    switch (entry.getType()) {
+      case DATA -> applyBatches(entry);
+      case PRODUCER_OPENED, PRODUCER_CLOSED -> {
+        producers.put(ProducerState.CODEC.decode(entry.getBody()));
+        return true;
+      }
+      case CHECKPOINT -> checkpointIndex = entry.getIndex();
+      case BARRIER -> {}
+    }
+    return false;
+  }
+
+  private void applyBatches(Entry entry) {
+    BatchReader batch = batchReader.reset(entry.getBody());
+    for (long offset = entry.getBaseOffset(); batch.nextBatch(); offset += batch.getRecordCount()) {
+      Producer producer = producers.findOpen(batch.getProducerEpoch());
+      if (producer == null || batch.getBaseSequence() != producer.getLastSequence() + 1) {
+        throw new InvariantViolationError(
+            "batch is out of order: streamId=%d, index=%d, producerEpoch=%d, baseSequence=%d"
+                .formatted(
+                    streamId, entry.getIndex(), batch.getProducerEpoch(), batch.getBaseSequence()));
+      }
+      producer.applyBatch(batch, offset);
+      listener.handleCommittedBatch(batch, offset);
+    }
+  }
+
+  private void setCommitted(Entry entry) {
+    commitIndex = entry.getIndex();
+    commitOffset = entry.getEndOffset();
+    commitTimestampMicros = entry.getTimestampMicros();
+  }
+
+  private static long getFootprint(Entry entry) {
+    return entry.getLength() + ENTRY_OVERHEAD_BYTES;
+  }
+}

@@ -1,0 +1,188 @@
+package io.orderbus.broker.owner;
+
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.role.Availability;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.TickClock;
+import io.orderbus.broker.target.Target;
+import io.orderbus.protocol.message.StreamChange.OpenSegment;
+import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.Segment;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the log to the chain's open segment, decides which entries are committed, and rolls to a
+ * new segment when the preferred ensemble changes. The second half of a takeover is a roll without a
+ * current segment.
+ *
+ * <p>Once a new segment is proposed, the next owner may fence either it or the current one. So from
+ * then on, every committed entry must be on two members of each.
+ */
+final class ChainWriter {
+  /** The phases of a roll, in order. It can be abandoned in all but the last. */
+  private enum Phase {
+    /** The current segment alone commits, so a bad choice of ensemble causes no stall. */
+    COPYING,
+    /** An entry commits when both segments have it, so that the new one can draw level. */
+    JOINT,
+    /** The same, until the metadata shows the new segment. */
+    PROPOSED
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(ChainWriter.class);
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final StreamContext stream;
+  private final StreamLog log;
+  private final ChangeProposer proposer;
+  private final TickClock clock;
+
+  private @Nullable SegmentWriter current;
+  private @Nullable SegmentWriter next;
+  private Phase phase = Phase.COPYING;
+
+  /** The log's last index when the roll started. */
+  private long copyEndIndex;
+
+  private long rollStartNanos;
+  private long proposalNanos;
+
+  ChainWriter(StreamContext stream, ChangeProposer proposer) {
+    this.stream = stream;
+    this.log = stream.log();
+    this.proposer = proposer;
+    this.clock = stream.broker().clock();
+    this.rollStartNanos = clock.getTimeNanos() - RETRY_INTERVAL_NANOS;
+  }
+
+  /** Returns whether the chain has a segment of this owner. */
+  boolean isTakeoverComplete() {
+    return current != null;
+  }
+
+  Availability getAvailability() {
+    if (current == null) {
+      return Availability.UNAVAILABLE;
+    }
+    SegmentWriter newest = next != null && phase != Phase.COPYING ? next : current;
+    return Availability.of(current.hasQuorum() && newest.hasQuorum(), newest.hasSpace());
+  }
+
+  /** Sends the log's new entries to the targets. */
+  void sendEntries() {
+    if (current != null) {
+      current.sendEntries();
+    }
+    if (next != null) {
+      next.sendEntries();
+    }
+  }
+
+  void handleSynced(Target target, Synced synced) {
+    MemberWriter member = findMember(target, synced.segmentId());
+    if (member != null) {
+      member.handleSynced(synced.syncedIndex());
+      advanceCommitIndex();
+    }
+  }
+
+  void handleRejected(Target target, StoreRejected rejected) {
+    MemberWriter member = findMember(target, rejected.segmentId());
+    if (member != null) {
+      member.handleRejected(rejected.reason());
+    }
+  }
+
+  /** Completes, repeats, abandons or starts a roll, as the metadata and target health require. */
+  void update() {
+    Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::checkProgress);
+    if (next != null && phase == Phase.PROPOSED) {
+      if (stream.getMetadata().getOpenSegmentId() == next.getSegmentId()) {
+        completeRoll(next);
+      } else {
+        if (clock.hasElapsed(RETRY_INTERVAL_NANOS, proposalNanos)) {
+          propose(next);
+        }
+        return;
+      }
+    }
+    List<Member> ensemble = stream.broker().targets().getPreferredEnsemble();
+    if (next != null && !next.isHealthyOn(ensemble)) {
+      next.close();
+      next = null;
+      advanceCommitIndex();
+    }
+    if (next == null
+        && !ensemble.isEmpty()
+        && (current == null || !current.isHealthyOn(ensemble))
+        && clock.hasElapsed(RETRY_INTERVAL_NANOS, rollStartNanos)) {
+      startRoll(ensemble);
+    }
+  }
+
+  void close() {
+    Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::close);
+  }
+
+  private void startRoll(List<Member> ensemble) {
+    next = new SegmentWriter(stream, proposer.allocateSegmentId(), ensemble);
+    phase = Phase.COPYING;
+    copyEndIndex = log.getLastIndex();
+    rollStartNanos = clock.getTimeNanos();
+    next.sendEntries();
+  }
+
+  private void advanceCommitIndex() {
+    long quorumIndex = current == null ? log.getCommitIndex() : current.getQuorumIndex();
+    if (next != null) {
+      long nextQuorumIndex = next.getQuorumIndex();
+      if (phase == Phase.COPYING && nextQuorumIndex >= copyEndIndex) {
+        phase = Phase.JOINT;
+      }
+      if (phase == Phase.JOINT && nextQuorumIndex >= log.getCommitIndex()) {
+        phase = Phase.PROPOSED;
+        propose(next);
+      }
+      if (phase != Phase.COPYING) {
+        quorumIndex = Math.min(quorumIndex, nextQuorumIndex);
+      }
+    }
+    log.commit(quorumIndex);
+  }
+
+  private void propose(SegmentWriter writer) {
+    proposalNanos = clock.getTimeNanos();
+    proposer.propose(new OpenSegment(stream.getMetadata().getOpenSegmentId(), writer.getSegment()));
+  }
+
+  private void completeRoll(SegmentWriter writer) {
+    if (current != null) {
+      current.close();
+    }
+    current = writer;
+    next = null;
+    Segment segment = writer.getSegment();
+    LOG.info(
+        "Stream {} continues in segment {}: startIndex={}, ensemble={}",
+        stream.getMetadata().name(),
+        Segment.formatId(segment.segmentId()),
+        segment.startIndex(),
+        segment.ensemble().stream().map(Member::targetId).toList());
+    advanceCommitIndex();
+  }
+
+  private @Nullable MemberWriter findMember(Target target, long segmentId) {
+    if (current != null && current.getSegmentId() == segmentId) {
+      return current.findMember(target);
+    }
+    return next != null && next.getSegmentId() == segmentId ? next.findMember(target) : null;
+  }
+}

@@ -1,0 +1,31 @@
+package io.orderbus.broker.owner;
+
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.node.ControllerClient;
+import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.message.StreamChange;
+import io.orderbus.protocol.metadata.Segment;
+
+/** Allocates an owner's segment ids, and sends its metadata changes to the controllers. */
+final class ChangeProposer {
+  private final ControllerClient controllers;
+  private final int streamId;
+  private final int epoch;
+  private int nextOrdinal;
+
+  ChangeProposer(StreamContext stream) {
+    controllers = stream.broker().controllers();
+    streamId = stream.getStreamId();
+    epoch = stream.getMetadata().epoch();
+  }
+
+  /** Returns an id above all earlier ones of the stream. */
+  long allocateSegmentId() {
+    return Segment.createId(epoch, nextOrdinal++);
+  }
+
+  /** Sends {@code change} once. The caller repeats it until the metadata shows it. */
+  void propose(StreamChange change) {
+    controllers.broadcast(new ProposeChange(streamId, epoch, change));
+  }
+}

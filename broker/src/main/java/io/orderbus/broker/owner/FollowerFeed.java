@@ -1,0 +1,65 @@
+package io.orderbus.broker.owner;
+
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.role.Availability;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.message.ReplicationMessage.Commit;
+import io.orderbus.protocol.message.ReplicationMessage.Follow;
+import io.orderbus.protocol.message.ReplicationMessage.InstallCheckpoint;
+import io.orderbus.protocol.message.ReplicationMessage.OwnerStatus;
+import io.orderbus.protocol.message.ReplicationMessage.Replicate;
+import io.orderbus.transport.Connection;
+
+/** Sends a stream's entries, commit index and availability to one follower. */
+final class FollowerFeed {
+  /** A follower that lacks more committed entries than this skips them, to be current at once. */
+  private static final int MAX_LAG_ENTRIES = 4096;
+
+  private final Connection connection;
+  private final StreamLog log;
+  private final int epoch;
+
+  private long nextIndex;
+  private long sentCommitIndex;
+
+  FollowerFeed(Connection connection, StreamLog log, Follow follow) {
+    this.connection = connection;
+    this.log = log;
+    this.epoch = follow.epoch();
+    this.nextIndex = follow.nextIndex();
+  }
+
+  void sendAvailability(Availability availability) {
+    connection.send(
+        new OwnerStatus(
+            log.getStreamId(),
+            epoch,
+            availability != Availability.UNAVAILABLE,
+            availability == Availability.AVAILABLE));
+  }
+
+  /** Sends what the follower lacks, as far as the connection takes it. */
+  void sendEntries() {
+    while (nextIndex <= log.getLastIndex() && connection.isWritable()) {
+      Entry entry = log.findEntry(nextIndex);
+      if (entry == null || log.getCommitIndex() - nextIndex > MAX_LAG_ENTRIES) {
+        sendCheckpoint();
+      } else {
+        connection.send(new Replicate(log.getStreamId(), epoch, entry));
+        nextIndex++;
+      }
+    }
+    long commitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
+    if (commitIndex > sentCommitIndex) {
+      sentCommitIndex = commitIndex;
+      connection.send(new Commit(log.getStreamId(), epoch, commitIndex));
+    }
+  }
+
+  private void sendCheckpoint() {
+    Entry checkpoint = log.createCheckpoint();
+    connection.send(new InstallCheckpoint(log.getStreamId(), epoch, checkpoint));
+    nextIndex = checkpoint.getIndex() + 1;
+    checkpoint.bytes().release();
+  }
+}

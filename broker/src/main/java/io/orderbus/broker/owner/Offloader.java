@@ -1,0 +1,139 @@
+package io.orderbus.broker.owner;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.orderbus.broker.read.LogCursor;
+import io.orderbus.broker.role.Permits;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.TickClock;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Cancellable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Uploads the committed entries between each two checkpoints as one object, and advances the
+ * watermark over the objects that are stored. It holds one of the broker's upload permits for each
+ * object in memory, so a backlog stays on the targets.
+ */
+final class Offloader {
+  private static final class Upload {
+    final LogPosition end;
+    Cancellable operation = Cancellable.NONE;
+    boolean stored;
+
+    Upload(LogPosition end) {
+      this.end = end;
+    }
+  }
+
+  private static final int MAX_UPLOAD_COUNT = 16;
+  private static final int CHUNK_BYTES = 128 << 10;
+  private static final long PROPOSAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final StreamContext stream;
+  private final ChangeProposer proposer;
+  private final Permits permits;
+  private final ByteBufAllocator allocator;
+  private final LogCursor cursor;
+  private final Runnable onPermitAcquired = this::startObject;
+
+  /** The objects after {@code storedEnd} in log order, without the one being built. */
+  private final Deque<Upload> uploads = new ArrayDeque<>();
+
+  /** The object being built, in pooled chunks: one large buffer would stall on page faults. */
+  private final List<ByteBuf> chunks = new ArrayList<>();
+
+  private boolean building;
+  private LogPosition objectStart;
+  private LogPosition storedEnd;
+  private long proposalNanos;
+
+  Offloader(StreamContext stream, ChangeProposer proposer) {
+    this.stream = stream;
+    this.proposer = proposer;
+    this.permits = stream.broker().uploadPermits();
+    this.allocator = stream.broker().eventLoop().getAllocator();
+    StreamMetadata metadata = stream.getMetadata();
+    storedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
+    objectStart = storedEnd;
+    cursor = stream.reader().openCursor(objectStart, this::addEntry);
+  }
+
+  void update() {
+    requestObject();
+    TickClock clock = stream.broker().clock();
+    if (storedEnd.index() - 1 > stream.getMetadata().offloadedIndex()
+        && clock.hasElapsed(PROPOSAL_INTERVAL_NANOS, proposalNanos)) {
+      proposalNanos = clock.getTimeNanos();
+      proposer.propose(new AdvanceWatermark(storedEnd.index() - 1, storedEnd.offset()));
+    }
+  }
+
+  void close() {
+    permits.cancel(onPermitAcquired);
+    cursor.cancel();
+    chunks.forEach(ByteBuf::release);
+    uploads.forEach(upload -> upload.operation.cancel());
+    long runningCount = uploads.stream().filter(upload -> !upload.stored).count();
+    permits.release((int) runningCount + (building ? 1 : 0));
+  }
+
+  private void requestObject() {
+    if (!building
+        && uploads.size() < MAX_UPLOAD_COUNT
+        && stream.log().getCheckpointIndex() >= objectStart.index()) {
+      permits.acquire(onPermitAcquired);
+    }
+  }
+
+  private void startObject() {
+    building = true;
+    cursor.resumeLater();
+  }
+
+  private boolean addEntry(Entry entry) {
+    int length = entry.getLength();
+    if (chunks.isEmpty() || chunks.getLast().writableBytes() < length) {
+      chunks.add(allocator.buffer(Math.max(length, CHUNK_BYTES)));
+    }
+    chunks.getLast().writeBytes(entry.bytes(), entry.bytes().readerIndex(), length);
+    if (entry.getType() != EntryType.CHECKPOINT) {
+      return true;
+    }
+    uploadObject(entry.getNextPosition());
+    return false;
+  }
+
+  private void uploadObject(LogPosition end) {
+    ByteBuf entries = Unpooled.wrappedBuffer(chunks.toArray(ByteBuf[]::new));
+    chunks.clear();
+    building = false;
+    Upload upload = new Upload(end);
+    uploads.add(upload);
+    upload.operation =
+        stream
+            .broker()
+            .archive()
+            .upload(stream.getStreamId(), objectStart, end, entries, () -> handleStored(upload));
+    objectStart = end;
+    requestObject();
+  }
+
+  private void handleStored(Upload upload) {
+    upload.stored = true;
+    while (!uploads.isEmpty() && uploads.getFirst().stored) {
+      storedEnd = uploads.removeFirst().end;
+    }
+    permits.release(1);
+    requestObject();
+  }
+}

@@ -1,0 +1,175 @@
+package io.orderbus.broker.owner;
+
+import io.orderbus.broker.role.Availability;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.StreamRole;
+import io.orderbus.broker.target.Target;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.message.Command.StreamCommand;
+import io.orderbus.protocol.message.ReplicationMessage.Follow;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.transport.Connection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The owner of a stream for one epoch. It recovers the tail, commits a segment of its own to the
+ * chain, and then serves until the metadata shows a newer epoch.
+ */
+public final class Owner implements StreamRole {
+  /** The parts that exist once the takeover is complete. */
+  private record Serving(
+      Sequencer sequencer, CommandExecutor commands, Offloader offloader) {}
+
+  private final StreamContext stream;
+  private final int epoch;
+  private final ChangeProposer proposer;
+  private final ChainWriter chain;
+  private final Map<Connection, FollowerFeed> feeds = new LinkedHashMap<>();
+
+  private @Nullable TailRecovery recovery;
+  private @Nullable Serving serving;
+  private Availability availability = Availability.UNAVAILABLE;
+
+  /** Prepares the takeover of the metadata's epoch, which starts at the first {@link #update}. */
+  public Owner(StreamContext stream) {
+    this.stream = stream;
+    this.epoch = stream.getMetadata().epoch();
+    this.proposer = new ChangeProposer(stream);
+    this.chain = new ChainWriter(stream, proposer);
+    this.recovery =
+        stream
+            .getMetadata()
+            .findOpenSegment()
+            .map(segment -> new TailRecovery(stream, segment, this::handleRecovered))
+            .orElse(null);
+  }
+
+  public int getStreamId() {
+    return stream.getStreamId();
+  }
+
+  public boolean canCommit() {
+    return availability != Availability.UNAVAILABLE;
+  }
+
+  @Override
+  public boolean append(BatchReader batch) {
+    return serving != null
+        && availability == Availability.AVAILABLE
+        && serving.sequencer.append(batch);
+  }
+
+  @Override
+  public void execute(StreamCommand command, Consumer<Result> callback) {
+    if (serving != null && canCommit()) {
+      serving.commands.execute(command, callback);
+    } else {
+      callback.accept(
+          Failure.createUnavailable(
+              "the owner of stream %s %s"
+                  .formatted(
+                      stream.getMetadata().name(),
+                      serving == null ? "is taking over" : "reaches no two storage zones")));
+    }
+  }
+
+  @Override
+  public void update() {
+    if (recovery != null) {
+      recovery.update();
+      return;
+    }
+    chain.update();
+    if (serving == null && chain.isTakeoverComplete()) {
+      Sequencer sequencer = new Sequencer(stream, this::sendEntries);
+      serving =
+          new Serving(sequencer, new CommandExecutor(stream, sequencer), new Offloader(stream, proposer));
+    }
+    if (serving != null) {
+      serving.sequencer.update();
+      serving.offloader.update();
+      publishCommit();
+    }
+    setAvailability(chain.getAvailability());
+  }
+
+  /** Sends to each target and follower what it lacks. */
+  public void sendEntries() {
+    chain.sendEntries();
+    sendToFollowers();
+  }
+
+  public void handleSynced(Target target, Synced synced) {
+    long commitIndex = stream.log().getCommitIndex();
+    chain.handleSynced(target, synced);
+    if (stream.log().getCommitIndex() > commitIndex) {
+      publishCommit();
+    }
+  }
+
+  public void handleStoreRejected(Target target, StoreRejected rejected) {
+    chain.handleRejected(target, rejected);
+    update();
+  }
+
+  public void addFollower(Connection connection, Follow follow) {
+    if (follow.epoch() == epoch) {
+      FollowerFeed feed = new FollowerFeed(connection, stream.log(), follow);
+      feeds.put(connection, feed);
+      sendToFollowers();
+      feed.sendAvailability(availability);
+    }
+  }
+
+  public void removeFollower(Connection connection) {
+    feeds.remove(connection);
+  }
+
+  @Override
+  public void close() {
+    setAvailability(Availability.UNAVAILABLE);
+    if (recovery != null) {
+      recovery.cancel();
+    }
+    if (serving != null) {
+      serving.sequencer.close();
+      serving.commands.close();
+      serving.offloader.close();
+    }
+    chain.close();
+    stream.log().discardUncommitted();
+  }
+
+  private void handleRecovered() {
+    recovery = null;
+    update();
+  }
+
+  private void publishCommit() {
+    sendToFollowers();
+    if (serving != null) {
+      serving.sequencer.handleCommit();
+    }
+  }
+
+  /** Sends nothing during the takeover, in which a failed attempt can still discard entries. */
+  private void sendToFollowers() {
+    if (serving != null) {
+      feeds.values().forEach(FollowerFeed::sendEntries);
+    }
+  }
+
+  private void setAvailability(Availability newAvailability) {
+    if (availability != newAvailability) {
+      availability = newAvailability;
+      feeds.values().forEach(feed -> feed.sendAvailability(newAvailability));
+      stream.listener().handleAvailabilityChange(newAvailability);
+    }
+  }
+}

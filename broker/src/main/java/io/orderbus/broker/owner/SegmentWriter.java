@@ -1,0 +1,90 @@
+package io.orderbus.broker.owner;
+
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.target.Target;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.Segment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one segment, from its header on, to all members of its ensemble. */
+final class SegmentWriter {
+  private final Segment segment;
+  private final Entry header;
+  private final MemberWriter[] members;
+
+  /** Starts a segment after the log's commit index. */
+  SegmentWriter(StreamContext stream, long segmentId, List<Member> ensemble) {
+    StreamLog log = stream.log();
+    segment = new Segment(segmentId, log.getCommitIndex() + 1, log.getCommitOffset(), ensemble);
+    header = log.createCheckpoint();
+    members =
+        ensemble.stream()
+            .map(member -> new MemberWriter(stream, segment, member, header))
+            .toArray(MemberWriter[]::new);
+  }
+
+  Segment getSegment() {
+    return segment;
+  }
+
+  long getSegmentId() {
+    return segment.segmentId();
+  }
+
+  @Nullable MemberWriter findMember(Target target) {
+    for (MemberWriter member : members) {
+      if (member.getTarget() == target) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  /** Returns the highest index that two members have synced: the second highest of them all. */
+  long getQuorumIndex() {
+    long highest = Long.MIN_VALUE;
+    long secondHighest = Long.MIN_VALUE;
+    for (MemberWriter member : members) {
+      secondHighest = Math.max(secondHighest, Math.min(highest, member.getSyncedIndex()));
+      highest = Math.max(highest, member.getSyncedIndex());
+    }
+    return secondHighest;
+  }
+
+  boolean hasQuorum() {
+    return countMembers(MemberWriter::isWorking) >= Segment.QUORUM;
+  }
+
+  boolean hasSpace() {
+    return countMembers(member -> member.isWorking() && !member.getTarget().isFull())
+        >= Segment.QUORUM;
+  }
+
+  /** Returns whether this segment is on {@code ensemble}, and every member can still store it. */
+  boolean isHealthyOn(List<Member> ensemble) {
+    return segment.ensemble().equals(ensemble) && countMembers(MemberWriter::hasFailed) == 0;
+  }
+
+  void sendEntries() {
+    for (MemberWriter member : members) {
+      member.sendEntries();
+    }
+  }
+
+  void checkProgress() {
+    Arrays.stream(members).forEach(MemberWriter::checkProgress);
+  }
+
+  void close() {
+    header.bytes().release();
+  }
+
+  private long countMembers(Predicate<MemberWriter> predicate) {
+    return Arrays.stream(members).filter(predicate).count();
+  }
+}

@@ -1,0 +1,230 @@
+package io.orderbus.broker.owner;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.orderbus.broker.log.Producer;
+import io.orderbus.broker.log.ProducerTable;
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.log.TailCache;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.TickClock;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.Checkpoint;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.transport.DeferredTask;
+import io.orderbus.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Orders a stream: turns batches and producer changes into entries at the end of the log. All
+ * batches that arrive in one event loop iteration share an entry.
+ */
+final class Sequencer {
+  private record Waiter(long index, Runnable onCommitted) {}
+
+  private static final int TARGET_ENTRY_BYTES = 256 << 10;
+
+  // Checkpoints bound what a takeover reads, and each one ends an offloaded object.
+  private static final int CHECKPOINT_INTERVAL_BYTES = 4 << 20;
+  private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  // Limits on the uncommitted bytes of all streams of the broker. Between the two, each producer
+  // gets the same small share.
+  private static final long SOFT_LIMIT_BYTES = 48 << 20;
+  private static final long HARD_LIMIT_BYTES = 64 << 20;
+  private static final long FAIR_SHARE_BYTES = 64 << 10;
+
+  private static final int MAX_WAITER_COUNT = 4096;
+
+  private final StreamLog log;
+  private final EventLoop eventLoop;
+  private final TailCache cache;
+  private final TickClock clock;
+  private final Runnable onAppended;
+  private final DeferredTask flushTask;
+  private final Deque<Waiter> waiters = new ArrayDeque<>();
+
+  /** The producer table after all entries and pending batches, committed or not. */
+  private final ProducerTable producers;
+
+  private @Nullable ByteBuf pendingBatches;
+  private int pendingRecordCount;
+  private long endOffset;
+  private long timestampMicros;
+  private long checkpointIndex;
+  private long checkpointNanos;
+  private long bytesSinceCheckpoint;
+  private boolean closed;
+
+  /**
+   * Continues a log in which every entry is committed.
+   *
+   * @param onAppended runs at the end of each iteration that added entries
+   */
+  Sequencer(StreamContext stream, Runnable onAppended) {
+    this.log = stream.log();
+    this.eventLoop = stream.broker().eventLoop();
+    this.cache = stream.broker().cache();
+    this.clock = stream.broker().clock();
+    this.onAppended = onAppended;
+    this.flushTask = new DeferredTask(eventLoop, this::flush);
+    if (log.getCommitIndex() != log.getLastIndex()) {
+      throw new InvariantViolationError(
+          "takeover ended with commitIndex=%d below lastIndex=%d: streamId=%d"
+              .formatted(log.getCommitIndex(), log.getLastIndex(), log.getStreamId()));
+    }
+    producers = new ProducerTable(log.getProducers().toCheckpoint());
+    endOffset = log.getCommitOffset();
+    timestampMicros = log.getCommitTimestampMicros();
+    checkpointIndex = Math.max(log.getCheckpointIndex(), stream.getMetadata().offloadedIndex());
+    // This keeps the distance between checkpoints bounded, however often the owner changes.
+    appendCheckpoint();
+  }
+
+  /** Returns the producer table after everything that was ordered, committed or not. */
+  ProducerTable getProducers() {
+    return producers;
+  }
+
+  /** Returns the position of the next control entry. */
+  LogPosition getNextPosition() {
+    sealBatches();
+    return new LogPosition(log.getLastIndex() + 1, endOffset);
+  }
+
+  /**
+   * Orders the current batch if it has its epoch's next sequence, and otherwise ignores it. Returns
+   * false if it was next, and the broker is overloaded.
+   */
+  boolean append(BatchReader batch) {
+    Producer producer = producers.findOpen(batch.getProducerEpoch());
+    if (producer == null || batch.getBaseSequence() != producer.getLastSequence() + 1) {
+      return true;
+    }
+    if (cache.getUncommittedBytes() > SOFT_LIMIT_BYTES && !isWithinFairShare(producer, batch)) {
+      return false;
+    }
+    if (pendingBatches == null) {
+      pendingBatches = eventLoop.getAllocator().buffer(Math.max(batch.getLength(), 16 << 10));
+      flushTask.request();
+    }
+    batch.copyBatchTo(pendingBatches);
+    producer.applyBatch(batch, endOffset);
+    endOffset += batch.getRecordCount();
+    pendingRecordCount += batch.getRecordCount();
+    if (pendingBatches.readableBytes() >= TARGET_ENTRY_BYTES) {
+      sealBatches();
+    }
+    return true;
+  }
+
+  /** Appends the entry that opens or closes a producer. */
+  void appendProducerState(ProducerState state) {
+    sealBatches();
+    producers.put(state);
+    appendEntry(
+        state.open() ? EntryType.PRODUCER_OPENED : EntryType.PRODUCER_CLOSED,
+        0,
+        ProducerState.CODEC.encode(state));
+  }
+
+  boolean hasBarrierCapacity() {
+    return waiters.size() < MAX_WAITER_COUNT;
+  }
+
+  /**
+   * Runs {@code onCommitted} once an entry that is appended after this call has committed. Then all
+   * that was ordered before is committed, and no newer owner had committed anything at the call.
+   */
+  void awaitBarrier(Runnable onCommitted) {
+    waiters.add(new Waiter(log.getLastIndex() + 1, onCommitted));
+    flushTask.request();
+  }
+
+  void handleCommit() {
+    while (!waiters.isEmpty() && waiters.getFirst().index <= log.getCommitIndex()) {
+      waiters.removeFirst().onCommitted.run();
+    }
+  }
+
+  void update() {
+    if (clock.hasElapsed(CHECKPOINT_INTERVAL_NANOS, checkpointNanos)) {
+      sealBatches();
+      appendCheckpoint();
+    }
+  }
+
+  void close() {
+    closed = true;
+    if (pendingBatches != null) {
+      pendingBatches.release();
+      pendingBatches = null;
+    }
+  }
+
+  private boolean isWithinFairShare(Producer producer, BatchReader batch) {
+    Producer committed = log.getProducers().findOpen(batch.getProducerEpoch());
+    long uncommittedRecords =
+        committed == null ? 0 : producer.getLastSequence() - committed.getLastSequence();
+    return cache.getUncommittedBytes() < HARD_LIMIT_BYTES
+        && uncommittedRecords * batch.getLength() / batch.getRecordCount() < FAIR_SHARE_BYTES;
+  }
+
+  private void flush() {
+    if (closed) {
+      return;
+    }
+    sealBatches();
+    if (!waiters.isEmpty() && waiters.getLast().index > log.getLastIndex()) {
+      appendEntry(EntryType.BARRIER, 0, Unpooled.EMPTY_BUFFER);
+    }
+    onAppended.run();
+  }
+
+  private void sealBatches() {
+    ByteBuf batches = pendingBatches;
+    if (batches != null) {
+      int recordCount = pendingRecordCount;
+      pendingBatches = null;
+      pendingRecordCount = 0;
+      appendEntry(EntryType.DATA, recordCount, batches);
+      batches.release();
+    }
+  }
+
+  /** Appends a checkpoint, unless the last entry is one. No batch may be pending. */
+  private void appendCheckpoint() {
+    checkpointNanos = clock.getTimeNanos();
+    if (log.getLastIndex() > checkpointIndex) {
+      appendEntry(EntryType.CHECKPOINT, 0, Checkpoint.CODEC.encode(producers.toCheckpoint()));
+      checkpointIndex = log.getLastIndex();
+      bytesSinceCheckpoint = 0;
+    }
+  }
+
+  private void appendEntry(EntryType type, int recordCount, ByteBuf body) {
+    timestampMicros = Math.max(timestampMicros, eventLoop.getWallTimeMicros());
+    Entry entry =
+        Entry.create(
+            eventLoop.getAllocator(),
+            type,
+            log.getLastIndex() + 1,
+            endOffset - recordCount,
+            recordCount,
+            timestampMicros,
+            body);
+    log.append(entry);
+    bytesSinceCheckpoint += entry.getLength();
+    if (type != EntryType.CHECKPOINT && bytesSinceCheckpoint >= CHECKPOINT_INTERVAL_BYTES) {
+      appendCheckpoint();
+    }
+    flushTask.request();
+  }
+}

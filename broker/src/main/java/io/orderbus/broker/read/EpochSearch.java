@@ -1,0 +1,61 @@
+package io.orderbus.broker.read;
+
+import io.orderbus.broker.log.Producer;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EpochSummary;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.transport.Cancellable;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds what a producer epoch wrote. The producer table lists only recent epochs, and the entry that
+ * opened each of them lists the ones before it.
+ */
+public final class EpochSearch implements Cancellable {
+  private final LogReader reader;
+  private final long producerEpoch;
+  private final Consumer<Optional<EpochSummary>> callback;
+  private Cancellable cursor = Cancellable.NONE;
+
+  public EpochSearch(
+      LogReader reader, long producerEpoch, Consumer<Optional<EpochSummary>> callback) {
+    this.reader = reader;
+    this.producerEpoch = producerEpoch;
+    this.callback = callback;
+  }
+
+  /** Searches the history of {@code producer}. The callback may run within this call. */
+  public void start(@Nullable Producer producer) {
+    search(producer == null ? List.of() : producer.getEpochs());
+  }
+
+  @Override
+  public void cancel() {
+    cursor.cancel();
+  }
+
+  private void search(List<EpochSummary> epochs) {
+    if (epochs.isEmpty() || epochs.getLast().producerEpoch() <= producerEpoch) {
+      callback.accept(
+          epochs.stream().filter(epoch -> epoch.producerEpoch() == producerEpoch).findFirst());
+      return;
+    }
+    EpochSummary oldest = epochs.getLast();
+    LogCursor opened =
+        reader.openCursor(new LogPosition(oldest.producerEpoch(), oldest.openOffset()), this::visit);
+    cursor = opened;
+    // One hop per task: a long history must not overflow the stack or block the event loop.
+    opened.resumeLater();
+  }
+
+  private boolean visit(Entry openEntry) {
+    List<EpochSummary> epochs = ProducerState.CODEC.decode(openEntry.getBody()).epochs();
+    cursor.cancel();
+    search(epochs.subList(1, epochs.size()));
+    return false;
+  }
+}

@@ -1,0 +1,138 @@
+package io.orderbus.broker.read;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.target.Target;
+import io.orderbus.broker.target.TargetPool;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.Command.ReadEntries;
+import io.orderbus.protocol.message.Result.EntriesRead;
+import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.util.Iterator;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/** Opens cursors on one stream, and fetches the committed entries that are not in memory. */
+public final class LogReader {
+  private static final int FETCH_BYTES = 256 << 10;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final StreamLog log;
+  private final Supplier<StreamMetadata> metadata;
+  private final EventLoop eventLoop;
+  private final TargetPool targets;
+  private final Archive archive;
+  private final BackgroundQueue backgroundQueue;
+
+  /**
+   * Creates the reader of {@code log}.
+   *
+   * @param metadata must have the chain of every epoch from which {@code log} has learned a commit.
+   *     In an older chain, the open segment can hold entries that a takeover has since discarded.
+   */
+  public LogReader(
+      StreamLog log,
+      Supplier<StreamMetadata> metadata,
+      EventLoop eventLoop,
+      TargetPool targets,
+      Archive archive,
+      BackgroundQueue backgroundQueue) {
+    this.log = log;
+    this.metadata = metadata;
+    this.eventLoop = eventLoop;
+    this.targets = targets;
+    this.archive = archive;
+    this.backgroundQueue = backgroundQueue;
+  }
+
+  /** Returns a paused cursor at {@code position}. */
+  public LogCursor openCursor(LogPosition position, LogCursor.Visitor visitor) {
+    return new LogCursor(log, this, backgroundQueue, position, visitor);
+  }
+
+  /**
+   * Raises {@code offset} to the start of the fastest tier (cache, targets, object store) that holds
+   * the record before {@code endOffset}.
+   */
+  long clampToTier(long offset, long endOffset) {
+    long cachedOffset = log.getFirstCachedOffset();
+    long offloadedOffset = metadata.get().offloadedOffset();
+    long tierOffset =
+        cachedOffset < endOffset ? cachedOffset : offloadedOffset < endOffset ? offloadedOffset : 0;
+    return Math.max(offset, tierOffset);
+  }
+
+  /**
+   * Fetches entries from the committed {@code position} on, retrying until it succeeds. {@code
+   * onEntries} runs in a later task, and releases the buffer.
+   */
+  Cancellable fetch(LogPosition position, Consumer<ByteBuf> onEntries) {
+    Fetch fetch = new Fetch(position, onEntries);
+    fetch.start();
+    return fetch;
+  }
+
+  private final class Fetch implements Cancellable {
+    private final LogPosition position;
+    private final Consumer<ByteBuf> onEntries;
+    private Cancellable pending = Cancellable.NONE;
+
+    Fetch(LogPosition position, Consumer<ByteBuf> onEntries) {
+      this.position = position;
+      this.onEntries = onEntries;
+    }
+
+    @Override
+    public void cancel() {
+      pending.cancel();
+    }
+
+    void start() {
+      StreamMetadata stream = metadata.get();
+      if (position.isWithin(stream.offloadedIndex(), stream.offloadedOffset())) {
+        pending = archive.read(stream.streamId(), position, FETCH_BYTES, this::complete);
+        return;
+      }
+      long lastIndex = log.getCommitIndex();
+      for (Segment segment : stream.chain().reversed()) {
+        if (!position.isWithin(segment.startIndex() - 1, segment.startOffset())) {
+          readFromNext(
+              targets.sortForReading(segment.ensemble()).iterator(),
+              new ReadEntries(
+                  stream.streamId(), segment.segmentId(), position, lastIndex, FETCH_BYTES, false));
+          return;
+        }
+        lastIndex = Math.min(lastIndex, segment.startIndex() - 1);
+      }
+      throw new InvariantViolationError("no segment or object holds %s: %s".formatted(position, stream));
+    }
+
+    private void readFromNext(Iterator<Target> sources, ReadEntries request) {
+      if (!sources.hasNext()) {
+        // The entries may have been trimmed or moved, which newer metadata will show.
+        pending = eventLoop.schedule(RETRY_DELAY_NANOS, this::start);
+        return;
+      }
+      pending =
+          SegmentReader.read(
+              sources.next(),
+              request,
+              result -> {
+                if (result instanceof EntriesRead(ByteBuf entries)) {
+                  complete(entries);
+                } else {
+                  readFromNext(sources, request);
+                }
+              });
+    }
+
+    private void complete(ByteBuf entries) {
+      onEntries.accept(eventLoop.getAllocator().buffer(entries.readableBytes()).writeBytes(entries));
+    }
+  }
+}

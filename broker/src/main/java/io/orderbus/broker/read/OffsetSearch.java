@@ -1,0 +1,100 @@
+package io.orderbus.broker.read;
+
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.log.EpochSummary;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.transport.Cancellable;
+import java.util.function.LongConsumer;
+
+/**
+ * Finds the offset of a committed write. A producer's sequences increase with the offset, so this is
+ * a binary search. It gallops back from the epoch's last record, since writes whose acknowledgement
+ * was lost are near it.
+ */
+public final class OffsetSearch implements Cancellable {
+  /** A range of at most this many records is scanned instead of divided. */
+  private static final long SCAN_RECORDS = 1024;
+
+  private final LogReader reader;
+  private final long producerEpoch;
+  private final long sequence;
+  private final LongConsumer callback;
+  private final BatchReader batchReader = new BatchReader();
+
+  // The write's offset is at least lowOffset and below highOffset.
+  private long lowOffset;
+  private long highOffset;
+  private long probeOffset;
+  private long stepRecords = SCAN_RECORDS;
+  private Cancellable cursor = Cancellable.NONE;
+
+  /** Prepares a search for {@code sequence}, which {@code epoch} must have committed. */
+  public OffsetSearch(LogReader reader, EpochSummary epoch, long sequence, LongConsumer callback) {
+    this.reader = reader;
+    this.producerEpoch = epoch.producerEpoch();
+    this.sequence = sequence;
+    this.callback = callback;
+    this.lowOffset = epoch.openOffset() + (sequence - epoch.firstSequence());
+    this.highOffset = epoch.endOffset() - (epoch.lastSequence() - sequence);
+  }
+
+  /** Starts the search. The callback may run within this call. */
+  public void start() {
+    if (lowOffset >= highOffset) {
+      throw new InvariantViolationError(
+          "the log lacks sequence=%d of producerEpoch=%d".formatted(sequence, producerEpoch));
+    }
+    long rangeRecords = highOffset - lowOffset;
+    long offset =
+        rangeRecords <= SCAN_RECORDS ? lowOffset : highOffset - Math.min(stepRecords, rangeRecords / 2);
+    stepRecords = Math.min(2 * stepRecords, rangeRecords);
+    probeOffset = reader.clampToTier(offset, highOffset);
+    LogCursor opened = reader.openCursor(LogPosition.atOffset(probeOffset), this::visit);
+    cursor = opened;
+    opened.resume();
+  }
+
+  @Override
+  public void cancel() {
+    cursor.cancel();
+  }
+
+  private boolean visit(Entry entry) {
+    if (entry.getType() != EntryType.DATA) {
+      return true;
+    }
+    BatchReader batch = batchReader.reset(entry.getBody());
+    for (long offset = entry.getBaseOffset(); batch.nextBatch(); offset += batch.getRecordCount()) {
+      if (batch.getProducerEpoch() != producerEpoch) {
+        continue;
+      }
+      if (batch.getBaseSequence() > sequence) {
+        return narrowRange(lowOffset, probeOffset);
+      }
+      if (batch.getLastSequence() >= sequence) {
+        long writeOffset = offset + (sequence - batch.getBaseSequence());
+        cursor.cancel();
+        callback.accept(writeOffset);
+        return false;
+      }
+      lowOffset = Math.max(lowOffset, entry.getEndOffset());
+    }
+    if (entry.getEndOffset() >= highOffset) {
+      return narrowRange(lowOffset, probeOffset);
+    }
+    boolean isTooEarly = lowOffset > probeOffset && highOffset - lowOffset > SCAN_RECORDS;
+    return !isTooEarly || narrowRange(lowOffset, highOffset);
+  }
+
+  /** Continues in the given range with a new cursor. Returns false, for the old one. */
+  private boolean narrowRange(long newLowOffset, long newHighOffset) {
+    cursor.cancel();
+    lowOffset = newLowOffset;
+    highOffset = newHighOffset;
+    start();
+    return false;
+  }
+}

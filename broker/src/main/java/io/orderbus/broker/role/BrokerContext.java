@@ -1,0 +1,24 @@
+package io.orderbus.broker.role;
+
+import io.orderbus.broker.log.TailCache;
+import io.orderbus.broker.read.BackgroundQueue;
+import io.orderbus.broker.target.TargetPool;
+import io.orderbus.node.ControllerClient;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.transport.EventLoop;
+
+/** The services that all streams of a broker share. */
+public record BrokerContext(
+    NodeConfig config,
+    NodeInfo self,
+    EventLoop eventLoop,
+    ClusterMetadata metadata,
+    ControllerClient controllers,
+    TargetPool targets,
+    Archive archive,
+    TailCache cache,
+    BackgroundQueue backgroundQueue,
+    TickClock clock,
+    Permits uploadPermits) {}

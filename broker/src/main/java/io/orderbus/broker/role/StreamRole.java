@@ -1,0 +1,32 @@
+package io.orderbus.broker.role;
+
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.message.Command.StreamCommand;
+import io.orderbus.protocol.message.Result;
+import java.util.function.Consumer;
+
+/** A broker's part in one epoch of one stream. A new epoch gets a new instance. */
+public interface StreamRole {
+  /** Receives the events of a role that concern the stream's clients. */
+  interface Listener {
+    void handleAvailabilityChange(Availability availability);
+
+    /** The owner dropped a batch of {@code producerEpoch} that was forwarded to it. */
+    void handleAppendRefused(long producerEpoch);
+  }
+
+  /**
+   * Orders or forwards the current, verified batch of {@code batch}. Returns false if it was dropped
+   * for lack of capacity.
+   */
+  boolean append(BatchReader batch);
+
+  /** Executes or forwards {@code command}. Calls {@code callback} at most once. */
+  void execute(StreamCommand command, Consumer<Result> callback);
+
+  /** Re-evaluates timers, metadata and target health. Called at each tick, and when those change. */
+  void update();
+
+  /** Stops all activity, and discards the log's uncommitted entries. */
+  void close();
+}

@@ -1,0 +1,27 @@
+package io.orderbus.broker.role;
+
+
+/**
+ * Time that advances only while the event loop runs, in steps of one tick. Timeouts that blame
+ * another node use it, so that a broker that was itself paused suspects nobody.
+ */
+public final class TickClock {
+  private final long tickNanos;
+  private long timeNanos;
+
+  public TickClock(long tickNanos) {
+    this.tickNanos = tickNanos;
+  }
+
+  public void tick() {
+    timeNanos += tickNanos;
+  }
+
+  public long getTimeNanos() {
+    return timeNanos;
+  }
+
+  public boolean hasElapsed(long durationNanos, long sinceNanos) {
+    return timeNanos - sinceNanos >= durationNanos;
+  }
+}

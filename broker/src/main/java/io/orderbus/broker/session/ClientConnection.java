@@ -1,0 +1,175 @@
+package io.orderbus.broker.session;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.ClientMessage.Acks;
+import io.orderbus.protocol.message.ClientMessage.Append;
+import io.orderbus.protocol.message.ClientMessage.AttachProducer;
+import io.orderbus.protocol.message.ClientMessage.DetachProducer;
+import io.orderbus.protocol.message.ClientMessage.GrantCredit;
+import io.orderbus.protocol.message.ClientMessage.Subscribe;
+import io.orderbus.protocol.message.ClientMessage.Unsubscribe;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.DeferredTask;
+import io.orderbus.transport.EventLoop;
+import java.util.function.IntFunction;
+
+/** The producer sessions and subscriptions of one client connection. */
+public final class ClientConnection {
+  private static final int MAX_SESSION_COUNT = 16_384;
+  private static final int MAX_SUBSCRIPTION_COUNT = 4096;
+  private static final int MAX_ACKS_BYTES = 64 << 10;
+
+  private final Connection connection;
+  private final IntFunction<ServedStream> streams;
+  private final DeferredTask flushTask;
+  private final ByteBuf pendingAcks;
+  private final BatchReader batchReader = new BatchReader();
+
+  /** By stream id, then by producer epoch: a lookup per batch must not allocate a key. */
+  private final IntObjectMap<LongObjectMap<ProducerSession>> sessions = new IntObjectHashMap<>();
+
+  private final IntObjectMap<Subscription> subscriptions = new IntObjectHashMap<>();
+  private int sessionCount;
+
+  /** Serves {@code connection}. {@code streams} returns the stream for any stream id. */
+  public ClientConnection(
+      Connection connection, EventLoop eventLoop, IntFunction<ServedStream> streams) {
+    this.connection = connection;
+    this.streams = streams;
+    this.flushTask = new DeferredTask(eventLoop, this::flushAcks);
+    this.pendingAcks = eventLoop.getAllocator().buffer();
+  }
+
+  public void handleMessage(Message message) {
+    switch (message) {
+      case Append append -> appendBatches(append.batches());
+      case AttachProducer attach -> attachProducer(attach);
+      case DetachProducer detach -> detachProducer(detach.streamId(), detach.producerEpoch());
+      case Subscribe subscribe -> subscribe(subscribe);
+      case Unsubscribe unsubscribe -> unsubscribe(unsubscribe.subscriptionId());
+      case GrantCredit grant -> {
+        Subscription subscription = subscriptions.get(grant.subscriptionId());
+        if (subscription != null) {
+          subscription.addCredit(grant.creditBytes());
+        }
+      }
+      default -> throw MalformedDataException.createUnexpected(message);
+    }
+  }
+
+  public void handleWritable() {
+    subscriptions.values().forEach(Subscription::deliver);
+  }
+
+  /** Ends all sessions and subscriptions, after the connection has closed. */
+  public void handleClose() {
+    sessions.values().forEach(byEpoch -> byEpoch.values().forEach(ProducerSession::close));
+    subscriptions.values().forEach(Subscription::close);
+    pendingAcks.clear().release();
+  }
+
+  void sendAck(BatchReader batch, long baseOffset) {
+    Acks.writeAck(
+        pendingAcks,
+        batch.getStreamId(),
+        batch.getProducerEpoch(),
+        batch.getBaseSequence(),
+        batch.getRecordCount(),
+        baseOffset);
+    if (pendingAcks.readableBytes() >= MAX_ACKS_BYTES) {
+      flushAcks();
+    }
+    flushTask.request();
+  }
+
+  /** Sends {@code message} after all pending acknowledgements. */
+  void send(ClientMessage message) {
+    flushAcks();
+    connection.send(message);
+  }
+
+  void disconnect(String reason) {
+    connection.close(reason);
+  }
+
+  void removeSession(ProducerSession session) {
+    detachProducer(session.getStreamId(), session.getProducerEpoch());
+  }
+
+  private void appendBatches(ByteBuf batches) {
+    BatchReader batch = batchReader.reset(batches);
+    while (batch.nextBatch()) {
+      batch.verifyBatch();
+      LongObjectMap<ProducerSession> byEpoch = sessions.get(batch.getStreamId());
+      ProducerSession session = byEpoch == null ? null : byEpoch.get(batch.getProducerEpoch());
+      if (session != null) {
+        session.append(batch);
+      }
+    }
+  }
+
+  private void attachProducer(AttachProducer attach) {
+    detachProducer(attach.streamId(), attach.producerEpoch());
+    checkLimit("producer sessions", sessionCount, MAX_SESSION_COUNT);
+    ServedStream stream = streams.apply(attach.streamId());
+    ProducerSession session = new ProducerSession(this, stream, attach);
+    sessions
+        .computeIfAbsent(attach.streamId(), _ -> new LongObjectHashMap<>())
+        .put(attach.producerEpoch(), session);
+    sessionCount++;
+    session.update();
+    stream.getRole().update();
+  }
+
+  private void detachProducer(int streamId, long producerEpoch) {
+    LongObjectMap<ProducerSession> byEpoch = sessions.get(streamId);
+    ProducerSession session = byEpoch == null ? null : byEpoch.remove(producerEpoch);
+    if (byEpoch != null && session != null) {
+      session.close();
+      sessionCount--;
+      if (byEpoch.isEmpty()) {
+        sessions.remove(streamId);
+      }
+    }
+  }
+
+  private void subscribe(Subscribe subscribe) {
+    unsubscribe(subscribe.subscriptionId());
+    checkLimit("subscriptions", subscriptions.size(), MAX_SUBSCRIPTION_COUNT);
+    ServedStream stream = streams.apply(subscribe.streamId());
+    Subscription subscription = new Subscription(connection, stream, subscribe);
+    subscriptions.put(subscribe.subscriptionId(), subscription);
+    subscription.sendStatus();
+    subscription.deliver();
+    stream.getRole().update();
+  }
+
+  private void unsubscribe(int subscriptionId) {
+    Subscription subscription = subscriptions.remove(subscriptionId);
+    if (subscription != null) {
+      subscription.close();
+    }
+  }
+
+  private void flushAcks() {
+    if (pendingAcks.isReadable()) {
+      connection.send(new Acks(pendingAcks));
+      pendingAcks.clear();
+    }
+  }
+
+  private static void checkLimit(String description, int count, int limit) {
+    if (count >= limit) {
+      throw new MalformedDataException(
+          "a connection may have at most %d %s".formatted(limit, description));
+    }
+  }
+}

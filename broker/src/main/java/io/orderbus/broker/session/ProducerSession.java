@@ -1,0 +1,198 @@
+package io.orderbus.broker.session;
+
+import io.orderbus.broker.log.Producer;
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.read.EpochSearch;
+import io.orderbus.broker.read.LogCursor;
+import io.orderbus.broker.read.LogReader;
+import io.orderbus.broker.read.OffsetSearch;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.log.EpochSummary;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.ClientMessage.AttachProducer;
+import io.orderbus.protocol.message.ClientMessage.ProducerEnded;
+import io.orderbus.protocol.message.ClientMessage.ProducerReady;
+import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
+import io.orderbus.protocol.message.SuspendReason;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One producer epoch on one client connection. It acknowledges the epoch's batches as they commit,
+ * and searches the log for those that committed while it was not looking.
+ */
+final class ProducerSession {
+  private static final long THROTTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final ClientConnection client;
+  private final ServedStream stream;
+  private final StreamLog log;
+  private final String producerName;
+  private final long producerEpoch;
+
+  private long ackedSequence;
+
+  /** What the client was last told; null means ready. */
+  private @Nullable SuspendReason suspendReason = SuspendReason.UNAVAILABLE;
+
+  private @Nullable Cancellable throttleTimer;
+  private @Nullable Cancellable search;
+
+  ProducerSession(ClientConnection client, ServedStream stream, AttachProducer attach) {
+    this.client = client;
+    this.stream = stream;
+    this.log = stream.getContext().log();
+    this.producerName = attach.producerName();
+    this.producerEpoch = attach.producerEpoch();
+    this.ackedSequence = attach.ackedSequence();
+    stream.getClients().addSession(this);
+  }
+
+  int getStreamId() {
+    return log.getStreamId();
+  }
+
+  long getProducerEpoch() {
+    return producerEpoch;
+  }
+
+  /** Passes the current, verified batch of {@code batch} on to the owner. */
+  void append(BatchReader batch) {
+    if (suspendReason == null && !stream.getRole().append(batch)) {
+      throttle();
+    }
+  }
+
+  /** Acknowledges a committed batch of this epoch, if it is the next one. */
+  void acknowledge(BatchReader batch, long baseOffset) {
+    if (batch.getBaseSequence() == ackedSequence + 1) {
+      ackedSequence = batch.getLastSequence();
+      client.sendAck(batch, baseOffset);
+    }
+  }
+
+  /** Suspends the producer briefly after a dropped batch, so that it retransmits. */
+  void throttle() {
+    if (throttleTimer == null) {
+      EventLoop eventLoop = stream.getContext().broker().eventLoop();
+      throttleTimer =
+          eventLoop.schedule(
+              eventLoop.getRandom().nextLong(THROTTLE_NANOS, 2 * THROTTLE_NANOS),
+              () -> {
+                throttleTimer = null;
+                updateReadiness();
+              });
+      updateReadiness();
+    }
+  }
+
+  /** Brings the client up to date with the stream's availability and producer table. */
+  void update() {
+    updateReadiness();
+    // A follower can be behind the entry that opened the epoch.
+    if (search == null && log.getCommitIndex() >= producerEpoch) {
+      Producer producer = log.getProducers().findByName(producerName);
+      boolean isOpen = producer != null && producer.isOpen(producerEpoch);
+      EpochSearch epochSearch =
+          new EpochSearch(getReader(), producerEpoch, epoch -> handleEpoch(epoch, isOpen));
+      search = epochSearch;
+      epochSearch.start(producer);
+    }
+  }
+
+  void close() {
+    Stream.of(throttleTimer, search).filter(Objects::nonNull).forEach(Cancellable::cancel);
+    stream.getClients().removeSession(this);
+  }
+
+  private void updateReadiness() {
+    SuspendReason reason =
+        switch (stream.getClients().getAvailability()) {
+          case UNAVAILABLE -> SuspendReason.UNAVAILABLE;
+          case NO_SPACE -> SuspendReason.NO_SPACE;
+          case AVAILABLE -> throttleTimer == null ? null : SuspendReason.OVERLOADED;
+        };
+    if (log.getProducers().findOpen(producerEpoch) == null) {
+      reason = SuspendReason.UNAVAILABLE;
+    }
+    if (reason != suspendReason) {
+      suspendReason = reason;
+      client.send(
+          reason == null
+              ? new ProducerReady(getStreamId(), producerEpoch)
+              : new ProducerSuspended(getStreamId(), producerEpoch, reason));
+    }
+  }
+
+  private void handleEpoch(Optional<EpochSummary> found, boolean isOpen) {
+    search = null;
+    if (found.isEmpty() || ackedSequence < found.get().firstSequence() - 1) {
+      reject("the producer has no such epoch, or the sequence precedes it");
+      return;
+    }
+    EpochSummary epoch = found.get();
+    if (ackedSequence < epoch.lastSequence()) {
+      OffsetSearch offsetSearch =
+          new OffsetSearch(
+              getReader(), epoch, ackedSequence + 1, offset -> replayAcks(offset, epoch));
+      search = offsetSearch;
+      offsetSearch.start();
+    } else if (!isOpen) {
+      Producer producer = Objects.requireNonNull(log.getProducers().findByName(producerName));
+      boolean isSuperseded = producer.getProducerEpoch() != producerEpoch;
+      client.send(new ProducerEnded(getStreamId(), producerEpoch, epoch.lastSequence(), isSuperseded));
+      client.removeSession(this);
+    }
+  }
+
+  /** Acknowledges the epoch's batches from {@code offset} on, and then looks for newer ones. */
+  private void replayAcks(long offset, EpochSummary epoch) {
+    BatchReader batch = new BatchReader();
+    LogCursor.Visitor visitor =
+        entry -> {
+          if (entry.getType() == EntryType.DATA) {
+            batch.reset(entry.getBody());
+            for (long base = entry.getBaseOffset(); batch.nextBatch(); base += batch.getRecordCount()) {
+              if (batch.getProducerEpoch() == producerEpoch) {
+                acknowledge(batch, base);
+              }
+            }
+          }
+          if (entry.getEndOffset() < epoch.endOffset()) {
+            return true;
+          }
+          finishReplay(epoch);
+          return false;
+        };
+    LogCursor cursor = getReader().openCursor(LogPosition.atOffset(offset), visitor);
+    search = cursor;
+    cursor.resume();
+  }
+
+  private void finishReplay(EpochSummary epoch) {
+    Objects.requireNonNull(search).cancel();
+    search = null;
+    if (ackedSequence < epoch.lastSequence()) {
+      reject("the sequence is not the last of a batch");
+    } else {
+      update();
+    }
+  }
+
+  private void reject(String cause) {
+    client.removeSession(this);
+    client.disconnect(
+        "cannot attach producer %s with producerEpoch=%d, ackedSequence=%d: %s"
+            .formatted(producerName, producerEpoch, ackedSequence, cause));
+  }
+
+  private LogReader getReader() {
+    return stream.getContext().reader();
+  }
+}

@@ -1,0 +1,87 @@
+package io.orderbus.broker.session;
+
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.role.Availability;
+import io.orderbus.broker.role.StreamRole;
+import io.orderbus.protocol.log.BatchReader;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Passes one stream's commits and availability to its producer sessions and subscriptions. */
+public final class StreamClients implements StreamLog.Listener, StreamRole.Listener {
+  // The lists are copied on write, since a session can end while it handles an event.
+  private final LongObjectMap<List<ProducerSession>> sessionsByEpoch = new LongObjectHashMap<>();
+  private final List<Subscription> subscriptions = new ArrayList<>();
+  private Availability availability = Availability.UNAVAILABLE;
+
+  public boolean isEmpty() {
+    return sessionsByEpoch.isEmpty() && subscriptions.isEmpty();
+  }
+
+  @Override
+  public void handleCommittedBatch(BatchReader batch, long baseOffset) {
+    List<ProducerSession> sessions = getSessions(batch.getProducerEpoch());
+    for (int index = 0; index < sessions.size(); index++) {
+      sessions.get(index).acknowledge(batch, baseOffset);
+    }
+  }
+
+  @Override
+  public void handleCommit(boolean producersChanged) {
+    if (producersChanged) {
+      updateSessions();
+    }
+    subscriptions.forEach(Subscription::deliver);
+  }
+
+  @Override
+  public void handleAvailabilityChange(Availability newAvailability) {
+    availability = newAvailability;
+    updateSessions();
+    subscriptions.forEach(Subscription::sendStatus);
+  }
+
+  @Override
+  public void handleAppendRefused(long producerEpoch) {
+    getSessions(producerEpoch).forEach(ProducerSession::throttle);
+  }
+
+  Availability getAvailability() {
+    return availability;
+  }
+
+  void addSession(ProducerSession session) {
+    List<ProducerSession> sessions = new ArrayList<>(getSessions(session.getProducerEpoch()));
+    sessions.add(session);
+    sessionsByEpoch.put(session.getProducerEpoch(), sessions);
+  }
+
+  void removeSession(ProducerSession session) {
+    List<ProducerSession> sessions = new ArrayList<>(getSessions(session.getProducerEpoch()));
+    sessions.remove(session);
+    if (sessions.isEmpty()) {
+      sessionsByEpoch.remove(session.getProducerEpoch());
+    } else {
+      sessionsByEpoch.put(session.getProducerEpoch(), sessions);
+    }
+  }
+
+  void addSubscription(Subscription subscription) {
+    subscriptions.add(subscription);
+  }
+
+  void removeSubscription(Subscription subscription) {
+    subscriptions.remove(subscription);
+  }
+
+  private List<ProducerSession> getSessions(long producerEpoch) {
+    List<ProducerSession> sessions = sessionsByEpoch.get(producerEpoch);
+    return sessions == null ? List.of() : sessions;
+  }
+
+  private void updateSessions() {
+    sessionsByEpoch.values().stream().flatMap(List::stream).toList().forEach(ProducerSession::update);
+  }
+}
