@@ -1,5 +1,7 @@
 package io.orderbus.broker;
 
+import io.orderbus.broker.archive.Archive;
+import io.orderbus.broker.archive.ObjectStore;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.owner.Owner;

@@ -40,7 +40,12 @@ final class BrokerStream implements ServedStream {
     StreamLog log = new StreamLog(streamId, broker.cache(), eventLoop.getAllocator(), clients);
     LogReader reader =
         new LogReader(
-            log, () -> metadata, eventLoop, broker.targets(), broker.archive(), broker.backgroundQueue());
+            log,
+            () -> metadata,
+            eventLoop,
+            broker.targets(),
+            broker.archive(),
+            broker.backgroundQueue());
     context = new StreamContext(broker, () -> metadata, log, reader, clients);
     role = new Follower(context, peers, this::isFollowerNeeded);
   }
@@ -76,7 +81,11 @@ final class BrokerStream implements ServedStream {
         Placement.findServingBroker(broker.metadata(), metadata, broker.self().zone())
             .equals(Optional.of(broker.self()));
     if (isNewEpoch) {
-      LOG.info("Stream {} has epoch={}, owner={}", metadata.name(), metadata.epoch(), metadata.ownerId());
+      LOG.info(
+          "Stream {} has epoch={}, owner={}",
+          metadata.name(),
+          metadata.epoch(),
+          metadata.ownerId());
       role =
           metadata.isOwnedBy(broker.self())
               ? new Owner(context)

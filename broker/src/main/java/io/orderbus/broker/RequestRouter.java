@@ -36,7 +36,8 @@ final class RequestRouter {
   }
 
   void handleRequest(Connection connection, Request request) {
-    Consumer<Result> callback = result -> connection.send(new Response(request.requestId(), result));
+    Consumer<Result> callback =
+        result -> connection.send(new Response(request.requestId(), result));
     switch (request.command()) {
       case StreamCommand command -> executeStreamCommand(connection, command, callback);
       case AdminCommand command -> broker.controllers().call(command, callback);

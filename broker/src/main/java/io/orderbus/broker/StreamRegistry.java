@@ -72,7 +72,9 @@ final class StreamRegistry {
     }
   }
 
-  /** Lets the owners use a connection that has become writable, with another one first each time. */
+  /**
+   * Lets the owners use a connection that has become writable, with another one first each time.
+   */
   void sendEntries() {
     Collections.rotate(owners, 1);
     owners.forEach(Owner::sendEntries);

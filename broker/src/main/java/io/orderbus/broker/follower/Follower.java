@@ -25,11 +25,11 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A broker's role in an epoch that another broker owns. While the broker needs the stream, it copies
- * the owner's log and forwards appends and commands to it.
+ * A broker's role in an epoch that another broker owns. While the broker needs the stream, it
+ * copies the owner's log and forwards appends and commands to it.
  *
- * <p>Every uncommitted entry in the log came from this epoch's owner after its takeover, so an index
- * identifies an entry, and messages that an earlier {@link Follow} caused are harmless.
+ * <p>Every uncommitted entry in the log came from this epoch's owner after its takeover, so an
+ * index identifies an entry, and messages that an earlier {@link Follow} caused are harmless.
  */
 public final class Follower implements StreamRole {
   private static final long COMMAND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -64,11 +64,13 @@ public final class Follower implements StreamRole {
     StreamMetadata metadata = stream.getMetadata();
     Peer peer = peers.findPeer(metadata.ownerId());
     if (peer == null) {
-      callback.accept(Failure.createUnavailable("stream %s has no owner".formatted(metadata.name())));
+      callback.accept(
+          Failure.createUnavailable("stream %s has no owner".formatted(metadata.name())));
     } else if (!peer.getLink().isWritable()) {
       callback.accept(
           Failure.createUnavailable(
-              "owner %s of stream %s is unreachable".formatted(metadata.ownerId(), metadata.name())));
+              "owner %s of stream %s is unreachable"
+                  .formatted(metadata.ownerId(), metadata.name())));
     } else {
       peer.getLink().call(command, COMMAND_TIMEOUT_NANOS, callback);
     }

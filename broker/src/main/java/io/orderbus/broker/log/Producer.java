@@ -42,7 +42,11 @@ public final class Producer {
     List<EpochSummary> epochs = new ArrayList<>();
     epochs.add(
         new EpochSummary(
-            position.index(), position.offset(), lastSequence + 1, lastSequence, position.offset()));
+            position.index(),
+            position.offset(),
+            lastSequence + 1,
+            lastSequence,
+            position.offset()));
     if (previous == null) {
       return new ProducerState(name, nonce, true, false, 0, epochs);
     }

@@ -86,7 +86,9 @@ public final class StreamLog {
 
   /** Returns the offset after the last record, committed or not. */
   public long getEndOffset() {
-    return getLastIndex() == commitIndex ? commitOffset : entries.get(getLastIndex()).getEndOffset();
+    return getLastIndex() == commitIndex
+        ? commitOffset
+        : entries.get(getLastIndex()).getEndOffset();
   }
 
   /** Returns the first offset that can be read from memory. */
@@ -136,7 +138,11 @@ public final class StreamLog {
       throw new InvariantViolationError(
           "entry index=%d, baseOffset=%d does not follow lastIndex=%d, endOffset=%d: streamId=%d"
               .formatted(
-                  entry.getIndex(), entry.getBaseOffset(), getLastIndex(), getEndOffset(), streamId));
+                  entry.getIndex(),
+                  entry.getBaseOffset(),
+                  getLastIndex(),
+                  getEndOffset(),
+                  streamId));
     }
     entries.addLast(entry);
     cache.addBytes(0, getFootprint(entry));
@@ -251,6 +257,6 @@ public final class StreamLog {
   }
 
   private static long getFootprint(Entry entry) {
-    return entry.getLength() + ENTRY_OVERHEAD_BYTES;
+    return (long) entry.getLength() + ENTRY_OVERHEAD_BYTES;
   }
 }

@@ -20,8 +20,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Writes the log to the chain's open segment, decides which entries are committed, and rolls to a
- * new segment when the preferred ensemble changes. The second half of a takeover is a roll without a
- * current segment.
+ * new segment when the preferred ensemble changes. The second half of a takeover is a roll without
+ * a current segment.
  *
  * <p>Once a new segment is proposed, the next owner may fence either it or the current one. So from
  * then on, every committed entry must be on two members of each.

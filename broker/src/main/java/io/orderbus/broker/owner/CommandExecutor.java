@@ -42,7 +42,8 @@ final class CommandExecutor {
     }
     switch (command) {
       case OpenProducer open -> orderOpen(open);
-      case CloseProducer close -> orderClose(close.producerName(), close.producerEpoch(), Long.MAX_VALUE);
+      case CloseProducer close ->
+          orderClose(close.producerName(), close.producerEpoch(), Long.MAX_VALUE);
       case QueryOutcome query ->
           orderClose(query.producerName(), query.producerEpoch(), query.sequence());
       case DescribeProducer _, GetEndOffset _ -> {}
@@ -82,7 +83,9 @@ final class CommandExecutor {
   /** Ends {@code producerEpoch} if it is open and has not ordered {@code sequence}. */
   private void orderClose(String producerName, long producerEpoch, long sequence) {
     Producer producer = sequencer.getProducers().findByName(producerName);
-    if (producer != null && producer.isOpen(producerEpoch) && producer.getLastSequence() < sequence) {
+    if (producer != null
+        && producer.isOpen(producerEpoch)
+        && producer.getLastSequence() < sequence) {
       sequencer.appendProducerState(producer.createClosedState());
     }
   }

@@ -74,7 +74,8 @@ final class OutcomeResolver {
         finish(Failure.createUnavailable("the producer epoch is still open"));
         return;
       }
-      EpochSearch search = new EpochSearch(stream.reader(), query.producerEpoch(), this::handleEpoch);
+      EpochSearch search =
+          new EpochSearch(stream.reader(), query.producerEpoch(), this::handleEpoch);
       step = search;
       search.start(producer);
     }

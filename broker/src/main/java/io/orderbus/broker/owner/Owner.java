@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
 public final class Owner implements StreamRole {
   /** The parts that exist once the takeover is complete. */
   private record Serving(
-      Sequencer sequencer, CommandExecutor commands, Offloader offloader) {}
+      Sequencer sequencer, CommandExecutor commands, Offloader offloader, ChainRepair repair) {}
 
   private final StreamContext stream;
   private final int epoch;
@@ -89,11 +89,16 @@ public final class Owner implements StreamRole {
     if (serving == null && chain.isTakeoverComplete()) {
       Sequencer sequencer = new Sequencer(stream, this::sendEntries);
       serving =
-          new Serving(sequencer, new CommandExecutor(stream, sequencer), new Offloader(stream, proposer));
+          new Serving(
+              sequencer,
+              new CommandExecutor(stream, sequencer),
+              new Offloader(stream, proposer),
+              new ChainRepair(stream, proposer));
     }
     if (serving != null) {
       serving.sequencer.update();
       serving.offloader.update();
+      serving.repair.update();
       publishCommit();
     }
     setAvailability(chain.getAvailability());
@@ -110,6 +115,8 @@ public final class Owner implements StreamRole {
     chain.handleSynced(target, synced);
     if (stream.log().getCommitIndex() > commitIndex) {
       publishCommit();
+    } else if (serving != null) {
+      serving.repair.handleSynced(target, synced);
     }
   }
 
@@ -141,6 +148,7 @@ public final class Owner implements StreamRole {
       serving.sequencer.close();
       serving.commands.close();
       serving.offloader.close();
+      serving.repair.cancel();
     }
     chain.close();
     stream.log().discardUncommitted();

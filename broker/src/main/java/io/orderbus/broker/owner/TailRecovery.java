@@ -28,9 +28,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The first half of a takeover: fences the open segment, and reads its tail into the log. Afterwards
- * the log holds every entry that an earlier owner can have committed. Those that are not known to be
- * committed stay uncommitted until a new segment that holds them is in the chain.
+ * The first half of a takeover: fences the open segment, and reads its tail into the log.
+ * Afterwards the log holds every entry that an earlier owner can have committed. Those that are not
+ * known to be committed stay uncommitted until a new segment that holds them is in the chain.
  */
 final class TailRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(TailRecovery.class);
@@ -149,7 +149,8 @@ final class TailRecovery {
                 readTail();
                 return;
               }
-              if (result instanceof Failure failure && failure.code() == ErrorCode.ENTRY_NOT_FOUND) {
+              if (result instanceof Failure failure
+                  && failure.code() == ErrorCode.ENTRY_NOT_FOUND) {
                 replies.markDamaged(source.getId());
               }
               readFromNext(sources, request);

@@ -12,8 +12,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds what a producer epoch wrote. The producer table lists only recent epochs, and the entry that
- * opened each of them lists the ones before it.
+ * Finds what a producer epoch wrote. The producer table lists only recent epochs, and the entry
+ * that opened each of them lists the ones before it.
  */
 public final class EpochSearch implements Cancellable {
   private final LogReader reader;
@@ -46,7 +46,8 @@ public final class EpochSearch implements Cancellable {
     }
     EpochSummary oldest = epochs.getLast();
     LogCursor opened =
-        reader.openCursor(new LogPosition(oldest.producerEpoch(), oldest.openOffset()), this::visit);
+        reader.openCursor(
+            new LogPosition(oldest.producerEpoch(), oldest.openOffset()), this::visit);
     cursor = opened;
     // One hop per task: a long history must not overflow the stack or block the event loop.
     opened.resumeLater();

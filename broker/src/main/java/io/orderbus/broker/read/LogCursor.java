@@ -50,7 +50,6 @@ public final class LogCursor implements Cancellable {
     this.visitor = visitor;
   }
 
-
   /**
    * Visits entries until the visitor pauses or none is left: some within this call, the rest later.
    * Call it again after the next commit to continue.

@@ -1,6 +1,7 @@
 package io.orderbus.broker.read;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.broker.archive.Archive;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.target.Target;
 import io.orderbus.broker.target.TargetPool;
@@ -56,8 +57,8 @@ public final class LogReader {
   }
 
   /**
-   * Raises {@code offset} to the start of the fastest tier (cache, targets, object store) that holds
-   * the record before {@code endOffset}.
+   * Raises {@code offset} to the start of the fastest tier (cache, targets, object store) that
+   * holds the record before {@code endOffset}.
    */
   long clampToTier(long offset, long endOffset) {
     long cachedOffset = log.getFirstCachedOffset();
@@ -109,7 +110,8 @@ public final class LogReader {
         }
         lastIndex = Math.min(lastIndex, segment.startIndex() - 1);
       }
-      throw new InvariantViolationError("no segment or object holds %s: %s".formatted(position, stream));
+      throw new InvariantViolationError(
+          "no segment or object holds %s: %s".formatted(position, stream));
     }
 
     private void readFromNext(Iterator<Target> sources, ReadEntries request) {
@@ -132,7 +134,8 @@ public final class LogReader {
     }
 
     private void complete(ByteBuf entries) {
-      onEntries.accept(eventLoop.getAllocator().buffer(entries.readableBytes()).writeBytes(entries));
+      onEntries.accept(
+          eventLoop.getAllocator().buffer(entries.readableBytes()).writeBytes(entries));
     }
   }
 }

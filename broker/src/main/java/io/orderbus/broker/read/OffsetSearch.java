@@ -10,9 +10,9 @@ import io.orderbus.transport.Cancellable;
 import java.util.function.LongConsumer;
 
 /**
- * Finds the offset of a committed write. A producer's sequences increase with the offset, so this is
- * a binary search. It gallops back from the epoch's last record, since writes whose acknowledgement
- * was lost are near it.
+ * Finds the offset of a committed write. A producer's sequences increase with the offset, so this
+ * is a binary search. It gallops back from the epoch's last record, since writes whose
+ * acknowledgement was lost are near it.
  */
 public final class OffsetSearch implements Cancellable {
   /** A range of at most this many records is scanned instead of divided. */
@@ -49,7 +49,9 @@ public final class OffsetSearch implements Cancellable {
     }
     long rangeRecords = highOffset - lowOffset;
     long offset =
-        rangeRecords <= SCAN_RECORDS ? lowOffset : highOffset - Math.min(stepRecords, rangeRecords / 2);
+        rangeRecords <= SCAN_RECORDS
+            ? lowOffset
+            : highOffset - Math.min(stepRecords, rangeRecords / 2);
     stepRecords = Math.min(2 * stepRecords, rangeRecords);
     probeOffset = reader.clampToTier(offset, highOffset);
     LogCursor opened = reader.openCursor(LogPosition.atOffset(probeOffset), this::visit);

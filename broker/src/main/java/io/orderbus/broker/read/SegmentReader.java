@@ -24,8 +24,8 @@ public final class SegmentReader {
   private SegmentReader() {}
 
   /**
-   * Sends {@code request} to {@code target}. The result is a {@link Failure}, or {@link EntriesRead}
-   * with intact, consecutive entries that start at the requested position.
+   * Sends {@code request} to {@code target}. The result is a {@link Failure}, or {@link
+   * EntriesRead} with intact, consecutive entries that start at the requested position.
    */
   public static Cancellable read(Target target, ReadEntries request, Consumer<Result> callback) {
     return target

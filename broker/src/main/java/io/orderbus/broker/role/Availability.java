@@ -1,6 +1,5 @@
 package io.orderbus.broker.role;
 
-
 /** What a broker can do for the clients of a stream. */
 public enum Availability {
   AVAILABLE,

@@ -1,5 +1,6 @@
 package io.orderbus.broker.role;
 
+import io.orderbus.broker.archive.Archive;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.read.BackgroundQueue;
 import io.orderbus.broker.target.TargetPool;

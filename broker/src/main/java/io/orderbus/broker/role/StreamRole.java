@@ -16,15 +16,17 @@ public interface StreamRole {
   }
 
   /**
-   * Orders or forwards the current, verified batch of {@code batch}. Returns false if it was dropped
-   * for lack of capacity.
+   * Orders or forwards the current, verified batch of {@code batch}. Returns false if it was
+   * dropped for lack of capacity.
    */
   boolean append(BatchReader batch);
 
   /** Executes or forwards {@code command}. Calls {@code callback} at most once. */
   void execute(StreamCommand command, Consumer<Result> callback);
 
-  /** Re-evaluates timers, metadata and target health. Called at each tick, and when those change. */
+  /**
+   * Re-evaluates timers, metadata and target health. Called at each tick, and when those change.
+   */
   void update();
 
   /** Stops all activity, and discards the log's uncommitted entries. */

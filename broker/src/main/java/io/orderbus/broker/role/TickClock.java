@@ -1,6 +1,5 @@
 package io.orderbus.broker.role;
 
-
 /**
  * Time that advances only while the event loop runs, in steps of one tick. Timeouts that blame
  * another node use it, so that a broker that was itself paused suspects nobody.

@@ -146,7 +146,8 @@ final class ProducerSession {
     } else if (!isOpen) {
       Producer producer = Objects.requireNonNull(log.getProducers().findByName(producerName));
       boolean isSuperseded = producer.getProducerEpoch() != producerEpoch;
-      client.send(new ProducerEnded(getStreamId(), producerEpoch, epoch.lastSequence(), isSuperseded));
+      client.send(
+          new ProducerEnded(getStreamId(), producerEpoch, epoch.lastSequence(), isSuperseded));
       client.removeSession(this);
     }
   }
@@ -158,7 +159,9 @@ final class ProducerSession {
         entry -> {
           if (entry.getType() == EntryType.DATA) {
             batch.reset(entry.getBody());
-            for (long base = entry.getBaseOffset(); batch.nextBatch(); base += batch.getRecordCount()) {
+            for (long base = entry.getBaseOffset();
+                batch.nextBatch();
+                base += batch.getRecordCount()) {
               if (batch.getProducerEpoch() == producerEpoch) {
                 acknowledge(batch, base);
               }

@@ -82,6 +82,9 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   }
 
   private void updateSessions() {
-    sessionsByEpoch.values().stream().flatMap(List::stream).toList().forEach(ProducerSession::update);
+    sessionsByEpoch.values().stream()
+        .flatMap(List::stream)
+        .toList()
+        .forEach(ProducerSession::update);
   }
 }

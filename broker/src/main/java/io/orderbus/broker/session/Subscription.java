@@ -44,7 +44,8 @@ final class Subscription {
 
   void sendStatus() {
     connection.send(
-        new SubscriptionStatus(subscriptionId, clients.getAvailability() != Availability.UNAVAILABLE));
+        new SubscriptionStatus(
+            subscriptionId, clients.getAvailability() != Availability.UNAVAILABLE));
   }
 
   void close() {

@@ -4,7 +4,8 @@ package io.orderbus.protocol.log;
  * Where a read starts: at an entry, or at whichever entry holds a record.
  *
  * @param index the entry's index, or {@link #UNKNOWN_INDEX}
- * @param offset the entry's base offset, or {@link #UNKNOWN_OFFSET}; with an unknown index, the record's offset
+ * @param offset the entry's base offset, or {@link #UNKNOWN_OFFSET}; with an unknown index, the
+ *     record's offset
  */
 public record LogPosition(long index, long offset) {
   public static final long UNKNOWN_INDEX = -1;
@@ -32,7 +33,8 @@ public record LogPosition(long index, long offset) {
   public boolean isAt(Entry entry) {
     return index == UNKNOWN_INDEX
         ? entry.getBaseOffset() <= offset && offset < entry.getEndOffset()
-        : index == entry.getIndex() && (offset == UNKNOWN_OFFSET || offset == entry.getBaseOffset());
+        : index == entry.getIndex()
+            && (offset == UNKNOWN_OFFSET || offset == entry.getBaseOffset());
   }
 
   /** Returns whether the log up to and including {@code entry} contains this position. */
