@@ -23,6 +23,16 @@
       <artifactId>microraft</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-node</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>com.code-intelligence</groupId>
+      <artifactId>jazzer-junit</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>

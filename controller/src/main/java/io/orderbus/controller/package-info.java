@@ -1,4 +1,7 @@
-/** The controller, which replicates cluster metadata with Raft. */
+/**
+ * The controller process: its connections, admin commands and proposals. Everything runs on the
+ * event loop. May depend on: protocol, transport, node.
+ */
 @NullMarked
 package io.orderbus.controller;
 

@@ -1,0 +1,149 @@
+package io.orderbus.controller;
+
+import io.orderbus.controller.consensus.Consensus;
+import io.orderbus.controller.state.Change.AddStream;
+import io.orderbus.controller.state.ClusterState;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.message.Command.AdminCommand;
+import io.orderbus.protocol.message.Command.CreateStream;
+import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.ClusterDescribed;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.transport.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** Executes admin commands through the leader, and retries them across an election. */
+final class AdminRequests {
+  private static final int MAX_PENDING_REQUESTS = 4096;
+
+  /** In failure timeouts. It is shorter than a broker's timeout, so the cause reaches the user. */
+  private static final int REQUEST_TIMEOUT = 4;
+
+  private static final class Request {
+    final AdminCommand command;
+    final Consumer<Result> callback;
+    final long deadlineNanos;
+    boolean attemptInFlight;
+
+    Request(AdminCommand command, Consumer<Result> callback, long deadlineNanos) {
+      this.command = command;
+      this.callback = callback;
+      this.deadlineNanos = deadlineNanos;
+    }
+  }
+
+  private final NodeConfig config;
+  private final EventLoop eventLoop;
+  private final ClusterState state;
+  private final Consensus consensus;
+  private final Proposer proposer;
+  private final PeerLinks peers;
+  private final Set<Request> requests = new LinkedHashSet<>();
+
+  AdminRequests(
+      NodeConfig config,
+      EventLoop eventLoop,
+      ClusterState state,
+      Consensus consensus,
+      Proposer proposer,
+      PeerLinks peers) {
+    this.config = config;
+    this.eventLoop = eventLoop;
+    this.state = state;
+    this.consensus = consensus;
+    this.proposer = proposer;
+    this.peers = peers;
+  }
+
+  void executeCommand(AdminCommand command, Consumer<Result> callback) {
+    if (requests.size() >= MAX_PENDING_REQUESTS) {
+      callback.accept(createUnavailable("has %d pending requests".formatted(requests.size())));
+      return;
+    }
+    long timeoutNanos = REQUEST_TIMEOUT * config.failureTimeout().toNanos();
+    Request request = new Request(command, callback, eventLoop.getTimeNanos() + timeoutNanos);
+    requests.add(request);
+    attemptRequest(request);
+  }
+
+  /** Answers {@code command} if this controller is the leader. Neither forwards nor retries it. */
+  void describeAsLeader(DescribeCluster command, Consumer<Result> callback) {
+    if (!consensus.isLeader()) {
+      callback.accept(createUnavailable("is not the leader"));
+      return;
+    }
+    consensus.confirmLeadership(
+        confirmed ->
+            callback.accept(
+                confirmed
+                    ? new ClusterDescribed(
+                        config.nodeId(), state.getMetadata().createUpdate(command.baseVersion()))
+                    : createUnavailable("is no longer the leader")));
+  }
+
+  /** Answers the requests that the applied state decides. */
+  void completeDecidedRequests() {
+    List.copyOf(requests).forEach(this::completeIfDecided);
+  }
+
+  void retryRequests() {
+    for (Request request : List.copyOf(requests)) {
+      if (eventLoop.getTimeNanos() - request.deadlineNanos >= 0) {
+        completeRequest(request, createUnavailable("reaches no leader with a quorum"));
+      } else {
+        attemptRequest(request);
+      }
+    }
+  }
+
+  private void attemptRequest(Request request) {
+    switch (request.command) {
+      case CreateStream create -> {
+        proposer.proposeChange(new AddStream(create));
+        completeIfDecided(request);
+      }
+      case DescribeCluster describe -> attemptDescribe(request, describe);
+    }
+  }
+
+  private void completeIfDecided(Request request) {
+    if (request.command instanceof CreateStream create) {
+      state.findResult(create).ifPresent(result -> completeRequest(request, result));
+    }
+  }
+
+  private void attemptDescribe(Request request, DescribeCluster command) {
+    if (request.attemptInFlight) {
+      return;
+    }
+    request.attemptInFlight = true;
+    Consumer<Result> callback =
+        result -> {
+          request.attemptInFlight = false;
+          if (result instanceof ClusterDescribed) {
+            completeRequest(request, result);
+          }
+        };
+    long timeoutNanos = config.failureTimeout().toNanos();
+    consensus
+        .findLeaderId()
+        .filter(peers::isPeer)
+        .ifPresentOrElse(
+            leaderId -> peers.callPeer(leaderId, command, timeoutNanos, callback),
+            () -> describeAsLeader(command, callback));
+  }
+
+  private void completeRequest(Request request, Result result) {
+    if (requests.remove(request)) {
+      request.callback.accept(result);
+    }
+  }
+
+  private Failure createUnavailable(String cause) {
+    return Failure.createUnavailable("controller %s %s".formatted(config.nodeId(), cause));
+  }
+}

@@ -1,0 +1,229 @@
+package io.orderbus.controller;
+
+import io.orderbus.controller.consensus.Consensus;
+import io.orderbus.controller.consensus.ConsensusMessage;
+import io.orderbus.controller.consensus.LogStore;
+import io.orderbus.controller.consensus.MicroRaftConsensus;
+import io.orderbus.controller.ownership.FailureDetector;
+import io.orderbus.controller.ownership.HealthReport;
+import io.orderbus.controller.ownership.OwnershipPlanner;
+import io.orderbus.controller.state.Change;
+import io.orderbus.controller.state.Change.UpdateStream;
+import io.orderbus.controller.state.ClusterState;
+import io.orderbus.node.Node;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.node.disk.DataDirectory;
+import io.orderbus.node.disk.Disk;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Command.AdminCommand;
+import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.message.ControllerMessage.ControllerPayload;
+import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Message.Request;
+import io.orderbus.protocol.message.Message.Response;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.ConnectionHandler;
+import io.orderbus.transport.DeferredTask;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.List;
+
+/** One of the three controllers. */
+public final class ControllerNode implements Node {
+  private final NodeConfig config;
+  private final EventLoop eventLoop;
+  private final ClusterState state = new ClusterState();
+  private final MetadataPublisher publisher = new MetadataPublisher(state.getMetadata());
+  private final DeferredTask reconcileTask;
+  private final DeferredTask reportTask;
+  private final PeerLinks peers;
+  private final Consensus consensus;
+  private final FailureDetector<Connection> detector;
+  private final OwnershipPlanner planner;
+  private final Proposer proposer;
+  private final AdminRequests adminRequests;
+
+  private ControllerNode(NodeConfig config, EventLoop eventLoop, Network network, LogStore store) {
+    this.config = config;
+    this.eventLoop = eventLoop;
+    network.listen(config.listen(), new Handler());
+    long tickIntervalNanos = config.getHeartbeatIntervalNanos();
+    reconcileTask = new DeferredTask(eventLoop, this::reconcileState);
+    reportTask = new DeferredTask(eventLoop, this::broadcastHealth);
+    peers = new PeerLinks(config, eventLoop, network);
+    consensus = new MicroRaftConsensus(config, eventLoop, store, state, new ConsensusHost());
+    detector =
+        new FailureDetector<>(config.failureTimeout(), tickIntervalNanos, eventLoop::getTimeNanos);
+    planner = new OwnershipPlanner(state.getMetadata(), config.failureTimeout());
+    proposer = new Proposer(state, consensus, planner, peers, reconcileTask::request);
+    adminRequests = new AdminRequests(config, eventLoop, state, consensus, proposer, peers);
+    eventLoop.scheduleRepeating(tickIntervalNanos, this::handleTick);
+  }
+
+  /**
+   * Starts a controller. Called on {@code eventLoop}, which it blocks while it reads its log.
+   *
+   * @throws UncheckedIOException with a message for the operator, if the data directory or the
+   *     listen address cannot be used
+   */
+  public static ControllerNode start(
+      ControllerConfig config, EventLoop eventLoop, Network network, Disk disk) {
+    try {
+      // The directory stays locked until the process ends.
+      DataDirectory directory =
+          DataDirectory.open(disk, config.dataDirectory(), config.node(), eventLoop.getRandom());
+      LogStore store = LogStore.open(disk, directory.getPath(), eventLoop);
+      return new ControllerNode(config.node(), eventLoop, network, store);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
+  }
+
+  /** Returns a live view of the metadata that this controller has applied. It may be stale. */
+  public ClusterMetadata getMetadata() {
+    return state.getMetadata();
+  }
+
+  /** Returns whether this controller believes that it is the leader. */
+  public boolean isLeader() {
+    return consensus.isLeader();
+  }
+
+  /** Transfers the leadership, if this controller has it and another is connected. */
+  @Override
+  public void drain(Runnable onDrained) {
+    List<String> peerIds = peers.getConnectedIds();
+    if (peerIds.isEmpty() || consensus.findLeaderId().filter(config.nodeId()::equals).isEmpty()) {
+      // The delay lets this controller's vote for its successor reach the disk and the network.
+      eventLoop.schedule(config.getHeartbeatIntervalNanos(), onDrained);
+      return;
+    }
+    consensus.transferLeadership(peerIds.get(eventLoop.getRandom().nextInt(peerIds.size())));
+    eventLoop.schedule(config.getHeartbeatIntervalNanos(), () -> drain(onDrained));
+  }
+
+  private void handleTick() {
+    detector.handleTick();
+    adminRequests.retryRequests();
+    reportTask.request();
+  }
+
+  private void broadcastHealth() {
+    peers.broadcastMessage(new PeerMessage.Health(detector.createReport()));
+    reconcileTask.request();
+  }
+
+  /** Acts on whatever has changed: the state, the leader, the reports or the proposals. */
+  private void reconcileState() {
+    publisher.publishChanges();
+    adminRequests.completeDecidedRequests();
+    planner.updateHealth(detector.getReports(), detector.getRunningTimeNanos());
+    proposer.replicateChanges();
+  }
+
+  private void handleHeartbeat(Connection connection, Heartbeat heartbeat) {
+    Identity peer = connection.getPeer();
+    NodeInfo node = heartbeat.node();
+    if (peer.role() == Role.CLIENT
+        || node.role() != peer.role()
+        || !node.nodeId().equals(peer.nodeId())) {
+      throw new MalformedDataException(
+          "heartbeat of %s %s on a connection of %s %s"
+              .formatted(node.role(), node.nodeId(), peer.role(), peer.nodeId()));
+    }
+    publisher.handleNodeVersion(connection, heartbeat.metadataVersion());
+    if (detector.handleHeartbeat(connection, heartbeat)) {
+      reportTask.request();
+    }
+  }
+
+  private void handleNodeMessage(Connection connection, Message message) {
+    switch (message) {
+      case Heartbeat heartbeat -> handleHeartbeat(connection, heartbeat);
+      case ProposeChange proposal when connection.getPeer().role() == Role.BROKER ->
+          proposer.proposeChange(new UpdateStream(proposal));
+      case Request(long requestId, AdminCommand command) ->
+          adminRequests.executeCommand(
+              command, result -> connection.send(new Response(requestId, result)));
+      case Request request ->
+          throw new MalformedDataException(
+              "%s is a controller, and does not serve %s"
+                  .formatted(config.nodeId(), request.command().getClass().getSimpleName()));
+      default -> throw MalformedDataException.createUnexpected(message);
+    }
+  }
+
+  private void handleControllerMessage(Connection connection, Message message) {
+    String peerId = connection.getPeer().nodeId();
+    if (!peers.isPeer(peerId)) {
+      throw new MalformedDataException(
+          "node_id=%s is not a peer of controller %s".formatted(peerId, config.nodeId()));
+    }
+    switch (message) {
+      case ControllerPayload payload ->
+          handlePeerMessage(peerId, PeerMessage.CODEC.decode(payload.payload()));
+      case Request(long requestId, DescribeCluster command) ->
+          adminRequests.describeAsLeader(
+              command, result -> connection.send(new Response(requestId, result)));
+      default -> throw MalformedDataException.createUnexpected(message);
+    }
+  }
+
+  private void handlePeerMessage(String peerId, PeerMessage message) {
+    switch (message) {
+      case PeerMessage.Raft(ConsensusMessage raftMessage) ->
+          consensus.handleMessage(peerId, raftMessage);
+      case PeerMessage.Proposal(Change change) -> proposer.queueChange(change);
+      case PeerMessage.Health(HealthReport report) -> {
+        detector.handlePeerReport(peerId, report);
+        reconcileTask.request();
+      }
+    }
+  }
+
+  private final class Handler implements ConnectionHandler {
+    @Override
+    public void handleOpen(Connection connection) {}
+
+    @Override
+    public void handleMessage(Connection connection, Message message) {
+      if (connection.getPeer().role() == Role.CONTROLLER) {
+        handleControllerMessage(connection, message);
+      } else {
+        handleNodeMessage(connection, message);
+      }
+    }
+
+    @Override
+    public void handleWritable(Connection connection) {
+      reconcileTask.request();
+    }
+
+    @Override
+    public void handleClose(Connection connection, String reason, boolean timedOut) {
+      publisher.handleClose(connection);
+      detector.handleClose(connection);
+      reportTask.request();
+    }
+  }
+
+  private final class ConsensusHost implements Consensus.Host {
+    @Override
+    public void sendMessage(String controllerId, ConsensusMessage message) {
+      peers.sendMessage(controllerId, new PeerMessage.Raft(message));
+    }
+
+    @Override
+    public void handleProgress() {
+      reconcileTask.request();
+    }
+  }
+}

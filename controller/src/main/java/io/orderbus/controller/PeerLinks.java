@@ -1,0 +1,86 @@
+package io.orderbus.controller;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.ControllerMessage.ControllerPayload;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Link;
+import io.orderbus.transport.Network;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The links on which a controller sends to the others. It receives on those that they open. */
+final class PeerLinks {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerLinks.class);
+
+  private final Map<String, Link> linksById = new TreeMap<>();
+  private final ByteBuf payload = Unpooled.buffer();
+
+  PeerLinks(NodeConfig config, EventLoop eventLoop, Network network) {
+    config
+        .controllers()
+        .forEach(
+            (peerId, address) -> {
+              if (!peerId.equals(config.nodeId())) {
+                linksById.put(peerId, new Link(eventLoop, network, address, new Listener(peerId)));
+              }
+            });
+  }
+
+  boolean isPeer(String controllerId) {
+    return linksById.containsKey(controllerId);
+  }
+
+  List<String> getConnectedIds() {
+    return linksById.keySet().stream().filter(peerId -> getLink(peerId).isConnected()).toList();
+  }
+
+  /** Sends {@code message}, or drops it if the link is down or congested. */
+  void sendMessage(String peerId, PeerMessage message) {
+    Link link = getLink(peerId);
+    if (link.isWritable()) {
+      PeerMessage.CODEC.encode(message, payload.clear());
+      link.send(new ControllerPayload(payload));
+    }
+  }
+
+  void broadcastMessage(PeerMessage message) {
+    linksById.keySet().forEach(peerId -> sendMessage(peerId, message));
+  }
+
+  /** See {@link Link#call}. */
+  void callPeer(String peerId, Command command, long timeoutNanos, Consumer<Result> callback) {
+    getLink(peerId).call(command, timeoutNanos, callback);
+  }
+
+  private Link getLink(String peerId) {
+    return Objects.requireNonNull(linksById.get(peerId), peerId);
+  }
+
+  private record Listener(String peerId) implements Link.Listener {
+    @Override
+    public void handleConnect() {
+      LOG.info("Connected to controller {}", peerId);
+    }
+
+    @Override
+    public void handleMessage(Message message) {
+      throw MalformedDataException.createUnexpected(message);
+    }
+
+    @Override
+    public void handleDisconnect(String reason) {
+      LOG.warn("Disconnected from controller {}: {}", peerId, reason);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.orderbus.controller;
+
+import io.orderbus.controller.consensus.ConsensusMessage;
+import io.orderbus.controller.ownership.HealthReport;
+import io.orderbus.controller.state.Change;
+import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.codec.TypeId;
+
+/** The contents of a {@code ControllerPayload}: a message from one controller to another. */
+public sealed interface PeerMessage {
+  Codec<PeerMessage> CODEC = Codec.of(PeerMessage.class);
+
+  @TypeId(1)
+  record Raft(ConsensusMessage message) implements PeerMessage {}
+
+  /** Sent on every tick, and at once when a node connects or disconnects. */
+  @TypeId(2)
+  record Health(HealthReport report) implements PeerMessage {}
+
+  /** Follower to leader: a change that a broker asked for. It is not forwarded again. */
+  @TypeId(3)
+  record Proposal(Change change) implements PeerMessage {}
+}

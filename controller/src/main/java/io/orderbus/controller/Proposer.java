@@ -1,0 +1,106 @@
+package io.orderbus.controller;
+
+import io.orderbus.controller.consensus.Consensus;
+import io.orderbus.controller.ownership.OwnershipPlanner;
+import io.orderbus.controller.state.Change;
+import io.orderbus.controller.state.ClusterState;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * Turns proposals and the planner's decisions into Raft entries. One entry is in flight at a time,
+ * and the next takes all that accumulated meanwhile; so each is planned from the applied state, and
+ * a repeated proposal is never logged twice.
+ *
+ * <p>Followers also keep proposals until they are applied, so that a new leader has them at once.
+ */
+final class Proposer {
+  /** Keeps one batch of entries within a wire frame. */
+  private static final int MAX_CHANGES_PER_ENTRY = 512;
+
+  /** Further proposals are dropped, and their senders repeat them. */
+  private static final int MAX_PENDING_CHANGES = 4 * ClusterState.MAX_STREAMS;
+
+  private final ClusterState state;
+  private final Consensus consensus;
+  private final OwnershipPlanner planner;
+  private final PeerLinks peers;
+  private final Runnable onWorkAvailable;
+  private final Set<Change> pendingChanges = new LinkedHashSet<>();
+  private final List<Change> plannedChanges = new ArrayList<>();
+  private boolean entryInFlight;
+
+  Proposer(
+      ClusterState state,
+      Consensus consensus,
+      OwnershipPlanner planner,
+      PeerLinks peers,
+      Runnable onWorkAvailable) {
+    this.state = state;
+    this.consensus = consensus;
+    this.planner = planner;
+    this.peers = peers;
+    this.onWorkAvailable = onWorkAvailable;
+  }
+
+  /** Queues {@code change}, and forwards it if another controller is the leader. */
+  void proposeChange(Change change) {
+    if (queueChange(change)) {
+      consensus
+          .findLeaderId()
+          .filter(peers::isPeer)
+          .ifPresent(leaderId -> peers.sendMessage(leaderId, new PeerMessage.Proposal(change)));
+    }
+  }
+
+  /** Queues {@code change}. Returns false if it is applied already, or cannot be applied. */
+  boolean queueChange(Change change) {
+    if (!state.isEffective(change)) {
+      return false;
+    }
+    if (pendingChanges.size() < MAX_PENDING_CHANGES && pendingChanges.add(change)) {
+      onWorkAvailable.run();
+    }
+    return true;
+  }
+
+  /** Appends the next entry, if this controller is the leader and there is anything to change. */
+  void replicateChanges() {
+    pendingChanges.removeIf(change -> !state.isEffective(change));
+    if (!consensus.isLeader()) {
+      planner.clearOutages();
+      plannedChanges.clear();
+    } else if (!entryInFlight) {
+      List<Change> changes = collectChanges();
+      if (!changes.isEmpty()) {
+        entryInFlight = true;
+        consensus.replicate(changes, this::handleEntryResult);
+      }
+    }
+  }
+
+  /** The plan and the proposals share an entry, so that neither can starve the other. */
+  private List<Change> collectChanges() {
+    if (plannedChanges.isEmpty()) {
+      plannedChanges.addAll(planner.planChanges());
+    }
+    List<Change> changes = new ArrayList<>();
+    pendingChanges.stream().limit(MAX_CHANGES_PER_ENTRY / 2).forEach(changes::add);
+    int plannedCount = Math.min(plannedChanges.size(), MAX_CHANGES_PER_ENTRY - changes.size());
+    changes.addAll(plannedChanges.subList(0, plannedCount));
+    plannedChanges.subList(0, plannedCount).clear();
+    return List.copyOf(changes);
+  }
+
+  private void handleEntryResult(boolean applied) {
+    entryInFlight = false;
+    if (applied) {
+      onWorkAvailable.run();
+    } else {
+      // The next tick retries. Raft refuses at once during a leadership transfer.
+      plannedChanges.clear();
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package io.orderbus.controller.consensus;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.codec.Codec;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.zip.CRC32C;
+
+/**
+ * The format of the Raft log file: a header frame, one frame for each record, and then zeros.
+ *
+ * <pre>
+ * 0  int32  length of the body
+ * 4  int32  CRC32C of the body
+ * 8         body: the format version as an int32 in the header, and otherwise a LogRecord
+ * </pre>
+ */
+final class LogFormat {
+  /**
+   * The valid prefix of a file.
+   *
+   * @param defect why the prefix ends before the file's data does
+   */
+  record ParsedLog(LogState state, Optional<String> defect) {}
+
+  static final int VERSION = 1;
+  static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
+
+  private static final Codec<LogRecord> CODEC = Codec.of(LogRecord.class);
+
+  private LogFormat() {}
+
+  /** Returns a header followed by {@code records}. */
+  static ByteBuf encodeFile(List<LogRecord> records) {
+    ByteBuf output = Unpooled.buffer();
+    writeFrame(Unpooled.copyInt(VERSION), output);
+    return output.writeBytes(encodeRecords(records));
+  }
+
+  static ByteBuf encodeRecords(List<LogRecord> records) {
+    ByteBuf output = Unpooled.buffer();
+    ByteBuf body = Unpooled.buffer();
+    for (LogRecord record : records) {
+      CODEC.encode(record, body.clear());
+      writeFrame(body, output);
+    }
+    return output;
+  }
+
+  static void writeFrame(ByteBuf body, ByteBuf output) {
+    output.writeInt(body.readableBytes()).writeInt(computeChecksum(body)).writeBytes(body);
+  }
+
+  /**
+   * Applies the records of {@code file} up to the first invalid one. A torn write and corruption
+   * need not be told apart: either leaves an old log, which the {@link VoteGate} makes safe.
+   *
+   * @throws IOException if the file has another format version
+   */
+  static ParsedLog parseFile(ByteBuf file) throws IOException {
+    LogState state = new LogState();
+    int framePosition = 0;
+    try {
+      checkVersion(readFrame(file));
+      while (file.forEachByte(value -> value == 0) >= 0) {
+        framePosition = file.readerIndex();
+        state.applyRecord(CODEC.decode(readFrame(file)));
+      }
+      return new ParsedLog(state, Optional.empty());
+    } catch (MalformedDataException e) {
+      return new ParsedLog(
+          state, Optional.of("frame at position=%d: %s".formatted(framePosition, e.getMessage())));
+    }
+  }
+
+  private static void checkVersion(ByteBuf header) throws IOException {
+    if (header.readableBytes() < Integer.BYTES) {
+      throw new MalformedDataException("the header has no format version");
+    }
+    int version = header.readInt();
+    if (version != VERSION) {
+      throw new IOException(
+          "the Raft log has format version=%d; this release reads version=%d"
+              .formatted(version, VERSION));
+    }
+  }
+
+  private static ByteBuf readFrame(ByteBuf file) {
+    if (file.readableBytes() < FRAME_HEADER_BYTES) {
+      throw new MalformedDataException("the file ends in a frame header");
+    }
+    int length = file.readInt();
+    int checksum = file.readInt();
+    if (length <= 0 || length > file.readableBytes()) {
+      throw new MalformedDataException("invalid length=" + length);
+    }
+    ByteBuf body = file.readSlice(length);
+    if (checksum != computeChecksum(body)) {
+      throw new MalformedDataException("checksum mismatch");
+    }
+    return body;
+  }
+
+  private static int computeChecksum(ByteBuf body) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(body.nioBuffer());
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,31 @@
+package io.orderbus.controller.consensus;
+
+import io.orderbus.controller.state.Change;
+import io.orderbus.controller.state.StateSnapshot;
+import io.orderbus.protocol.codec.TypeId;
+import java.util.List;
+
+/** One modification of a controller's durable Raft state. */
+public sealed interface LogRecord {
+  /**
+   * Sets the current term.
+   *
+   * @param candidateId the controller that has this one's vote in {@code term}, or empty
+   */
+  @TypeId(1)
+  record Vote(int term, String candidateId) implements LogRecord {}
+
+  /** Appends a Raft entry. */
+  @TypeId(2)
+  record Entry(LogId id, List<Change> changes) implements LogRecord {}
+
+  /** Removes the entries from {@code firstIndex} on. */
+  @TypeId(3)
+  record Truncation(long firstIndex) implements LogRecord {}
+
+  /**
+   * Replaces the entries up to {@code lastId}. Unless the log has that entry, it replaces them all.
+   */
+  @TypeId(4)
+  record Snapshot(LogId lastId, StateSnapshot state) implements LogRecord {}
+}

@@ -1,0 +1,69 @@
+package io.orderbus.controller.consensus;
+
+import io.orderbus.controller.consensus.LogRecord.Entry;
+import io.orderbus.controller.consensus.LogRecord.Snapshot;
+import io.orderbus.controller.consensus.LogRecord.Truncation;
+import io.orderbus.controller.consensus.LogRecord.Vote;
+import io.orderbus.controller.state.StateSnapshot;
+import io.orderbus.protocol.MalformedDataException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+
+/** The result of applying {@link LogRecord}s in order: a vote, a snapshot and the later entries. */
+final class LogState {
+  private final List<Entry> entries = new ArrayList<>();
+  private Vote vote = new Vote(0, "");
+  private Snapshot snapshot = new Snapshot(LogId.NONE, StateSnapshot.EMPTY);
+
+  /**
+   * Applies the next record.
+   *
+   * @throws MalformedDataException if it is an entry that does not continue the log
+   */
+  void applyRecord(LogRecord record) {
+    switch (record) {
+      case Vote newVote -> vote = newVote;
+      case Entry entry -> appendEntry(entry);
+      case Truncation(long firstIndex) ->
+          entries.removeIf(entry -> entry.id().index() >= firstIndex);
+      case Snapshot newSnapshot -> {
+        LogId lastId = newSnapshot.lastId();
+        boolean matching = entries.stream().anyMatch(entry -> entry.id().equals(lastId));
+        entries.removeIf(entry -> !matching || entry.id().index() <= lastId.index());
+        snapshot = newSnapshot;
+      }
+    }
+  }
+
+  /** Returns the shortest sequence of records that produces this state. */
+  List<LogRecord> toRecords() {
+    List<LogRecord> records = new ArrayList<>(List.of(vote, snapshot));
+    records.addAll(entries);
+    return records;
+  }
+
+  Vote getVote() {
+    return vote;
+  }
+
+  Snapshot getSnapshot() {
+    return snapshot;
+  }
+
+  List<Entry> getEntries() {
+    return Collections.unmodifiableList(entries);
+  }
+
+  LogId getLastId() {
+    return entries.isEmpty() ? snapshot.lastId() : entries.getLast().id();
+  }
+
+  private void appendEntry(Entry entry) {
+    LogId lastId = getLastId();
+    if (entry.id().index() != lastId.index() + 1 || entry.id().term() < lastId.term()) {
+      throw new MalformedDataException("entry %s does not follow %s".formatted(entry.id(), lastId));
+    }
+    entries.add(entry);
+  }
+}

@@ -1,0 +1,85 @@
+package io.orderbus.controller.consensus;
+
+import io.microraft.executor.RaftNodeExecutor;
+import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.orderbus.transport.EventLoop;
+import java.time.Clock;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.InstantSource;
+import java.time.ZoneOffset;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Runs MicroRaft on the event loop. Its heartbeat settings are whole seconds, so it gets a fast
+ * clock on which one second is one heartbeat interval.
+ */
+final class RaftScheduler implements RaftNodeExecutor {
+  /** Keeps two followers from starting their elections together. */
+  private static final double TIMER_JITTER = 0.3;
+
+  private static final int MAX_ELECTION_TIMEOUT_FACTOR = 32;
+
+  /** MicroRaft takes a timestamp near 0 for a recent leader heartbeat. */
+  private static final Instant START_TIME = Instant.EPOCH.plus(Duration.ofDays(1));
+
+  private final EventLoop eventLoop;
+  private final LogStore store;
+  private final double clockRate;
+  private final long startTimeNanos;
+  private int electionTimeoutFactor = 1;
+
+  RaftScheduler(EventLoop eventLoop, LogStore store, long heartbeatIntervalNanos) {
+    this.eventLoop = eventLoop;
+    this.store = store;
+    this.clockRate = (double) TimeUnit.SECONDS.toNanos(1) / heartbeatIntervalNanos;
+    this.startTimeNanos = eventLoop.getTimeNanos();
+  }
+
+  Clock getClock() {
+    InstantSource source =
+        () -> {
+          double elapsedMillis = (eventLoop.getTimeNanos() - startTimeNanos) / 1e6;
+          return START_TIME.plusMillis((long) (elapsedMillis * clockRate));
+        };
+    return source.withZone(ZoneOffset.UTC);
+  }
+
+  void resetElectionTimeout() {
+    electionTimeoutFactor = 1;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    eventLoop.defer(task);
+  }
+
+  /**
+   * MicroRaft 0.9 submits only its flush task, which counts the leader's whole log as synced. So it
+   * runs when that is true.
+   */
+  @Override
+  public void submit(Runnable task) {
+    eventLoop.defer(() -> runWhenStoreIsIdle(task));
+  }
+
+  @Override
+  public void schedule(Runnable task, long delay, TimeUnit timeUnit) {
+    double jitter = eventLoop.getRandom().nextDouble(1 - TIMER_JITTER, 1 + TIMER_JITTER);
+    long delayNanos = (long) (timeUnit.toNanos(delay) * jitter / clockRate);
+    if (task instanceof LeaderElectionTimeoutTask) {
+      // An election takes two syncs. With a fixed timeout, none would finish on slow disks.
+      delayNanos *= electionTimeoutFactor;
+      electionTimeoutFactor = Math.min(2 * electionTimeoutFactor, MAX_ELECTION_TIMEOUT_FACTOR);
+    }
+    eventLoop.schedule(delayNanos, task);
+  }
+
+  private void runWhenStoreIsIdle(Runnable task) {
+    if (store.isSynced()) {
+      task.run();
+    } else {
+      store.runWhenSynced(() -> runWhenStoreIsIdle(task));
+    }
+  }
+}

@@ -1,0 +1,108 @@
+package io.orderbus.controller.ownership;
+
+import io.orderbus.controller.ownership.HealthReport.Observation;
+import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+
+/**
+ * The heartbeats that this controller receives, and the reports of the other controllers. Silence
+ * is counted in ticks, which a paused process does not get.
+ *
+ * @param <C> identifies a node's connection
+ */
+public final class FailureDetector<C> {
+  /** Covers one connection attempt that times out, the delay before the next, and that attempt. */
+  private static final int WARM_UP_FAILURE_TIMEOUTS = 4;
+
+  private record Received<T>(T value, long tick) {}
+
+  private final LongSupplier timeSource;
+  private final long failureTimeoutNanos;
+  private final long tickIntervalNanos;
+  private final long timeoutTicks;
+  private final Map<C, Received<Heartbeat>> heartbeats = new LinkedHashMap<>();
+  private final Map<String, Received<HealthReport>> peerReports = new TreeMap<>();
+  private long tick;
+  private long lastTickTimeNanos;
+  private long warmUpStartTick;
+
+  public FailureDetector(Duration failureTimeout, long tickIntervalNanos, LongSupplier timeSource) {
+    this.timeSource = timeSource;
+    this.failureTimeoutNanos = failureTimeout.toNanos();
+    this.tickIntervalNanos = tickIntervalNanos;
+    this.timeoutTicks = failureTimeoutNanos / tickIntervalNanos;
+    this.lastTickTimeNanos = timeSource.getAsLong();
+  }
+
+  public void handleTick() {
+    if (wasPaused()) {
+      warmUpStartTick = tick;
+      peerReports.clear();
+    }
+    lastTickTimeNanos = timeSource.getAsLong();
+    tick++;
+    heartbeats.values().removeIf(heartbeat -> getAgeTicks(heartbeat) > timeoutTicks);
+    peerReports.values().removeIf(report -> getAgeTicks(report) > timeoutTicks);
+  }
+
+  /** Returns whether {@code connection} was new or silent until now. */
+  public boolean handleHeartbeat(C connection, Heartbeat heartbeat) {
+    return heartbeats.put(connection, new Received<>(heartbeat, tick)) == null;
+  }
+
+  public void handleClose(C connection) {
+    heartbeats.remove(connection);
+  }
+
+  public void handlePeerReport(String controllerId, HealthReport report) {
+    peerReports.put(controllerId, new Received<>(report, tick));
+  }
+
+  /** Returns the time for which this process has been running, without its pauses. */
+  public long getRunningTimeNanos() {
+    return tick * tickIntervalNanos;
+  }
+
+  public HealthReport createReport() {
+    // Nodes abort their connections to a paused controller, which it must not take for their death.
+    boolean complete =
+        !wasPaused() && tick - warmUpStartTick > WARM_UP_FAILURE_TIMEOUTS * timeoutTicks;
+    return new HealthReport(
+        complete,
+        heartbeats.values().stream()
+            .map(received -> new Observation(received.value(), getAgeTicks(received)))
+            .toList());
+  }
+
+  /** Returns this controller's report, and the recent reports of the others. */
+  public List<HealthReport> getReports() {
+    List<HealthReport> reports = new ArrayList<>(List.of(createReport()));
+    if (!wasPaused()) {
+      peerReports.values().forEach(received -> reports.add(toCurrentReport(received)));
+    }
+    return reports;
+  }
+
+  private HealthReport toCurrentReport(Received<HealthReport> received) {
+    long ageTicks = getAgeTicks(received);
+    return new HealthReport(
+        received.value().complete(),
+        received.value().observations().stream()
+            .map(observed -> new Observation(observed.heartbeat(), observed.ageTicks() + ageTicks))
+            .toList());
+  }
+
+  private boolean wasPaused() {
+    return timeSource.getAsLong() - lastTickTimeNanos > failureTimeoutNanos;
+  }
+
+  private long getAgeTicks(Received<?> received) {
+    return tick - received.tick();
+  }
+}

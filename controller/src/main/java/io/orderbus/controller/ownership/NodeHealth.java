@@ -1,0 +1,17 @@
+package io.orderbus.controller.ownership;
+
+import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeStatus;
+import java.util.Optional;
+
+/**
+ * The controllers' joint verdict on a node: what the metadata should say about it.
+ *
+ * @param heartbeat the run's newest heartbeat, if any controller hears it
+ */
+public record NodeHealth(NodeInfo info, NodeStatus status, Optional<Heartbeat> heartbeat) {
+  String getNodeId() {
+    return info.nodeId();
+  }
+}

@@ -1,0 +1,156 @@
+package io.orderbus.controller.ownership;
+
+import io.orderbus.controller.state.Change;
+import io.orderbus.controller.state.Change.UpdateNode;
+import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides which nodes to register and which streams to assign. Its clock is the controller's
+ * running time, so no period expires while the controller is paused.
+ */
+public final class OwnershipPlanner {
+  private static final Logger LOG = LoggerFactory.getLogger(OwnershipPlanner.class);
+
+  // In failure timeouts.
+  private static final int CANDIDATE_GRACE_PERIOD = 5;
+  private static final int NON_CANDIDATE_GRACE_PERIOD = 2;
+  private static final int STARTUP_DELAY = 5;
+
+  private final ClusterMetadata metadata;
+  private final long failureTimeoutNanos;
+  private final BrokerStability stability = new BrokerStability();
+  private final Balancer balancer;
+  private final Map<Integer, StreamOutage> outagesByStreamId = new HashMap<>();
+  private ClusterHealth health;
+  private long nowNanos;
+
+  public OwnershipPlanner(ClusterMetadata metadata, Duration failureTimeout) {
+    this.metadata = metadata;
+    this.failureTimeoutNanos = failureTimeout.toNanos();
+    this.balancer = new Balancer(metadata, stability);
+    this.health = new ClusterHealth(metadata, List.of());
+  }
+
+  /** Takes the current reports. Every controller calls this, and the leader before each plan. */
+  public void updateHealth(List<HealthReport> reports, long runningTimeNanos) {
+    nowNanos = runningTimeNanos;
+    health = new ClusterHealth(metadata, reports);
+    stability.update(health, nowNanos);
+  }
+
+  /** Forgets the grace periods, which run only while this controller is the leader. */
+  public void clearOutages() {
+    outagesByStreamId.clear();
+  }
+
+  /** Returns the changes that the metadata needs. Those of the previous plan must be applied. */
+  public List<Change> planChanges() {
+    List<Change> changes = new ArrayList<>(planNodeUpdates());
+    AssignmentRound round = new AssignmentRound(metadata, health);
+    if (!isWaitingForBrokers(round)) {
+      planAssignments(round);
+      changes.addAll(round.getAssignments());
+    }
+    return changes;
+  }
+
+  private List<UpdateNode> planNodeUpdates() {
+    List<UpdateNode> updates = new ArrayList<>();
+    for (NodeHealth node : health.getNodes()) {
+      UpdateNode update = new UpdateNode(node.info(), node.status());
+      Optional<UpdateNode> registered =
+          metadata
+              .findNode(node.getNodeId())
+              .map(known -> new UpdateNode(known.info(), known.status()));
+      if (!registered.equals(Optional.of(update))) {
+        LOG.info("Node {} is {}: bootId={}", node.getNodeId(), node.status(), node.info().bootId());
+        updates.add(update);
+      }
+    }
+    return updates;
+  }
+
+  /** At startup, brokers that are still connecting to the targets get a moment to join. */
+  private boolean isWaitingForBrokers(AssignmentRound round) {
+    return stability.getTimeSinceStartupNanos() < STARTUP_DELAY * failureTimeoutNanos
+        && round.getHealthyBrokers().size() < health.getUpBrokers().size();
+  }
+
+  private void planAssignments(AssignmentRound round) {
+    Map<String, Set<Integer>> unavailableIdsByOwner = new HashMap<>();
+    boolean takeoverRunning = false;
+    for (StreamMetadata stream : metadata.getStreams()) {
+      NodeHealth owner = round.findUpOwner(stream).orElse(null);
+      if (owner == null) {
+        replaceOwner(round, stream, round.getCandidates(stream), "it has no running owner");
+      } else if (!stream.isTakeoverComplete()
+          || unavailableIdsByOwner
+              .computeIfAbsent(owner.getNodeId(), _ -> getUnavailableStreamIds(owner))
+              .contains(stream.streamId())) {
+        takeoverRunning |= handleUnavailableStream(round, stream, owner);
+      } else {
+        outagesByStreamId.remove(stream.streamId());
+      }
+    }
+    if (!takeoverRunning && round.getAssignments().isEmpty()) {
+      balancer.planMoves(round, health, nowNanos);
+    }
+  }
+
+  private static Set<Integer> getUnavailableStreamIds(NodeHealth owner) {
+    return new HashSet<>(owner.heartbeat().map(Heartbeat::unavailableStreamIds).orElse(List.of()));
+  }
+
+  /** Replaces {@code owner} after its grace period. Returns whether another broker could. */
+  private boolean handleUnavailableStream(
+      AssignmentRound round, StreamMetadata stream, NodeHealth owner) {
+    StreamOutage outage =
+        outagesByStreamId.computeIfAbsent(stream.streamId(), _ -> new StreamOutage());
+    List<NodeHealth> candidates = new ArrayList<>(round.getCandidates(stream));
+    boolean ownerIsCandidate = candidates.remove(owner);
+    if (candidates.isEmpty()) {
+      outage.stopTimer();
+      return false;
+    }
+    long gracePeriodNanos =
+        ownerIsCandidate
+            ? outage.getGracePeriodNanos(CANDIDATE_GRACE_PERIOD * failureTimeoutNanos)
+            : NON_CANDIDATE_GRACE_PERIOD * failureTimeoutNanos;
+    if (outage.advanceTimer(stream.epoch(), nowNanos) >= gracePeriodNanos) {
+      outage.recordFailure(owner.getNodeId());
+      stability.recordFailure(owner.getNodeId());
+      replaceOwner(round, stream, candidates, owner.getNodeId() + " cannot commit");
+    }
+    return true;
+  }
+
+  private void replaceOwner(
+      AssignmentRound round, StreamMetadata stream, List<NodeHealth> candidates, String reason) {
+    if (candidates.isEmpty()) {
+      return;
+    }
+    StreamOutage outage = outagesByStreamId.getOrDefault(stream.streamId(), new StreamOutage());
+    Comparator<NodeHealth> preference =
+        Comparator.<NodeHealth>comparingInt(broker -> outage.getFailureCount(broker.getNodeId()))
+            .thenComparing(broker -> !stability.isStable(broker))
+            .thenComparing(broker -> !round.isWarmFollower(broker, stream))
+            .thenComparing(round.getLoadOrder());
+    round.assignOwner(stream, candidates.stream().min(preference).orElseThrow(), reason);
+    if (stream.epoch() > 0) {
+      balancer.handleFailover(nowNanos);
+    }
+  }
+}

@@ -1,0 +1,42 @@
+package io.orderbus.controller.ownership;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/** The leader's record of a stream that has been unavailable since it last worked. */
+final class StreamOutage {
+  private static final int MAX_GRACE_DOUBLINGS = 4;
+  private static final int NO_EPOCH = -1;
+
+  private final Map<String, Integer> failureCountsByBroker = new TreeMap<>();
+  private int failureCount;
+  private int timedEpoch = NO_EPOCH;
+  private long timerStartNanos;
+
+  /** Starts the timer unless it runs for {@code epoch}, and returns its elapsed time. */
+  long advanceTimer(int epoch, long nowNanos) {
+    if (epoch != timedEpoch) {
+      timedEpoch = epoch;
+      timerStartNanos = nowNanos;
+    }
+    return nowNanos - timerStartNanos;
+  }
+
+  void stopTimer() {
+    timedEpoch = NO_EPOCH;
+  }
+
+  long getGracePeriodNanos(long initialGracePeriodNanos) {
+    return initialGracePeriodNanos << Math.min(failureCount, MAX_GRACE_DOUBLINGS);
+  }
+
+  void recordFailure(String brokerId) {
+    failureCountsByBroker.merge(brokerId, 1, Integer::sum);
+    failureCount++;
+    stopTimer();
+  }
+
+  int getFailureCount(String brokerId) {
+    return failureCountsByBroker.getOrDefault(brokerId, 0);
+  }
+}

@@ -1,0 +1,26 @@
+package io.orderbus.controller.state;
+
+import io.orderbus.protocol.codec.TypeId;
+import io.orderbus.protocol.message.Command.CreateStream;
+import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeStatus;
+
+/** One operation of the state machine. A Raft entry is a list of these. */
+public sealed interface Change {
+  /** Registers a run of a node in place of any other run, or changes its status. */
+  @TypeId(1)
+  record UpdateNode(NodeInfo node, NodeStatus status) implements Change {}
+
+  /** Adds a stream without an owner, unless its name is taken or the stream limit is reached. */
+  @TypeId(2)
+  record AddStream(CreateStream command) implements Change {}
+
+  /** Grants {@code epoch} to one run of a broker, if it is the stream's next epoch. */
+  @TypeId(3)
+  record AssignOwner(int streamId, int epoch, String ownerId, long ownerBootId) implements Change {}
+
+  /** Applies an owner's proposal, if its conditions hold. */
+  @TypeId(4)
+  record UpdateStream(ProposeChange proposal) implements Change {}
+}

@@ -1,0 +1,117 @@
+package io.orderbus.controller.state;
+
+import io.orderbus.controller.state.Change.AssignOwner;
+import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
+import io.orderbus.protocol.message.StreamChange.OpenSegment;
+import io.orderbus.protocol.message.StreamChange.ReplaceSegment;
+import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Computes a stream's next state. Each result is empty if the change's condition does not hold. */
+final class StreamTransitions {
+  private StreamTransitions() {}
+
+  static Optional<StreamMetadata> assignOwner(
+      StreamMetadata stream, AssignOwner change, long version) {
+    if (change.epoch() != stream.epoch() + 1) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new StreamMetadata(
+            stream.streamId(),
+            stream.name(),
+            change.epoch(),
+            change.ownerId(),
+            change.ownerBootId(),
+            stream.chain(),
+            stream.offloadedIndex(),
+            stream.offloadedOffset(),
+            version));
+  }
+
+  static Optional<StreamMetadata> applyProposal(
+      StreamMetadata stream, ProposeChange proposal, long version) {
+    if (proposal.epoch() != stream.epoch() || stream.ownerId().isEmpty()) {
+      return Optional.empty();
+    }
+    var watermark = new AdvanceWatermark(stream.offloadedIndex(), stream.offloadedOffset());
+    return switch (proposal.change()) {
+      case OpenSegment open ->
+          openSegment(stream, open).map(chain -> updateLog(stream, chain, watermark, version));
+      case ReplaceSegment replace ->
+          replaceSegment(stream, replace)
+              .map(chain -> updateLog(stream, chain, watermark, version));
+      case AdvanceWatermark advance ->
+          advance.offloadedIndex() > stream.offloadedIndex()
+              ? Optional.of(updateLog(stream, stream.chain(), advance, version))
+              : Optional.empty();
+    };
+  }
+
+  private static Optional<List<Segment>> openSegment(StreamMetadata stream, OpenSegment change) {
+    long previousStartIndex = stream.findOpenSegment().map(Segment::startIndex).orElse(0L);
+    if (change.previousSegmentId() != stream.getOpenSegmentId()
+        || !hasValidId(stream, change.segment())
+        || change.segment().startIndex() < previousStartIndex) {
+      return Optional.empty();
+    }
+    List<Segment> chain = new ArrayList<>(stream.chain());
+    chain.add(change.segment());
+    return Optional.of(chain);
+  }
+
+  private static Optional<List<Segment>> replaceSegment(
+      StreamMetadata stream, ReplaceSegment change) {
+    List<Segment> chain = new ArrayList<>(stream.chain());
+    int index = chain.stream().map(Segment::segmentId).toList().indexOf(change.replacedSegmentId());
+    if (index < 0 || index == chain.size() - 1 || !hasValidId(stream, change.copy())) {
+      return Optional.empty();
+    }
+    long replacedStartIndex = chain.get(index).startIndex();
+    long firstRequiredIndex = Math.max(replacedStartIndex, stream.offloadedIndex() + 1);
+    long copyStartIndex = change.copy().startIndex();
+    if (copyStartIndex < replacedStartIndex || copyStartIndex > firstRequiredIndex) {
+      return Optional.empty();
+    }
+    chain.set(index, change.copy());
+    return Optional.of(chain);
+  }
+
+  /** The conditions on which {@link StreamMetadata#isObsolete} relies, and uniqueness. */
+  private static boolean hasValidId(StreamMetadata stream, Segment segment) {
+    long segmentId = segment.segmentId();
+    return Segment.getEpoch(segmentId) == stream.epoch()
+        && segmentId > stream.getOpenSegmentId()
+        && stream.chain().stream().noneMatch(other -> other.segmentId() == segmentId);
+  }
+
+  private static StreamMetadata updateLog(
+      StreamMetadata stream, List<Segment> chain, AdvanceWatermark watermark, long version) {
+    return new StreamMetadata(
+        stream.streamId(),
+        stream.name(),
+        stream.epoch(),
+        stream.ownerId(),
+        stream.ownerBootId(),
+        pruneChain(chain, watermark.offloadedIndex()),
+        watermark.offloadedIndex(),
+        watermark.offloadedOffset(),
+        version);
+  }
+
+  /** Removes the closed segments that have no entry above {@code offloadedIndex}. */
+  private static List<Segment> pruneChain(List<Segment> chain, long offloadedIndex) {
+    List<Segment> retained = new ArrayList<>();
+    for (int index = 0; index < chain.size(); index++) {
+      long firstRequiredIndex = Math.max(chain.get(index).startIndex(), offloadedIndex + 1);
+      if (index == chain.size() - 1 || firstRequiredIndex < chain.get(index + 1).startIndex()) {
+        retained.add(chain.get(index));
+      }
+    }
+    return List.copyOf(retained);
+  }
+}
