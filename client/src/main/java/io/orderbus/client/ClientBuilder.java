@@ -1,6 +1,7 @@
 package io.orderbus.client;
 
 import io.orderbus.client.internal.ClientConfig;
+import io.orderbus.client.internal.DefaultClient;
 import io.orderbus.protocol.Address;
 import java.time.Duration;
 import java.util.Arrays;
@@ -56,12 +57,12 @@ public final class ClientBuilder {
 
   /**
    * Starts the client. It connects in the background, so this succeeds while the cluster is down.
+   * Its thread keeps the JVM alive until it is closed.
    *
    * @throws IllegalArgumentException if a setting is invalid
    */
   public OrderbusClient build() {
-    ClientConfig config =
-        new ClientConfig(bootstrap, zone, writeTimeout, requestTimeout, producerQueueBytes);
-    throw new UnsupportedOperationException("client is not implemented yet: " + config);
+    return DefaultClient.start(
+        new ClientConfig(bootstrap, zone, writeTimeout, requestTimeout, producerQueueBytes));
   }
 }

@@ -25,7 +25,8 @@ public final class BatchWriter {
   }
 
   public void addRecord(ByteBuf source, int index, int length) {
-    output.writeInt(length).writeBytes(source, index, length);
+    // Without Unsafe, Netty allocates a view for each copy from a ByteBuf.
+    output.writeInt(length).writeBytes(source.internalNioBuffer(index, length));
     recordCount++;
   }
 

@@ -1,0 +1,130 @@
+package io.orderbus.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.DeferredTask;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Link;
+import io.orderbus.transport.Network;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * The client's one connection to a broker. It sends the batches that all producers add during an
+ * iteration of the event loop as one {@link ClientMessage.Append}.
+ */
+final class BrokerLink {
+  /** Bounds the size of a frame while producers send a backlog. */
+  private static final int FULL_APPEND_BYTES = 256 << 10;
+
+  /** A first connection normally opens within this time, so it is waited for. */
+  private static final long STARTUP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private final SessionTable sessions;
+  private final Link link;
+  private final long creationNanos;
+  private final ByteBuf batches;
+  private final DeferredTask flushTask;
+  private final Set<DeferredTask> blockedTasks = new LinkedHashSet<>();
+  private boolean everConnected;
+
+  BrokerLink(EventLoop eventLoop, Network network, Address address, SessionTable sessions) {
+    this.sessions = sessions;
+    this.creationNanos = eventLoop.getTimeNanos();
+    this.batches = eventLoop.getAllocator().buffer();
+    this.flushTask = new DeferredTask(eventLoop, this::flushBatches);
+    this.link = new Link(eventLoop, network, address, new LinkListener());
+  }
+
+  Address getAddress() {
+    return link.getAddress();
+  }
+
+  boolean isConnected() {
+    return link.isConnected();
+  }
+
+  /** Returns whether the first connection is about to open. */
+  boolean isStarting(long nowNanos) {
+    return !everConnected && nowNanos - creationNanos < STARTUP_NANOS;
+  }
+
+  String getDisconnectReason() {
+    return link.getDisconnectReason();
+  }
+
+  boolean isWritable() {
+    return link.isWritable();
+  }
+
+  /** Requests {@code task} when the link is writable again. Tasks run in the order of the calls. */
+  void requestWhenWritable(DeferredTask task) {
+    blockedTasks.add(task);
+  }
+
+  /** Adds whole batches to this iteration's append. */
+  void addBatches(ByteBuf source, int index, int length) {
+    batches.writeBytes(source.internalNioBuffer(index, length));
+    if (batches.readableBytes() >= FULL_APPEND_BYTES) {
+      flushBatches();
+    } else {
+      flushTask.request();
+    }
+  }
+
+  /** Sends {@code message} after the batches added so far. */
+  void send(ClientMessage message) {
+    flushBatches();
+    link.send(message);
+  }
+
+  Cancellable call(Command command, long timeoutNanos, Consumer<Result> callback) {
+    return link.call(command, timeoutNanos, callback);
+  }
+
+  void close() {
+    flushBatches();
+    link.close();
+    batches.release();
+  }
+
+  private void flushBatches() {
+    if (batches.isReadable()) {
+      link.send(new ClientMessage.Append(batches));
+      batches.clear();
+    }
+  }
+
+  private final class LinkListener implements Link.Listener {
+    @Override
+    public void handleConnect() {
+      everConnected = true;
+      sessions.handleLinkChange(BrokerLink.this);
+    }
+
+    @Override
+    public void handleMessage(Message message) {
+      sessions.handleMessage(BrokerLink.this, message);
+    }
+
+    @Override
+    public void handleWritable() {
+      blockedTasks.forEach(DeferredTask::request);
+      blockedTasks.clear();
+    }
+
+    @Override
+    public void handleDisconnect(String reason) {
+      batches.clear();
+      blockedTasks.clear();
+      sessions.handleLinkChange(BrokerLink.this);
+    }
+  }
+}

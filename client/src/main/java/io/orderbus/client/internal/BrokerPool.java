@@ -1,0 +1,79 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Network;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A link to each bootstrap address and to each broker that a route names. They are all kept
+ * connected, so that a failover does not wait for a handshake.
+ */
+final class BrokerPool {
+  /** A broker that is unreachable, and that no route has named for this long, is forgotten. */
+  private static final long EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final EventLoop eventLoop;
+  private final Network network;
+  private final List<Address> bootstrap;
+  private final SessionTable sessions;
+  private final Map<Address, BrokerLink> links = new LinkedHashMap<>();
+  private final Map<Address, Long> lastRoutedNanos = new HashMap<>();
+
+  BrokerPool(EventLoop eventLoop, Network network, List<Address> bootstrap, SessionTable sessions) {
+    this.eventLoop = eventLoop;
+    this.network = network;
+    this.bootstrap = bootstrap;
+    this.sessions = sessions;
+    bootstrap.forEach(this::getOrCreateLink);
+  }
+
+  /** Returns all links, those of the bootstrap addresses first. */
+  List<BrokerLink> getBrokers() {
+    return List.copyOf(links.values());
+  }
+
+  /**
+   * Returns the links of {@code route} in its order, and then all others: any broker serves any
+   * stream, and a stale route may omit the only one that can.
+   */
+  List<BrokerLink> rankBrokers(List<NodeInfo> route) {
+    Set<BrokerLink> ranked = new LinkedHashSet<>();
+    route.forEach(broker -> ranked.add(getOrCreateLink(broker.address())));
+    closeExpiredLinks();
+    ranked.addAll(links.values());
+    return List.copyOf(ranked);
+  }
+
+  void close() {
+    links.values().forEach(BrokerLink::close);
+    links.clear();
+  }
+
+  private BrokerLink getOrCreateLink(Address address) {
+    lastRoutedNanos.put(address, eventLoop.getTimeNanos());
+    return links.computeIfAbsent(
+        address, unused -> new BrokerLink(eventLoop, network, address, sessions));
+  }
+
+  private void closeExpiredLinks() {
+    long nowNanos = eventLoop.getTimeNanos();
+    for (BrokerLink link : getBrokers()) {
+      Address address = link.getAddress();
+      if (!link.isConnected()
+          && !bootstrap.contains(address)
+          && nowNanos - lastRoutedNanos.getOrDefault(address, nowNanos) > EXPIRY_NANOS) {
+        link.close();
+        links.remove(address);
+        lastRoutedNanos.remove(address);
+      }
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses the brokers on which one producer or reader has sessions, and selects the best session
+ * that is available.
+ *
+ * <ul>
+ *   <li>With a selected session, it also waits on the brokers that rank higher, and on no other.
+ *   <li>Without one, it waits on the first connected broker. That one normally becomes available by
+ *       itself, but it may be cut off, so further brokers are added one at a time.
+ * </ul>
+ */
+final class BrokerSelector {
+  /** The sessions of a producer or reader. A session starts as unavailable. */
+  interface Sessions {
+    /** Starts a session on {@code broker}, in place of any that exists there. */
+    void attach(BrokerLink broker);
+
+    /** Ends the session on {@code broker}, which may be disconnected. */
+    void detach(BrokerLink broker);
+
+    /** {@link BrokerSelector#getSelected} has changed. */
+    default void handleSelectionChange() {}
+  }
+
+  private static final class Session {
+    final long attachNanos;
+    boolean available;
+
+    Session(long attachNanos) {
+      this.attachNanos = attachNanos;
+    }
+  }
+
+  private static final long SECOND_BROKER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long NEXT_BROKER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long DEMOTION_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  /** Restarting a waiting session bounds what it replays when it becomes available. */
+  private static final long WAITING_SESSION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EventLoop eventLoop;
+  private final Route route;
+  private final Sessions owner;
+  private final Map<BrokerLink, Session> sessions = new LinkedHashMap<>();
+  private final List<BrokerLink> demoted = new ArrayList<>();
+  private @Nullable BrokerLink selected;
+  private long unavailableSinceNanos;
+  private long lastDemotionNanos;
+  private boolean running;
+
+  BrokerSelector(EventLoop eventLoop, Route route, Sessions owner) {
+    this.eventLoop = eventLoop;
+    this.route = route;
+    this.owner = owner;
+  }
+
+  void start() {
+    running = true;
+    unavailableSinceNanos = eventLoop.getTimeNanos();
+    updateSessions();
+  }
+
+  /** Ends all sessions, until the next {@link #start}. */
+  void stop() {
+    running = false;
+    selected = null;
+    sessions.keySet().forEach(owner::detach);
+    sessions.clear();
+  }
+
+  @Nullable BrokerLink getSelected() {
+    return selected;
+  }
+
+  boolean isSelected(BrokerLink broker) {
+    return broker.equals(selected);
+  }
+
+  /** Records the status that {@code broker} reported, if it has a session. */
+  void setAvailable(BrokerLink broker, boolean available) {
+    Session session = sessions.get(broker);
+    if (session != null) {
+      session.available = available;
+      updateSessions();
+    }
+  }
+
+  /** Handles a connect or a disconnect. A session ends with its connection. */
+  void handleLinkChange(BrokerLink broker) {
+    detachSession(broker);
+    updateSessions();
+  }
+
+  /** Ends a session that does not work as it reports, and ranks its broker last for a while. */
+  void demoteBroker(BrokerLink broker) {
+    demoted.remove(broker);
+    demoted.add(broker);
+    lastDemotionNanos = eventLoop.getTimeNanos();
+    detachSession(broker);
+    updateSessions();
+  }
+
+  /** Applies the rules of this class. Allocates nothing while the choice is stable. */
+  void updateSessions() {
+    if (!running) {
+      return;
+    }
+    long nowNanos = eventLoop.getTimeNanos();
+    List<BrokerLink> ranked = rankBrokers(nowNanos);
+    int bestRank = findBestAvailable(ranked);
+    BrokerLink best = bestRank < 0 ? null : ranked.get(bestRank);
+    boolean changed = !Objects.equals(best, selected);
+    if (changed && selected != null) {
+      unavailableSinceNanos = nowNanos;
+    }
+    selected = best;
+    if (best == null) {
+      attachWhileUnavailable(ranked, nowNanos);
+    } else {
+      attachAboveSelected(ranked, bestRank, nowNanos);
+    }
+    if (changed) {
+      route.markStale();
+      owner.handleSelectionChange();
+    }
+    route.refreshIfDue(nowNanos, best);
+  }
+
+  private List<BrokerLink> rankBrokers(long nowNanos) {
+    if (nowNanos - lastDemotionNanos > DEMOTION_NANOS) {
+      demoted.clear();
+    }
+    if (demoted.isEmpty()) {
+      return route.getBrokers();
+    }
+    List<BrokerLink> ranked = new ArrayList<>(route.getBrokers());
+    ranked.removeAll(demoted);
+    ranked.addAll(demoted);
+    return ranked;
+  }
+
+  private int findBestAvailable(List<BrokerLink> ranked) {
+    for (int rank = 0; rank < ranked.size(); rank++) {
+      Session session = sessions.get(ranked.get(rank));
+      if (session != null && session.available) {
+        return rank;
+      }
+    }
+    return -1;
+  }
+
+  private void attachWhileUnavailable(List<BrokerLink> ranked, long nowNanos) {
+    long overdueNanos = nowNanos - unavailableSinceNanos - SECOND_BROKER_DELAY_NANOS;
+    long remainingCount = overdueNanos < 0 ? 1 : 2 + overdueNanos / NEXT_BROKER_DELAY_NANOS;
+    if (overdueNanos >= 0) {
+      route.markStale();
+    }
+    for (int rank = 0; rank < ranked.size() && remainingCount > 0; rank++) {
+      BrokerLink broker = ranked.get(rank);
+      if (broker.isConnected() && !sessions.containsKey(broker)) {
+        attachSession(broker, nowNanos);
+      }
+      if (broker.isConnected() || broker.isStarting(nowNanos)) {
+        remainingCount--;
+      }
+    }
+  }
+
+  private void attachAboveSelected(List<BrokerLink> ranked, int selectedRank, long nowNanos) {
+    for (int rank = 0; rank < selectedRank; rank++) {
+      BrokerLink broker = ranked.get(rank);
+      Session session = sessions.get(broker);
+      if (broker.isConnected()
+          && (session == null || nowNanos - session.attachNanos > WAITING_SESSION_LIFETIME_NANOS)) {
+        attachSession(broker, nowNanos);
+      }
+    }
+    for (int rank = selectedRank + 1; rank < ranked.size(); rank++) {
+      detachSession(ranked.get(rank));
+    }
+  }
+
+  private void attachSession(BrokerLink broker, long nowNanos) {
+    sessions.put(broker, new Session(nowNanos));
+    owner.attach(broker);
+  }
+
+  private void detachSession(BrokerLink broker) {
+    if (sessions.remove(broker) != null) {
+      owner.detach(broker);
+    }
+  }
+}

@@ -1,0 +1,92 @@
+package io.orderbus.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A first-in, first-out queue of variable-length items in off-heap chunks. An item never spans
+ * chunks. Memory follows the contents, and a steady flow reuses the same chunks.
+ */
+final class ChunkQueue {
+  /** An item above this size has a chunk to itself. */
+  static final int MAX_SHARED_CHUNK_BYTES = 64 << 10;
+
+  private static final int MIN_CHUNK_BYTES = 2 << 10;
+
+  private final ByteBufAllocator allocator;
+  private final Deque<ByteBuf> chunks = new ArrayDeque<>();
+  private @Nullable ByteBuf spareChunk;
+  private int nextChunkBytes = MIN_CHUNK_BYTES;
+
+  ChunkQueue(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
+
+  boolean isEmpty() {
+    return chunks.isEmpty();
+  }
+
+  /** Returns the chunk to which the caller must append an item of at most {@code length} bytes. */
+  ByteBuf reserve(int length) {
+    ByteBuf last = chunks.peekLast();
+    if (last != null) {
+      if (last.writableBytes() >= length && last.capacity() <= MAX_SHARED_CHUNK_BYTES) {
+        return last;
+      }
+      nextChunkBytes = Math.min(2 * nextChunkBytes, MAX_SHARED_CHUNK_BYTES);
+    }
+    int capacity = Math.max(length, nextChunkBytes);
+    ByteBuf chunk = spareChunk;
+    if (chunk != null && chunk.capacity() >= capacity) {
+      spareChunk = null;
+    } else {
+      chunk = allocator.buffer(capacity, capacity);
+    }
+    chunks.addLast(chunk);
+    return chunk;
+  }
+
+  /** Returns the first chunk, whose reader index is at the first item. */
+  ByteBuf getFirstChunk() {
+    return chunks.getFirst();
+  }
+
+  /** Returns the chunks in order. Their readable bytes are the items. */
+  Iterable<ByteBuf> getChunks() {
+    return chunks;
+  }
+
+  /** Removes {@code length} bytes of whole items from the first chunk. */
+  void removeBytes(int length) {
+    ByteBuf chunk = chunks.getFirst().skipBytes(length);
+    if (chunk.isReadable()) {
+      return;
+    }
+    chunks.removeFirst();
+    if (chunk.capacity() > MAX_SHARED_CHUNK_BYTES) {
+      chunk.release();
+    } else {
+      releaseSpareChunk();
+      spareChunk = chunk.clear();
+    }
+  }
+
+  /** Removes all items, and releases all memory. The queue stays usable. */
+  void clear() {
+    while (!chunks.isEmpty()) {
+      chunks.removeFirst().release();
+    }
+    releaseSpareChunk();
+    nextChunkBytes = MIN_CHUNK_BYTES;
+  }
+
+  private void releaseSpareChunk() {
+    if (spareChunk != null) {
+      spareChunk.release();
+      spareChunk = null;
+    }
+  }
+}

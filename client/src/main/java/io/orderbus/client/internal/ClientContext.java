@@ -1,0 +1,64 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Network;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The parts that a client's producers, readers and requests share. */
+final class ClientContext {
+  /** The interval at which deadlines and broker choices are checked. */
+  static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
+  private final ClientConfig config;
+  private final EventLoop eventLoop;
+  private final OperationRunner operations;
+  private final SessionTable sessions = new SessionTable();
+  private final BrokerPool brokers;
+  private final RouteTable routes;
+  private @Nullable WriteRing writeRing;
+
+  ClientContext(ClientConfig config, EventLoop eventLoop, Network network) {
+    this.config = config;
+    this.eventLoop = eventLoop;
+    this.operations = new OperationRunner(eventLoop, config.requestTimeout().toNanos());
+    this.brokers = new BrokerPool(eventLoop, network, config.bootstrap(), sessions);
+    this.routes = new RouteTable(eventLoop, brokers, config.zone());
+  }
+
+  ClientConfig getConfig() {
+    return config;
+  }
+
+  EventLoop getEventLoop() {
+    return eventLoop;
+  }
+
+  OperationRunner getOperations() {
+    return operations;
+  }
+
+  SessionTable getSessions() {
+    return sessions;
+  }
+
+  BrokerPool getBrokers() {
+    return brokers;
+  }
+
+  RouteTable getRoutes() {
+    return routes;
+  }
+
+  /** Returns the ring, which a client without producers never allocates. */
+  WriteRing getWriteRing() {
+    if (writeRing == null) {
+      writeRing = new WriteRing(eventLoop, sessions::handleWrite);
+    }
+    return writeRing;
+  }
+
+  void handleTick() {
+    sessions.handleTick(eventLoop.getTimeNanos());
+  }
+}

@@ -1,0 +1,243 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.client.Admin;
+import io.orderbus.client.AppendListener;
+import io.orderbus.client.AppendResult;
+import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.Producer;
+import io.orderbus.client.RejectReason;
+import io.orderbus.client.StreamReader;
+import io.orderbus.client.WriteId;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.EndOffset;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Network;
+import io.orderbus.transport.netty.NettyRuntime;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The {@link OrderbusClient}: validates arguments on the caller's thread, and passes each operation
+ * to the event loop. Thread-safe.
+ *
+ * <p>A simulation calls the public constructor with its own loop and network. It then uses the
+ * {@code Async} and {@code try} methods and the non-blocking poll, which never wait on the thread
+ * that constructed the client.
+ */
+public final class DefaultClient implements OrderbusClient {
+  /** How long a broker may be silent before its connection is aborted. */
+  public static final long IDLE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /** What a client states in the handshake. */
+  public static final Identity IDENTITY = new Identity("", Role.CLIENT, "");
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(DefaultClient.class);
+
+  private final ClientContext context;
+  private final OperationRunner operations;
+  private final Admin admin;
+  private final Runnable stopEventLoop;
+  private final Cancellable tickTimer;
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private boolean closing;
+
+  /** Starts a client on an event loop that the caller owns. Call it on that loop's thread. */
+  public DefaultClient(ClientConfig config, EventLoop eventLoop, Network network) {
+    this(config, eventLoop, network, () -> {});
+  }
+
+  private DefaultClient(
+      ClientConfig config, EventLoop eventLoop, Network network, Runnable stopEventLoop) {
+    this.context = new ClientContext(config, eventLoop, network);
+    this.operations = context.getOperations();
+    this.admin = new DefaultAdmin(context);
+    this.stopEventLoop = stopEventLoop;
+    this.tickTimer = eventLoop.scheduleRepeating(ClientContext.TICK_NANOS, this::handleTick);
+  }
+
+  /** Starts a client with its own thread and real sockets. */
+  public static OrderbusClient start(ClientConfig config) {
+    CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
+    NettyRuntime runtime = NettyRuntime.start("orderbus-client", fatalError::complete);
+    Network network = runtime.createNetwork(IDENTITY, IDLE_TIMEOUT_NANOS);
+    return runtime.invokeAndWait(
+        () -> {
+          var client = new DefaultClient(config, runtime.getEventLoop(), network, runtime::close);
+          fatalError.thenAccept(client::handleFatalError);
+          return client;
+        });
+  }
+
+  @Override
+  public Producer openProducer(String streamName, String producerName) {
+    return operations.awaitResult(() -> openProducerAsync(streamName, producerName));
+  }
+
+  @Override
+  public Producer openProducer(String streamName, String producerName, AppendListener listener) {
+    return operations.awaitResult(() -> openProducerAsync(streamName, producerName, listener));
+  }
+
+  @Override
+  public CompletableFuture<Producer> openProducerAsync(String streamName, String producerName) {
+    return startProducer(streamName, producerName, null);
+  }
+
+  @Override
+  public CompletableFuture<Producer> openProducerAsync(
+      String streamName, String producerName, AppendListener listener) {
+    return startProducer(streamName, producerName, listener);
+  }
+
+  @Override
+  public StreamReader openReader(String streamName, long fromOffset) {
+    return operations.awaitResult(() -> openReaderAsync(streamName, fromOffset));
+  }
+
+  @Override
+  public CompletableFuture<StreamReader> openReaderAsync(String streamName, long fromOffset) {
+    if (fromOffset < 0) {
+      throw new IllegalArgumentException("fromOffset=%d is negative".formatted(fromOffset));
+    }
+    return submitToStream(
+        streamName,
+        (operation, route) -> {
+          StreamReader reader = new ReaderMachine(context, route, fromOffset).getHandle();
+          if (!operation.complete(reader)) {
+            reader.close();
+          }
+        });
+  }
+
+  @Override
+  public long getEndOffset(String streamName) {
+    return operations.awaitResult(() -> getEndOffsetAsync(streamName));
+  }
+
+  @Override
+  public CompletableFuture<Long> getEndOffsetAsync(String streamName) {
+    return submitToStream(
+        streamName,
+        (operation, route) ->
+            operation.call(
+                route::getBrokers,
+                new Command.GetEndOffset(route.getStreamId()),
+                EndOffset.class,
+                result -> operation.complete(result.endOffset())));
+  }
+
+  @Override
+  public AppendResult.Outcome getAppendOutcome(WriteId writeId) {
+    return operations.awaitResult(() -> getAppendOutcomeAsync(writeId));
+  }
+
+  @Override
+  public CompletableFuture<AppendResult.Outcome> getAppendOutcomeAsync(WriteId writeId) {
+    return submitToStream(
+        writeId.streamName(), (operation, route) -> queryOutcome(operation, route, writeId));
+  }
+
+  @Override
+  public Admin getAdmin() {
+    return admin;
+  }
+
+  @Override
+  public void close() {
+    CompletableFuture<Void> closed = closeAsync();
+    if (!operations.isEventLoopThread()) {
+      closed.join();
+      stopEventLoop.run();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> closeAsync() {
+    context.getEventLoop().execute(this::beginClose);
+    return termination.copy();
+  }
+
+  private CompletableFuture<Producer> startProducer(
+      String streamName, String producerName, @Nullable AppendListener listener) {
+    Limits.checkName("producer name", producerName);
+    return submitToStream(
+        streamName,
+        (operation, route) ->
+            new ProducerOpener(context, operation, route, producerName, listener).start());
+  }
+
+  private <T> CompletableFuture<T> submitToStream(
+      String streamName, BiConsumer<Operation<T>, Route> action) {
+    Limits.checkName("stream name", streamName);
+    return operations.submit(
+        operation ->
+            context
+                .getRoutes()
+                .resolveRoute(streamName, operation, route -> action.accept(operation, route)));
+  }
+
+  private static void queryOutcome(
+      Operation<AppendResult.Outcome> operation, Route route, WriteId writeId) {
+    operation.call(
+        route::getBrokers,
+        new Command.QueryOutcome(
+            route.getStreamId(),
+            writeId.producerName(),
+            writeId.producerEpoch(),
+            writeId.sequence()),
+        result -> {
+          if (result instanceof Result.WriteCommitted committed) {
+            operation.complete(new AppendResult.Committed(committed.offset()));
+          } else if (result instanceof Result.WriteNotCommitted) {
+            operation.complete(new AppendResult.Rejected(RejectReason.EPOCH_ENDED));
+          } else {
+            operation.fail(result);
+          }
+        });
+  }
+
+  private void handleTick() {
+    context.handleTick();
+    stopIfDrained();
+  }
+
+  private void beginClose() {
+    if (!closing) {
+      closing = true;
+      operations.close("the client is closed");
+      context.getSessions().closeAll();
+      stopIfDrained();
+    }
+  }
+
+  private void stopIfDrained() {
+    if (closing && context.getSessions().isEmpty()) {
+      tickTimer.cancel();
+      context.getRoutes().close();
+      context.getBrokers().close();
+      stopEventLoop.run();
+      termination.complete(null);
+    }
+  }
+
+  /** Answers everything that waits, since the event loop will run nothing more. */
+  private void handleFatalError(Throwable error) {
+    LOGGER.error("client stopped after an internal error", error);
+    try {
+      String message = "the client stopped after an internal error: " + error;
+      operations.close(message);
+      context.getSessions().abortAll(message);
+    } finally {
+      termination.complete(null);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.client.OrderbusException;
+import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** One call of the application: successive requests under one deadline, and a future. */
+final class Operation<T> {
+  private final EventLoop eventLoop;
+  private final long deadlineNanos;
+  private final Consumer<Operation<?>> completionHandler;
+  private final CompletableFuture<T> future = new CompletableFuture<>();
+  private Cancellable request = Cancellable.NONE;
+
+  Operation(EventLoop eventLoop, long deadlineNanos, Consumer<Operation<?>> completionHandler) {
+    this.eventLoop = eventLoop;
+    this.deadlineNanos = deadlineNanos;
+    this.completionHandler = completionHandler;
+  }
+
+  CompletableFuture<T> getFuture() {
+    return future;
+  }
+
+  /** Sends {@code command}, and passes any result to {@code callback}. */
+  void call(Supplier<List<BrokerLink>> brokers, Command command, Consumer<Result> callback) {
+    request = RetriedRequest.start(eventLoop, brokers, command, deadlineNanos, callback);
+  }
+
+  /** Sends {@code command}, and fails this operation unless the result has {@code resultType}. */
+  <R extends Result> void call(
+      Supplier<List<BrokerLink>> brokers,
+      Command command,
+      Class<R> resultType,
+      Consumer<R> callback) {
+    call(
+        brokers,
+        command,
+        result -> {
+          if (resultType.isInstance(result)) {
+            callback.accept(resultType.cast(result));
+          } else {
+            fail(result);
+          }
+        });
+  }
+
+  /** Returns false if the application has cancelled the future, and so will not get the value. */
+  boolean complete(@Nullable T value) {
+    finish();
+    return future.complete(value);
+  }
+
+  /** Fails with a {@link Result.Failure}, or with a result of an unexpected type. */
+  void fail(Result result) {
+    if (result instanceof Result.Failure failure) {
+      fail(toCode(failure.code()), failure.message());
+    } else {
+      fail(Code.CORRUPT_DATA, "unexpected result " + result.getClass().getSimpleName());
+    }
+  }
+
+  void fail(Code code, String message) {
+    finish();
+    future.completeExceptionally(new OrderbusException(code, message));
+  }
+
+  private void finish() {
+    request.cancel();
+    completionHandler.accept(this);
+  }
+
+  private static Code toCode(ErrorCode code) {
+    return switch (code) {
+      case INVALID_ARGUMENT -> Code.INVALID_ARGUMENT;
+      case STREAM_NOT_FOUND -> Code.STREAM_NOT_FOUND;
+      case STREAM_EXISTS -> Code.STREAM_EXISTS;
+      case LIMIT_EXCEEDED -> Code.LIMIT_EXCEEDED;
+      default -> Code.UNAVAILABLE;
+    };
+  }
+}

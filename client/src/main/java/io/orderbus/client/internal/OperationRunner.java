@@ -1,0 +1,101 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.client.OrderbusException;
+import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.transport.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Starts operations on the event loop for any thread, and waits for them. Thread-safe. */
+final class OperationRunner {
+  private final EventLoop eventLoop;
+  private final Thread eventLoopThread = Thread.currentThread();
+  private final long timeoutNanos;
+  private final Queue<Runnable> submitted = new ConcurrentLinkedQueue<>();
+  private final Set<Operation<?>> running = new LinkedHashSet<>();
+  private volatile @Nullable String closeMessage;
+
+  /** Call this on the event loop's thread. */
+  OperationRunner(EventLoop eventLoop, long timeoutNanos) {
+    this.eventLoop = eventLoop;
+    this.timeoutNanos = timeoutNanos;
+  }
+
+  /** Runs {@code action} on the event loop, and returns the future of its operation. */
+  <T> CompletableFuture<T> submit(Consumer<Operation<T>> action) {
+    Operation<T> operation =
+        new Operation<>(eventLoop, eventLoop.getTimeNanos() + timeoutNanos, running::remove);
+    submitted.add(() -> startOperation(operation, action));
+    // A stopped loop drops tasks. Either close() sees the queued operation, or this sees the
+    // message.
+    if (closeMessage == null) {
+      eventLoop.execute(this::startSubmitted);
+    } else {
+      startSubmitted();
+    }
+    return operation.getFuture();
+  }
+
+  /** Starts an operation and returns its result, or throws its exception. */
+  <T> T awaitResult(Supplier<CompletableFuture<T>> starter) {
+    checkBlockingAllowed();
+    CompletableFuture<T> future = starter.get();
+    try {
+      return future.get();
+    } catch (ExecutionException e) {
+      if (e.getCause() instanceof OrderbusException cause) {
+        // A new exception carries the caller's stack trace instead of the event loop's.
+        throw new OrderbusException(cause.getCode(), String.valueOf(cause.getMessage()));
+      }
+      throw new IllegalStateException(e);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      future.cancel(false);
+      throw new OrderbusException(Code.INTERRUPTED, "interrupted while waiting for a request");
+    }
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  boolean isEventLoopThread() {
+    return Thread.currentThread() == eventLoopThread;
+  }
+
+  void checkBlockingAllowed() {
+    if (isEventLoopThread()) {
+      throw new IllegalStateException(
+          "a blocking method was called on the client's event loop: use the non-blocking variant");
+    }
+  }
+
+  /** Fails all present and future operations with {@code message}. Call it on the event loop. */
+  void close(String message) {
+    closeMessage = message;
+    startSubmitted();
+    List.copyOf(running).forEach(operation -> operation.fail(Code.CLOSED, message));
+  }
+
+  private void startSubmitted() {
+    for (Runnable starter = submitted.poll(); starter != null; starter = submitted.poll()) {
+      starter.run();
+    }
+  }
+
+  /** Runs on the event loop until {@link #close}, and on any thread after it. */
+  private <T> void startOperation(Operation<T> operation, Consumer<Operation<T>> action) {
+    String message = closeMessage;
+    if (message == null) {
+      running.add(operation);
+      action.accept(operation);
+    } else {
+      operation.getFuture().completeExceptionally(new OrderbusException(Code.CLOSED, message));
+    }
+  }
+}

@@ -1,0 +1,131 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.client.Producer;
+import io.orderbus.client.ProducerPosition;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a producer's application threads share with the event loop: which writes are
+ * accepted, and which of those are valid. Thread-safe.
+ *
+ * <p>Each write carries the <em>generation</em> that was current when it was appended. A failure
+ * invalidates that generation, which rejects the writes behind the failed one even if they are
+ * still in the {@link WriteRing}. A producer with a cursor is then halted: its generation stays
+ * invalid until the application resumes it.
+ */
+final class ProducerGate {
+  private static final long CLOSED_BIT = Long.MIN_VALUE;
+
+  private final long capacityBytes;
+
+  /** The accepted bytes that are neither transmitted nor rejected, plus {@link #CLOSED_BIT}. */
+  private final AtomicLong queuedBytes = new AtomicLong();
+
+  private final AtomicInteger generation = new AtomicInteger();
+  private final AtomicReference<@Nullable ProducerPosition> resumePosition =
+      new AtomicReference<>();
+  private volatile Producer.State state = Producer.State.OPEN;
+  private volatile boolean usesCursor;
+
+  // Confined to the event loop.
+  private int minValidGeneration;
+  private boolean resumeOfferPending;
+
+  ProducerGate(long capacityBytes, boolean usesCursor) {
+    this.capacityBytes = capacityBytes;
+    this.usesCursor = usesCursor;
+  }
+
+  /** Accepts {@code length} bytes, unless the gate is closed or they exceed its capacity. */
+  boolean tryReserve(int length) {
+    while (true) {
+      long current = queuedBytes.get();
+      if (current < 0 || length > capacityBytes - current) {
+        return false;
+      }
+      if (queuedBytes.compareAndSet(current, current + length)) {
+        return true;
+      }
+    }
+  }
+
+  void releaseBytes(int length) {
+    queuedBytes.addAndGet(-length);
+  }
+
+  /** Returns the generation for a new write. */
+  int getGeneration(boolean hasCursor) {
+    if (hasCursor && !usesCursor) {
+      usesCursor = true;
+    }
+    return generation.get();
+  }
+
+  Optional<ProducerPosition> tryResume() {
+    ProducerPosition position = resumePosition.get();
+    if (position == null || isClosed() || !resumePosition.compareAndSet(position, null)) {
+      return Optional.empty();
+    }
+    generation.incrementAndGet();
+    return Optional.of(position);
+  }
+
+  Producer.State getState() {
+    if (isClosed()) {
+      return Producer.State.CLOSED;
+    }
+    Producer.State current = state;
+    return resumePosition.get() == null ? current : Producer.State.HALTED;
+  }
+
+  void close() {
+    queuedBytes.updateAndGet(current -> current | CLOSED_BIT);
+  }
+
+  boolean isClosed() {
+    return queuedBytes.get() < 0;
+  }
+
+  /** Returns whether the gate is closed, and every accepted write is transmitted or rejected. */
+  boolean isDrained() {
+    return queuedBytes.get() == CLOSED_BIT;
+  }
+
+  // The remaining methods are for the event loop.
+
+  boolean isValid(int writeGeneration) {
+    return writeGeneration >= minValidGeneration;
+  }
+
+  /** Invalidates every write that was appended before this call. */
+  void invalidateWrites() {
+    // The increment precedes the read of usesCursor, so no write with a cursor can be invalidated
+    // without a halt.
+    minValidGeneration = generation.incrementAndGet();
+    if (usesCursor) {
+      minValidGeneration++;
+      resumeOfferPending = true;
+    }
+  }
+
+  void markRecovering() {
+    state = Producer.State.RECOVERING;
+  }
+
+  void markOpen(ProducerPosition position) {
+    if (resumeOfferPending) {
+      resumeOfferPending = false;
+      resumePosition.set(position);
+    }
+    state = Producer.State.OPEN;
+  }
+
+  void markFenced() {
+    state = Producer.State.FENCED;
+    resumePosition.set(null);
+  }
+}

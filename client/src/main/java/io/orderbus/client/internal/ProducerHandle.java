@@ -1,0 +1,198 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.client.AppendResult;
+import io.orderbus.client.AppendStatus;
+import io.orderbus.client.OrderbusException;
+import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.client.Producer;
+import io.orderbus.client.ProducerPosition;
+import io.orderbus.client.RecordBatch;
+import io.orderbus.protocol.log.BatchFormat;
+import io.orderbus.transport.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongFunction;
+
+/** The {@link Producer} that an application holds: copies writes into the ring. Thread-safe. */
+final class ProducerHandle implements Producer {
+  private static final long BACKPRESSURE_PARK_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
+
+  private final EventLoop eventLoop;
+  private final OperationRunner operations;
+  private final WriteRing ring;
+  private final long writeTimeoutNanos;
+  private final int producerId;
+  private final ProducerPosition initialPosition;
+  private final ProducerGate gate;
+  private final ResultReporter reporter;
+  private final Runnable closeTask;
+
+  /** Call this on the event loop, where {@code closeTask} will run too. */
+  ProducerHandle(
+      ClientContext context,
+      int producerId,
+      ProducerPosition initialPosition,
+      ProducerGate gate,
+      ResultReporter reporter,
+      Runnable closeTask) {
+    this.eventLoop = context.getEventLoop();
+    this.operations = context.getOperations();
+    this.ring = context.getWriteRing();
+    this.writeTimeoutNanos = context.getConfig().writeTimeout().toNanos();
+    this.producerId = producerId;
+    this.initialPosition = initialPosition;
+    this.gate = gate;
+    this.reporter = reporter;
+    this.closeTask = closeTask;
+  }
+
+  @Override
+  public ProducerPosition getInitialPosition() {
+    return initialPosition;
+  }
+
+  @Override
+  public State getState() {
+    return gate.getState();
+  }
+
+  @Override
+  public AppendStatus tryAppendRecord(ByteBuffer payload, long correlationId) {
+    reporter.checkHasListener();
+    return offerRecord(payload, correlationId, 0);
+  }
+
+  @Override
+  public AppendStatus tryAppendBatch(RecordBatch batch, long correlationId) {
+    reporter.checkHasListener();
+    return offerBatch(batch, correlationId, 0);
+  }
+
+  @Override
+  public CompletableFuture<AppendResult> appendRecordAsync(ByteBuffer payload) {
+    return appendAsync(futureId -> offerRecord(payload, futureId, WriteFormat.FUTURE_FLAG));
+  }
+
+  @Override
+  public CompletableFuture<AppendResult> appendBatchAsync(RecordBatch batch) {
+    return appendAsync(futureId -> offerBatch(batch, futureId, WriteFormat.FUTURE_FLAG));
+  }
+
+  @Override
+  public Optional<ProducerPosition> tryResume() {
+    return gate.tryResume();
+  }
+
+  @Override
+  public void close() {
+    CompletableFuture<Void> closed = closeAsync();
+    if (!operations.isEventLoopThread()) {
+      closed.join();
+    }
+  }
+
+  @Override
+  public CompletableFuture<Void> closeAsync() {
+    gate.close();
+    eventLoop.execute(closeTask);
+    return reporter.getTermination().copy();
+  }
+
+  private CompletableFuture<AppendResult> appendAsync(LongFunction<AppendStatus> offer) {
+    CompletableFuture<AppendResult> future = new CompletableFuture<>();
+    long futureId = reporter.addFuture(future);
+    try {
+      long startNanos = eventLoop.getTimeNanos();
+      AppendStatus status = offer.apply(futureId);
+      while (status == AppendStatus.BACKPRESSURE && canWait(startNanos)) {
+        LockSupport.parkNanos(BACKPRESSURE_PARK_NANOS);
+        status = offer.apply(futureId);
+      }
+      return switch (status) {
+        case ACCEPTED -> future;
+        case BACKPRESSURE ->
+            throw new OrderbusException(Code.BACKPRESSURE, reporter + " has a full queue");
+        case CLOSED -> throw new OrderbusException(Code.CLOSED, reporter + " is closed");
+      };
+    } catch (RuntimeException e) {
+      reporter.removeFuture(futureId);
+      throw e;
+    }
+  }
+
+  private boolean canWait(long startNanos) {
+    return !operations.isEventLoopThread()
+        && !Thread.currentThread().isInterrupted()
+        && eventLoop.getTimeNanos() - startNanos < writeTimeoutNanos;
+  }
+
+  private AppendStatus offerRecord(ByteBuffer payload, long correlationId, int flags) {
+    int payloadLength = payload.remaining();
+    if (payloadLength > MAX_RECORD_BYTES) {
+      throw new IllegalArgumentException(
+          "record length=%d exceeds the limit of %d bytes"
+              .formatted(payloadLength, MAX_RECORD_BYTES));
+    }
+    int length = WriteFormat.HEADER_BYTES + BatchFormat.RECORD_HEADER_BYTES + payloadLength;
+    int index = claimWrite(length);
+    if (index == WriteRing.FULL) {
+      return getRefusal();
+    }
+    int recordIndex = index + WriteFormat.HEADER_BYTES;
+    ring.getBuffer()
+        .putInt(recordIndex, payloadLength)
+        .put(
+            recordIndex + BatchFormat.RECORD_HEADER_BYTES,
+            payload,
+            payload.position(),
+            payloadLength);
+    return publishWrite(index, length, correlationId, flags, 1);
+  }
+
+  private AppendStatus offerBatch(RecordBatch batch, long correlationId, int flags) {
+    if (batch.getRecordCount() == 0) {
+      throw new IllegalArgumentException("batch has no record");
+    }
+    int length = WriteFormat.HEADER_BYTES + batch.getByteCount();
+    int index = claimWrite(length);
+    if (index == WriteRing.FULL) {
+      return getRefusal();
+    }
+    batch.copyRecordsTo(ring.getBuffer(), index + WriteFormat.HEADER_BYTES);
+    ring.getBuffer().putLong(index + WriteFormat.CURSOR, batch.getCursor());
+    int cursorFlag = batch.hasCursor() ? WriteFormat.CURSOR_FLAG : 0;
+    return publishWrite(index, length, correlationId, flags | cursorFlag, batch.getRecordCount());
+  }
+
+  private int claimWrite(int length) {
+    if (!gate.tryReserve(length)) {
+      return WriteRing.FULL;
+    }
+    int index = ring.tryClaim(length);
+    if (index == WriteRing.FULL) {
+      gate.releaseBytes(length);
+    }
+    return index;
+  }
+
+  private AppendStatus getRefusal() {
+    return gate.isClosed() ? AppendStatus.CLOSED : AppendStatus.BACKPRESSURE;
+  }
+
+  private AppendStatus publishWrite(
+      int index, int length, long correlationId, int flags, int recordCount) {
+    int generation = gate.getGeneration((flags & WriteFormat.CURSOR_FLAG) != 0);
+    ring.getBuffer()
+        .putInt(index + WriteFormat.PRODUCER_ID, producerId)
+        .putLong(index + WriteFormat.CORRELATION_ID, correlationId)
+        .putLong(index + WriteFormat.DEADLINE, eventLoop.getTimeNanos() + writeTimeoutNanos)
+        .putInt(index + WriteFormat.GENERATION, generation)
+        .putShort(index + WriteFormat.FLAGS, (short) flags)
+        .putShort(index + WriteFormat.RECORD_COUNT, (short) recordCount);
+    ring.publish(index, length);
+    return AppendStatus.ACCEPTED;
+  }
+}

@@ -1,0 +1,289 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.client.AppendListener;
+import io.orderbus.client.Producer;
+import io.orderbus.client.ProducerPosition;
+import io.orderbus.client.RejectReason;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The life cycle of a producer instance: its deadlines, its epochs, fencing and closing. */
+final class ProducerMachine implements SessionTable.Participant {
+  private enum Phase {
+    /** The epoch is open. A missed deadline or a close leads to ENDING. */
+    ACTIVE,
+    /** The epoch is being ended. Its session then decides every transmitted write. */
+    ENDING,
+    /** The epoch has ended, and the next is being opened. Leads to ACTIVE or FENCED. */
+    REOPENING,
+    FENCED,
+    CLOSED
+  }
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ProducerMachine.class);
+
+  /** A write expires this long before its deadline, so that a late tick still meets it. */
+  private static final long EXPIRY_MARGIN_NANOS = 2 * ClientContext.TICK_NANOS;
+
+  /** A request that ends or opens an epoch is started again after this time, without limit. */
+  private static final long RECOVERY_REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final long RECOVERY_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** How long a close waits for the end of the epoch, once every write has a first result. */
+  private static final long CLOSE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+
+  /** A producer that gets no write for this long releases its buffers. */
+  private static final long IDLE_TICK_COUNT =
+      TimeUnit.SECONDS.toNanos(10) / ClientContext.TICK_NANOS;
+
+  private final EventLoop eventLoop;
+  private final SessionTable sessions;
+  private final WriteRing ring;
+  private final Route route;
+  private final String producerName;
+  private final int producerId;
+  private final ProducerGate gate;
+  private final ResultReporter reporter;
+  private final WritePipeline pipeline;
+  private final ProducerSender sender;
+  private final ProducerHandle handle;
+
+  private Phase phase = Phase.ACTIVE;
+  private Cancellable recoveryRequest = Cancellable.NONE;
+  private @Nullable Cancellable closeTimer;
+  private long idleTickCount;
+
+  /** Starts an instance whose first epoch is {@code opened}. */
+  ProducerMachine(
+      ClientContext context,
+      Route route,
+      String producerName,
+      @Nullable AppendListener listener,
+      Result.ProducerInfo opened) {
+    ProducerPosition position = toPosition(opened);
+    this.eventLoop = context.getEventLoop();
+    this.sessions = context.getSessions();
+    this.ring = context.getWriteRing();
+    this.route = route;
+    this.producerName = producerName;
+    this.producerId = sessions.createId();
+    this.gate = new ProducerGate(context.getConfig().producerQueueBytes(), opened.hasCursor());
+    this.reporter = new ResultReporter(route.getStreamName(), producerName, listener);
+    this.pipeline =
+        new WritePipeline(eventLoop.getAllocator(), route.getStreamId(), gate, reporter);
+    this.sender = new ProducerSender(eventLoop, route, producerName, pipeline);
+    this.handle =
+        new ProducerHandle(context, producerId, position, gate, reporter, this::beginClose);
+    sessions.addProducer(producerId, this);
+    beginEpoch(position);
+  }
+
+  Producer getHandle() {
+    return handle;
+  }
+
+  ProducerSender getSender() {
+    return sender;
+  }
+
+  /** Handles an accepted write: the remaining bytes of {@code write}, in {@link WriteFormat}. */
+  void handleWrite(ByteBuffer write) {
+    idleTickCount = 0;
+    if (phase == Phase.FENCED) {
+      pipeline.rejectWrite(write, RejectReason.FENCED);
+    } else if (phase == Phase.CLOSED) {
+      pipeline.rejectWrite(write, RejectReason.CLOSED);
+    } else if (gate.isValid(write.getInt(write.position() + WriteFormat.GENERATION))) {
+      pipeline.addWrite(write);
+      sender.requestTransmission();
+    } else {
+      pipeline.rejectWrite(write, RejectReason.EARLIER_WRITE_FAILED);
+    }
+  }
+
+  void handleAck(long baseSequence, int recordCount, long baseOffset) {
+    if (pipeline.commitBatch(baseSequence, recordCount, baseOffset)) {
+      sender.handleAck();
+      advanceClose();
+    }
+  }
+
+  /** The epoch has ended: at this instance's request, by an outcome query, or by a new instance. */
+  void handleEnded(long lastSequence, boolean superseded) {
+    if (lastSequence != pipeline.getAckedSequence()) {
+      throw new MalformedDataException(
+          "epoch ended at lastSequence=%d, but ackedSequence=%d: %s"
+              .formatted(lastSequence, pipeline.getAckedSequence(), reporter));
+    }
+    leaveEpoch();
+    if (superseded) {
+      handleFenced();
+      return;
+    }
+    phase = Phase.REOPENING;
+    gate.markRecovering();
+    boolean failed = pipeline.hasUnansweredTransmission();
+    if (failed) {
+      gate.invalidateWrites();
+    }
+    pipeline.rejectTransmittedWrites(RejectReason.EPOCH_ENDED);
+    if (failed) {
+      pipeline.rejectQueuedWrites(RejectReason.EARLIER_WRITE_FAILED);
+    }
+    advanceClose();
+    if (phase == Phase.REOPENING) {
+      long nonce = eventLoop.getRandom().nextLong();
+      callUntilAnswered(
+          new Command.OpenProducer(
+              route.getStreamId(), producerName, pipeline.getProducerEpoch(), nonce),
+          this::handleReopened);
+    }
+  }
+
+  @Override
+  public void handleTick(long nowNanos) {
+    if (pipeline.isDue(nowNanos + EXPIRY_MARGIN_NANOS)) {
+      RejectReason reason = sender.getDelayCause();
+      gate.invalidateWrites();
+      endEpoch();
+      pipeline.expireWrites(reason);
+    }
+    sender.handleTick(nowNanos);
+    if (++idleTickCount == IDLE_TICK_COUNT && pipeline.isEmpty()) {
+      pipeline.clear();
+    }
+    advanceClose();
+  }
+
+  @Override
+  public void handleLinkChange(BrokerLink broker) {
+    sender.handleLinkChange(broker);
+  }
+
+  @Override
+  public void beginClose() {
+    gate.close();
+    advanceClose();
+  }
+
+  @Override
+  public void abort(String message) {
+    phase = Phase.CLOSED;
+    gate.close();
+    pipeline.expireWrites(RejectReason.CLOSED);
+    // A thread that was accepted before the close is about to publish its write.
+    long deadlineNanos = eventLoop.getTimeNanos() + CLOSE_GRACE_NANOS;
+    while (!gate.isDrained() && eventLoop.getTimeNanos() - deadlineNanos < 0) {
+      ring.drainWrites();
+    }
+    pipeline.clear();
+    reporter.reportTermination();
+  }
+
+  private void beginEpoch(ProducerPosition position) {
+    phase = Phase.ACTIVE;
+    pipeline.beginEpoch(position);
+    sessions.addEpoch(route.getStreamId(), position.producerEpoch(), this);
+    gate.markOpen(position);
+    sender.start();
+  }
+
+  private void endEpoch() {
+    if (phase == Phase.ACTIVE) {
+      phase = Phase.ENDING;
+      gate.markRecovering();
+      sender.disableTransmission();
+      // The result is not needed: the session reports the end, after the last acknowledgement.
+      callUntilAnswered(
+          new Command.CloseProducer(route.getStreamId(), producerName, pipeline.getProducerEpoch()),
+          info -> {});
+    }
+  }
+
+  private void leaveEpoch() {
+    recoveryRequest.cancel();
+    sender.stop();
+    sessions.removeEpoch(route.getStreamId(), pipeline.getProducerEpoch());
+  }
+
+  private void handleReopened(Result.ProducerInfo info) {
+    if (info.lastSequence() != pipeline.getAckedSequence()) {
+      throw new InvariantViolationError(
+          "reopened at lastSequence=%d, but ackedSequence=%d: %s"
+              .formatted(info.lastSequence(), pipeline.getAckedSequence(), reporter));
+    }
+    beginEpoch(toPosition(info));
+  }
+
+  private void handleFenced() {
+    LOGGER.warn("{} was fenced by another instance", reporter);
+    phase = Phase.FENCED;
+    gate.markFenced();
+    pipeline.rejectTransmittedWrites(RejectReason.FENCED);
+    pipeline.rejectQueuedWrites(RejectReason.FENCED);
+    advanceClose();
+  }
+
+  private void callUntilAnswered(Command command, Consumer<Result.ProducerInfo> callback) {
+    long deadlineNanos = eventLoop.getTimeNanos() + RECOVERY_REQUEST_TIMEOUT_NANOS;
+    Consumer<Result> resultHandler =
+        result -> {
+          if (result instanceof Result.ProducerInfo info) {
+            callback.accept(info);
+          } else if (phase == Phase.REOPENING
+              && result instanceof Result.Failure failure
+              && failure.code() == ErrorCode.PRODUCER_FENCED) {
+            handleFenced();
+          } else {
+            LOGGER.debug("{} is still recovering: {}", reporter, result);
+            recoveryRequest =
+                eventLoop.schedule(
+                    RECOVERY_RETRY_DELAY_NANOS, () -> callUntilAnswered(command, callback));
+          }
+        };
+    recoveryRequest =
+        RetriedRequest.start(eventLoop, route::getBrokers, command, deadlineNanos, resultHandler);
+  }
+
+  /** Continues a close, if one has begun and every write has its first result. */
+  private void advanceClose() {
+    if (phase == Phase.CLOSED || !gate.isDrained() || pipeline.hasUnansweredTransmission()) {
+      return;
+    }
+    if (phase == Phase.REOPENING || phase == Phase.FENCED) {
+      finishClose();
+    } else if (closeTimer == null) {
+      closeTimer = eventLoop.schedule(CLOSE_GRACE_NANOS, this::finishClose);
+      endEpoch();
+    }
+  }
+
+  private void finishClose() {
+    phase = Phase.CLOSED;
+    if (closeTimer != null) {
+      closeTimer.cancel();
+    }
+    leaveEpoch();
+    sessions.removeProducer(producerId);
+    pipeline.clear();
+    reporter.reportTermination();
+  }
+
+  private static ProducerPosition toPosition(Result.ProducerInfo info) {
+    OptionalLong cursor = info.hasCursor() ? OptionalLong.of(info.cursor()) : OptionalLong.empty();
+    return new ProducerPosition(info.producerEpoch(), info.lastSequence(), cursor);
+  }
+}

@@ -1,0 +1,168 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.client.RejectReason;
+import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.SuspendReason;
+import io.orderbus.transport.DeferredTask;
+import io.orderbus.transport.EventLoop;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The sessions of a producer's current epoch. It transmits through the selected one, and only while
+ * that is ready, which is the proof of a quorum.
+ */
+final class ProducerSender implements BrokerSelector.Sessions {
+  /** A selected session that gives no acknowledgement for this long is replaced. */
+  private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  private static final long MAX_STALL_TIMEOUT_NANOS = 16 * MIN_STALL_TIMEOUT_NANOS;
+
+  private final EventLoop eventLoop;
+  private final int streamId;
+  private final String producerName;
+  private final WritePipeline pipeline;
+  private final BrokerSelector selector;
+  private final DeferredTask transmitTask;
+
+  /** Brokers that have a quorum, but take no batches now. Moving would only evade fair sharing. */
+  private final Set<BrokerLink> overloadedBrokers = new HashSet<>();
+
+  private boolean transmissionEnabled;
+  private boolean retransmissionPending;
+  private RejectReason unavailableReason = RejectReason.UNAVAILABLE;
+  private long waitingSinceNanos;
+  private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+  private boolean ackedSinceTick;
+
+  ProducerSender(EventLoop eventLoop, Route route, String producerName, WritePipeline pipeline) {
+    this.eventLoop = eventLoop;
+    this.streamId = route.getStreamId();
+    this.producerName = producerName;
+    this.pipeline = pipeline;
+    this.selector = new BrokerSelector(eventLoop, route, this);
+    this.transmitTask = new DeferredTask(eventLoop, this::transmitBatches);
+  }
+
+  /** Starts sessions for the pipeline's epoch. */
+  void start() {
+    transmissionEnabled = true;
+    stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+    selector.start();
+  }
+
+  /** Transmits nothing more in this epoch. The sessions stay, and deliver its end. */
+  void disableTransmission() {
+    transmissionEnabled = false;
+  }
+
+  void stop() {
+    selector.stop();
+  }
+
+  /** Transmits what is possible at the end of this iteration, so that writes are coalesced. */
+  void requestTransmission() {
+    transmitTask.request();
+  }
+
+  /** Returns why queued writes have not been transmitted. */
+  RejectReason getDelayCause() {
+    BrokerLink broker = selector.getSelected();
+    if (broker == null) {
+      return unavailableReason;
+    }
+    boolean progressing = transmissionEnabled && stallTimeoutNanos == MIN_STALL_TIMEOUT_NANOS;
+    return progressing || overloadedBrokers.contains(broker)
+        ? RejectReason.OVERLOADED
+        : RejectReason.UNAVAILABLE;
+  }
+
+  void handleReady(BrokerLink broker) {
+    unavailableReason = RejectReason.UNAVAILABLE;
+    overloadedBrokers.remove(broker);
+    selector.setAvailable(broker, true);
+    if (selector.isSelected(broker)) {
+      handleSelectionChange();
+    }
+  }
+
+  void handleSuspended(BrokerLink broker, SuspendReason reason) {
+    boolean overloaded = reason == SuspendReason.OVERLOADED;
+    if (overloaded) {
+      overloadedBrokers.add(broker);
+    }
+    unavailableReason =
+        reason == SuspendReason.NO_SPACE ? RejectReason.NO_SPACE : RejectReason.UNAVAILABLE;
+    selector.setAvailable(broker, overloaded);
+  }
+
+  void handleAck() {
+    ackedSinceTick = true;
+    stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+    if (pipeline.canTransmitBatch()) {
+      requestTransmission();
+    }
+  }
+
+  void handleLinkChange(BrokerLink broker) {
+    selector.handleLinkChange(broker);
+  }
+
+  void handleTick(long nowNanos) {
+    BrokerLink broker = selector.getSelected();
+    boolean idle = transmissionEnabled && pipeline.isEmpty();
+    if (broker == null || idle || ackedSinceTick) {
+      waitingSinceNanos = nowNanos;
+      ackedSinceTick = false;
+    } else if (nowNanos - waitingSinceNanos >= stallTimeoutNanos) {
+      // The timeout grows, so that a session whose broker searches a long log can finish.
+      stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS);
+      selector.demoteBroker(broker);
+    }
+    selector.updateSessions();
+  }
+
+  @Override
+  public void attach(BrokerLink broker) {
+    broker.send(
+        new ClientMessage.AttachProducer(
+            streamId, producerName, pipeline.getProducerEpoch(), pipeline.getAckedSequence()));
+  }
+
+  @Override
+  public void detach(BrokerLink broker) {
+    overloadedBrokers.remove(broker);
+    broker.send(new ClientMessage.DetachProducer(streamId, pipeline.getProducerEpoch()));
+  }
+
+  @Override
+  public void handleSelectionChange() {
+    waitingSinceNanos = eventLoop.getTimeNanos();
+    retransmissionPending = true;
+    requestTransmission();
+  }
+
+  private void transmitBatches() {
+    BrokerLink broker = selector.getSelected();
+    if (!transmissionEnabled || broker == null || overloadedBrokers.contains(broker)) {
+      return;
+    }
+    // After a pause of this process, writes that are overdue stay queued for the tick to reject.
+    if (pipeline.isDue(eventLoop.getTimeNanos())) {
+      return;
+    }
+    while (retransmissionPending || pipeline.canTransmitBatch()) {
+      if (!broker.isWritable()) {
+        broker.requestWhenWritable(transmitTask);
+        return;
+      }
+      if (retransmissionPending) {
+        retransmissionPending = false;
+        pipeline.retransmitBatches(broker);
+      } else {
+        pipeline.transmitBatch(broker);
+      }
+    }
+  }
+}

@@ -1,0 +1,203 @@
+package io.orderbus.client.internal;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.client.OrderbusException;
+import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.client.RecordHandler;
+import io.orderbus.client.StreamReader;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.transport.EventLoop;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.time.Duration;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@link StreamReader} that an application holds: a queue of verified entries, which the event
+ * loop fills and one polling thread consumes.
+ *
+ * <p>Whoever takes an entry out of {@link #entries} or {@link #parkedEntry} owns it, so a close on
+ * another thread never releases the bytes that a handler is reading.
+ */
+final class ReaderHandle implements StreamReader {
+  private record Failure(Code code, String message) {}
+
+  private final EventLoop eventLoop;
+  private final OperationRunner operations;
+  private final Runnable creditTask;
+  private final Runnable closeTask;
+  private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+
+  /** The partly consumed entry, between polls. */
+  private final AtomicReference<@Nullable Entry> parkedEntry = new AtomicReference<>();
+
+  private final AtomicReference<@Nullable Thread> waitingThread = new AtomicReference<>();
+  private final AtomicLong consumedBytes = new AtomicLong();
+  private volatile @Nullable Failure failure;
+  private volatile boolean closed;
+
+  // Confined to the polling thread.
+  private final BatchReader batchReader = new BatchReader();
+  private ByteBuffer payload = ByteBuffer.allocate(0);
+  private long timestampMicros;
+  private long currentRecordOffset;
+  private long nextOffset;
+  private long creditedBytes;
+
+  /** Both tasks will run on the event loop: one as entries are consumed, the other on a close. */
+  ReaderHandle(ClientContext context, long fromOffset, Runnable creditTask, Runnable closeTask) {
+    this.eventLoop = context.getEventLoop();
+    this.operations = context.getOperations();
+    this.nextOffset = fromOffset;
+    this.creditTask = creditTask;
+    this.closeTask = closeTask;
+  }
+
+  @Override
+  public int pollRecords(RecordHandler handler, int maxRecordCount) {
+    if (maxRecordCount < 1) {
+      throw new IllegalArgumentException("maxRecordCount=%d is below 1".formatted(maxRecordCount));
+    }
+    // Read first: every entry that precedes a failure is then visible below.
+    Failure knownFailure = failure;
+    int recordCount = 0;
+    Entry entry = parkedEntry.getAndSet(null);
+    try {
+      while (recordCount < maxRecordCount && !closed) {
+        if (entry == null && (entry = takeEntry()) == null) {
+          break;
+        }
+        // The first entry may start before the reader's offset.
+        if (currentRecordOffset == nextOffset) {
+          int index = batchReader.getRecordIndex();
+          payload.order(ByteOrder.BIG_ENDIAN).limit(index + batchReader.getRecordLength());
+          handler.handleRecord(nextOffset, timestampMicros, payload.position(index));
+          nextOffset++;
+          recordCount++;
+        }
+        if (!moveToNextRecord()) {
+          finishEntry(entry);
+          entry = null;
+        }
+      }
+    } finally {
+      parkedEntry.set(entry);
+      releaseEntriesIfClosed();
+    }
+    if (recordCount == 0 && knownFailure != null) {
+      throw new OrderbusException(knownFailure.code(), knownFailure.message());
+    }
+    return recordCount;
+  }
+
+  @Override
+  public int pollRecords(RecordHandler handler, int maxRecordCount, Duration timeout) {
+    operations.checkBlockingAllowed();
+    long startNanos = eventLoop.getTimeNanos();
+    long timeoutNanos = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
+    while (true) {
+      int recordCount = pollRecords(handler, maxRecordCount);
+      long remainingNanos = timeoutNanos - (eventLoop.getTimeNanos() - startNanos);
+      if (recordCount > 0 || remainingNanos <= 0) {
+        return recordCount;
+      }
+      if (Thread.currentThread().isInterrupted()) {
+        throw new OrderbusException(Code.INTERRUPTED, "interrupted while waiting for a record");
+      }
+      waitingThread.set(Thread.currentThread());
+      if (entries.isEmpty() && failure == null) {
+        LockSupport.parkNanos(this, remainingNanos);
+      }
+      waitingThread.set(null);
+    }
+  }
+
+  @Override
+  public long getNextOffset() {
+    return nextOffset;
+  }
+
+  @Override
+  public void close() {
+    discardEntries("the reader is closed");
+    eventLoop.execute(closeTask);
+  }
+
+  long getConsumedBytes() {
+    return consumedBytes.get();
+  }
+
+  /** Takes ownership of a verified entry that continues the stream. */
+  void addEntry(Entry entry) {
+    entries.add(entry);
+    releaseEntriesIfClosed();
+    wakePollingThread();
+  }
+
+  /** Makes polls throw once they have consumed the entries added so far. */
+  void failAfterEntries(Code code, String message) {
+    failure = new Failure(code, message);
+    wakePollingThread();
+  }
+
+  /** Makes polls throw from now on. Thread-safe. */
+  void discardEntries(String message) {
+    closed = true;
+    failAfterEntries(Code.CLOSED, message);
+    releaseEntriesIfClosed();
+  }
+
+  /** Takes the next entry, if there is one, and moves to its first record. */
+  private @Nullable Entry takeEntry() {
+    Entry entry = entries.poll();
+    if (entry != null) {
+      ByteBuf body = entry.getBody();
+      payload = body.nioBuffer().slice().asReadOnlyBuffer();
+      timestampMicros = entry.getTimestampMicros();
+      currentRecordOffset = entry.getBaseOffset();
+      batchReader.reset(body).nextBatch();
+      batchReader.nextRecord();
+    }
+    return entry;
+  }
+
+  private boolean moveToNextRecord() {
+    currentRecordOffset++;
+    return batchReader.nextRecord() || (batchReader.nextBatch() && batchReader.nextRecord());
+  }
+
+  private void finishEntry(Entry entry) {
+    long totalBytes = consumedBytes.addAndGet(entry.getLength());
+    entry.bytes().release();
+    if (totalBytes - creditedBytes >= ReaderMachine.CREDIT_STEP_BYTES) {
+      creditedBytes = totalBytes;
+      eventLoop.execute(creditTask);
+    }
+  }
+
+  private void releaseEntriesIfClosed() {
+    if (!closed) {
+      return;
+    }
+    Entry parked = parkedEntry.getAndSet(null);
+    if (parked != null) {
+      parked.bytes().release();
+    }
+    for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
+      entry.bytes().release();
+    }
+  }
+
+  private void wakePollingThread() {
+    if (waitingThread.get() != null) {
+      LockSupport.unpark(waitingThread.getAndSet(null));
+    }
+  }
+}

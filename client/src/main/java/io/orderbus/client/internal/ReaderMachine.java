@@ -1,0 +1,191 @@
+package io.orderbus.client.internal;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.client.StreamReader;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.message.ClientMessage;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The subscriptions of one reader. It verifies each entry, drops the duplicates that overlapping
+ * subscriptions deliver, and grants credit as the application consumes.
+ */
+final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Sessions {
+  /** What a reader prefetches, plus one entry. */
+  static final int WINDOW_BYTES = 2 << 20;
+
+  /** Credit is granted in steps of at least this size. */
+  static final int CREDIT_STEP_BYTES = WINDOW_BYTES / 4;
+
+  private static final Logger LOGGER = LoggerFactory.getLogger(ReaderMachine.class);
+
+  /** The reader fails after this many invalid entries in a row, each from the next broker. */
+  private static final int MAX_INVALID_ENTRY_COUNT = 5;
+
+  private static final class Subscription {
+    final int id;
+
+    /** What was granted, minus what was received. */
+    long creditBytes;
+
+    Subscription(int id, long creditBytes) {
+      this.id = id;
+      this.creditBytes = creditBytes;
+    }
+  }
+
+  private final ByteBufAllocator allocator;
+  private final SessionTable sessions;
+  private final Route route;
+  private final BrokerSelector selector;
+  private final ReaderHandle handle;
+  private final BatchReader batchReader = new BatchReader();
+  private final Map<BrokerLink, Subscription> subscriptions = new LinkedHashMap<>();
+
+  /** The offset after the last record that was passed to the handle. */
+  private long nextOffset;
+
+  private long receivedBytes;
+  private int invalidEntryCount;
+
+  ReaderMachine(ClientContext context, Route route, long fromOffset) {
+    this.allocator = context.getEventLoop().getAllocator();
+    this.sessions = context.getSessions();
+    this.route = route;
+    this.nextOffset = fromOffset;
+    this.selector = new BrokerSelector(context.getEventLoop(), route, this);
+    this.handle = new ReaderHandle(context, fromOffset, this::grantCredits, this::stop);
+    sessions.addParticipant(this);
+    selector.start();
+  }
+
+  StreamReader getHandle() {
+    return handle;
+  }
+
+  void handleStatus(BrokerLink broker, boolean available) {
+    selector.setAvailable(broker, available);
+  }
+
+  void handleEntry(BrokerLink broker, Entry entry) {
+    try {
+      verifyEntry(entry);
+    } catch (MalformedDataException e) {
+      handleInvalidEntry(broker, e);
+      return;
+    }
+    if (entry.getEndOffset() > nextOffset) {
+      invalidEntryCount = 0;
+      nextOffset = entry.getEndOffset();
+      receivedBytes += entry.getLength();
+      handle.addEntry(entry.copy(allocator));
+    }
+    Subscription subscription = Objects.requireNonNull(subscriptions.get(broker));
+    subscription.creditBytes -= entry.getLength();
+    grantCredit(broker, subscription);
+  }
+
+  @Override
+  public void attach(BrokerLink broker) {
+    detach(broker);
+    int creditBytes = Math.max(0, getFreeBytes());
+    Subscription subscription = new Subscription(sessions.createId(), creditBytes);
+    subscriptions.put(broker, subscription);
+    sessions.addSubscription(subscription.id, this);
+    broker.send(
+        new ClientMessage.Subscribe(subscription.id, route.getStreamId(), nextOffset, creditBytes));
+  }
+
+  @Override
+  public void detach(BrokerLink broker) {
+    Subscription subscription = subscriptions.remove(broker);
+    if (subscription != null) {
+      sessions.removeSubscription(subscription.id);
+      broker.send(new ClientMessage.Unsubscribe(subscription.id));
+    }
+  }
+
+  @Override
+  public void handleTick(long nowNanos) {
+    selector.updateSessions();
+  }
+
+  @Override
+  public void handleLinkChange(BrokerLink broker) {
+    selector.handleLinkChange(broker);
+  }
+
+  @Override
+  public void beginClose() {
+    abort("the client is closed");
+    stop();
+  }
+
+  @Override
+  public void abort(String message) {
+    handle.discardEntries(message);
+  }
+
+  private void stop() {
+    selector.stop();
+    sessions.removeParticipant(this);
+  }
+
+  private void verifyEntry(Entry entry) {
+    if (entry.verify().getType() != EntryType.DATA || entry.getBaseOffset() > nextOffset) {
+      throw new MalformedDataException(
+          "entry has type=%s and baseOffset=%d".formatted(entry.getType(), entry.getBaseOffset()));
+    }
+    int recordCount = 0;
+    batchReader.reset(entry.getBody());
+    while (batchReader.nextBatch()) {
+      batchReader.verifyBatch();
+      if (batchReader.getStreamId() != route.getStreamId()) {
+        throw new MalformedDataException("batch has streamId=" + batchReader.getStreamId());
+      }
+      recordCount += batchReader.getRecordCount();
+    }
+    if (recordCount == 0 || recordCount != entry.getRecordCount()) {
+      throw new MalformedDataException(
+          "entry has recordCount=%d and %d records".formatted(entry.getRecordCount(), recordCount));
+    }
+  }
+
+  /** Moves to another broker. The connection stays open, since other sessions share it. */
+  private void handleInvalidEntry(BrokerLink broker, MalformedDataException error) {
+    String message =
+        "invalid data from %s for stream \"%s\" at offset=%d: %s"
+            .formatted(broker.getAddress(), route.getStreamName(), nextOffset, error.getMessage());
+    LOGGER.warn("{}", message);
+    if (++invalidEntryCount < MAX_INVALID_ENTRY_COUNT) {
+      selector.demoteBroker(broker);
+    } else {
+      selector.stop();
+      handle.failAfterEntries(Code.CORRUPT_DATA, message);
+    }
+  }
+
+  private void grantCredits() {
+    subscriptions.forEach(this::grantCredit);
+  }
+
+  private void grantCredit(BrokerLink broker, Subscription subscription) {
+    int grantBytes = (int) (getFreeBytes() - subscription.creditBytes);
+    if (grantBytes >= CREDIT_STEP_BYTES) {
+      subscription.creditBytes += grantBytes;
+      broker.send(new ClientMessage.GrantCredit(subscription.id, grantBytes));
+    }
+  }
+
+  private int getFreeBytes() {
+    return (int) (WINDOW_BYTES - (receivedBytes - handle.getConsumedBytes()));
+  }
+}

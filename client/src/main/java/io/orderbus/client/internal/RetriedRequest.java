@@ -1,0 +1,136 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+
+/**
+ * One idempotent command, sent to broker after broker until one gives a result other than {@link
+ * ErrorCode#UNAVAILABLE}, or until the deadline.
+ *
+ * <p>A slow attempt stays pending while the next broker is tried, so a broker that is cut off costs
+ * little time, and a command that is slow everywhere still completes.
+ */
+final class RetriedRequest implements Cancellable {
+  private static final long HEDGE_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long MIN_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAX_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(80);
+  private static final long MIN_ATTEMPT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EventLoop eventLoop;
+  private final Supplier<List<BrokerLink>> brokers;
+  private final Command command;
+  private final Consumer<Result> callback;
+  private final long startNanos;
+  private final Map<BrokerLink, Cancellable> attempts = new LinkedHashMap<>();
+  private final Map<BrokerLink, String> failureMessages = new LinkedHashMap<>();
+
+  private Cancellable deadlineTimer = Cancellable.NONE;
+  private Cancellable attemptTimer = Cancellable.NONE;
+  private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
+  private int nextBrokerIndex;
+
+  private RetriedRequest(
+      EventLoop eventLoop,
+      Supplier<List<BrokerLink>> brokers,
+      Command command,
+      Consumer<Result> callback) {
+    this.eventLoop = eventLoop;
+    this.brokers = brokers;
+    this.command = command;
+    this.callback = callback;
+    this.startNanos = eventLoop.getTimeNanos();
+  }
+
+  /**
+   * Starts the request. Unless it is cancelled, {@code callback} runs once, never within this call.
+   *
+   * @param brokers the candidates, best first
+   */
+  static Cancellable start(
+      EventLoop eventLoop,
+      Supplier<List<BrokerLink>> brokers,
+      Command command,
+      long deadlineNanos,
+      Consumer<Result> callback) {
+    RetriedRequest request = new RetriedRequest(eventLoop, brokers, command, callback);
+    request.deadlineTimer =
+        eventLoop.schedule(
+            Math.max(0, deadlineNanos - request.startNanos), request::handleDeadline);
+    request.startAttempt();
+    return request;
+  }
+
+  @Override
+  public void cancel() {
+    deadlineTimer.cancel();
+    attemptTimer.cancel();
+    attempts.values().forEach(Cancellable::cancel);
+    attempts.clear();
+  }
+
+  private void startAttempt() {
+    List<BrokerLink> candidates = brokers.get();
+    for (int step = 0; step < candidates.size(); step++) {
+      int index = (nextBrokerIndex + step) % candidates.size();
+      BrokerLink broker = candidates.get(index);
+      if (broker.isConnected() && !attempts.containsKey(broker)) {
+        nextBrokerIndex = index + 1;
+        long timeoutNanos = MIN_ATTEMPT_TIMEOUT_NANOS + eventLoop.getTimeNanos() - startNanos;
+        attempts.put(
+            broker, broker.call(command, timeoutNanos, result -> handleResult(broker, result)));
+        scheduleAttempt(HEDGE_DELAY_NANOS);
+        return;
+      }
+    }
+    scheduleRetry();
+  }
+
+  private void handleResult(BrokerLink broker, Result result) {
+    attempts.remove(broker);
+    if (result instanceof Result.Failure failure && failure.code() == ErrorCode.UNAVAILABLE) {
+      failureMessages.put(broker, failure.message());
+      scheduleRetry();
+    } else {
+      cancel();
+      callback.accept(result);
+    }
+  }
+
+  private void scheduleRetry() {
+    scheduleAttempt(retryDelayNanos);
+    retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
+  }
+
+  private void scheduleAttempt(long delayNanos) {
+    attemptTimer.cancel();
+    attemptTimer = eventLoop.schedule(delayNanos, this::startAttempt);
+  }
+
+  private void handleDeadline() {
+    cancel();
+    String causes =
+        brokers.get().stream().map(this::describeFailure).collect(Collectors.joining("; "));
+    callback.accept(
+        Result.Failure.createUnavailable(
+            "%s timed out: %s".formatted(command.getClass().getSimpleName(), causes)));
+  }
+
+  private String describeFailure(BrokerLink broker) {
+    String cause =
+        broker.isConnected()
+            ? failureMessages.getOrDefault(broker, "no response")
+            : broker.getDisconnectReason();
+    String prefix = broker.getAddress() + ": ";
+    return cause.startsWith(prefix) ? cause : prefix + cause;
+  }
+}

@@ -1,0 +1,97 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The brokers of one stream, best first. It is refreshed only while something uses it. */
+final class Route {
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(3);
+  private static final long STALE_REFRESH_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final EventLoop eventLoop;
+  private final BrokerPool pool;
+  private final Command.LookupStream lookup;
+  private final int streamId;
+  private List<BrokerLink> brokers;
+  private @Nullable Cancellable refresh;
+  private long lastRefreshNanos;
+  private boolean stale;
+
+  Route(
+      EventLoop eventLoop,
+      BrokerPool pool,
+      Command.LookupStream lookup,
+      Result.StreamRoute result) {
+    this.eventLoop = eventLoop;
+    this.pool = pool;
+    this.lookup = lookup;
+    this.streamId = result.streamId();
+    this.brokers = pool.rankBrokers(result.brokers());
+    // The jitter spreads the refreshes of streams that were opened together.
+    this.lastRefreshNanos =
+        eventLoop.getTimeNanos() - eventLoop.getRandom().nextLong(REFRESH_INTERVAL_NANOS / 2);
+  }
+
+  String getStreamName() {
+    return lookup.name();
+  }
+
+  int getStreamId() {
+    return streamId;
+  }
+
+  List<BrokerLink> getBrokers() {
+    return brokers;
+  }
+
+  /** Makes the next refresh due soon. */
+  void markStale() {
+    stale = true;
+  }
+
+  /**
+   * Starts a refresh if one is due.
+   *
+   * @param servingBroker a broker that serves the stream now. It is asked first, because one that
+   *     is cut off from the servers answers with a stale route.
+   */
+  void refreshIfDue(long nowNanos, @Nullable BrokerLink servingBroker) {
+    long intervalNanos = stale ? STALE_REFRESH_INTERVAL_NANOS : REFRESH_INTERVAL_NANOS;
+    if (refresh != null || nowNanos - lastRefreshNanos < intervalNanos) {
+      return;
+    }
+    stale = false;
+    List<BrokerLink> candidates =
+        Stream.concat(Stream.ofNullable(servingBroker), pool.getBrokers().stream())
+            .distinct()
+            .toList();
+    refresh =
+        RetriedRequest.start(
+            eventLoop,
+            () -> candidates,
+            lookup,
+            nowNanos + REFRESH_TIMEOUT_NANOS,
+            this::handleRefresh);
+  }
+
+  void cancelRefresh() {
+    if (refresh != null) {
+      refresh.cancel();
+    }
+  }
+
+  private void handleRefresh(Result result) {
+    refresh = null;
+    lastRefreshNanos = eventLoop.getTimeNanos();
+    if (result instanceof Result.StreamRoute route && route.streamId() == streamId) {
+      brokers = pool.rankBrokers(route.brokers());
+    }
+  }
+}

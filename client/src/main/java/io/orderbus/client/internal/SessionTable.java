@@ -1,0 +1,150 @@
+package io.orderbus.client.internal;
+
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.Message;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The client's producers and readers. Passes each write, message and tick to the right one. A
+ * message for a session that has ended is dropped, since it may have been in flight.
+ */
+final class SessionTable {
+  /** A producer or a reader. */
+  interface Participant {
+    void handleTick(long nowNanos);
+
+    void handleLinkChange(BrokerLink broker);
+
+    /** Starts to close. The participant removes itself from the table when it has finished. */
+    void beginClose();
+
+    /** Answers everything at once, without the event loop or the network. */
+    void abort(String message);
+  }
+
+  private final IntObjectMap<ProducerMachine> producersById = new IntObjectHashMap<>();
+  private final IntObjectMap<LongObjectMap<ProducerMachine>> producersByStreamAndEpoch =
+      new IntObjectHashMap<>();
+  private final IntObjectMap<ReaderMachine> readersBySubscriptionId = new IntObjectHashMap<>();
+  private final ClientMessage.Acks.Handler ackHandler = this::handleAck;
+
+  /** Replaced on every change, so that a participant can leave while the list is iterated. */
+  private List<Participant> participants = List.of();
+
+  private int lastId;
+
+  /** Returns an id for a producer or a subscription. */
+  int createId() {
+    return ++lastId;
+  }
+
+  boolean isEmpty() {
+    return participants.isEmpty();
+  }
+
+  void addParticipant(Participant participant) {
+    participants = Stream.concat(participants.stream(), Stream.of(participant)).toList();
+  }
+
+  void removeParticipant(Participant participant) {
+    participants = participants.stream().filter(other -> !other.equals(participant)).toList();
+  }
+
+  void addProducer(int producerId, ProducerMachine producer) {
+    producersById.put(producerId, producer);
+    addParticipant(producer);
+  }
+
+  void removeProducer(int producerId) {
+    removeParticipant(producersById.remove(producerId));
+  }
+
+  void addEpoch(int streamId, long producerEpoch, ProducerMachine producer) {
+    producersByStreamAndEpoch
+        .computeIfAbsent(streamId, unused -> new LongObjectHashMap<>())
+        .put(producerEpoch, producer);
+  }
+
+  void removeEpoch(int streamId, long producerEpoch) {
+    producersByStreamAndEpoch.get(streamId).remove(producerEpoch);
+  }
+
+  void addSubscription(int subscriptionId, ReaderMachine reader) {
+    readersBySubscriptionId.put(subscriptionId, reader);
+  }
+
+  void removeSubscription(int subscriptionId) {
+    readersBySubscriptionId.remove(subscriptionId);
+  }
+
+  /** Handles a write in {@link WriteFormat}. A producer stays here until its last one is seen. */
+  void handleWrite(ByteBuffer write) {
+    producersById.get(write.getInt(write.position() + WriteFormat.PRODUCER_ID)).handleWrite(write);
+  }
+
+  void handleTick(long nowNanos) {
+    List<Participant> snapshot = participants;
+    for (int index = 0; index < snapshot.size(); index++) {
+      snapshot.get(index).handleTick(nowNanos);
+    }
+  }
+
+  void handleLinkChange(BrokerLink broker) {
+    participants.forEach(participant -> participant.handleLinkChange(broker));
+  }
+
+  void closeAll() {
+    participants.forEach(Participant::beginClose);
+  }
+
+  void abortAll(String message) {
+    participants.forEach(participant -> participant.abort(message));
+  }
+
+  void handleMessage(BrokerLink broker, Message message) {
+    if (message instanceof ClientMessage.Acks acks) {
+      acks.readAcks(ackHandler);
+    } else if (message instanceof ClientMessage.Deliver deliver) {
+      ReaderMachine reader = readersBySubscriptionId.get(deliver.subscriptionId());
+      if (reader != null) {
+        reader.handleEntry(broker, deliver.entry());
+      }
+    } else if (message instanceof ClientMessage.SubscriptionStatus status) {
+      Optional.ofNullable(readersBySubscriptionId.get(status.subscriptionId()))
+          .ifPresent(reader -> reader.handleStatus(broker, status.available()));
+    } else if (message instanceof ClientMessage.ProducerReady ready) {
+      Optional.ofNullable(findProducer(ready.streamId(), ready.producerEpoch()))
+          .ifPresent(producer -> producer.getSender().handleReady(broker));
+    } else if (message instanceof ClientMessage.ProducerSuspended suspended) {
+      Optional.ofNullable(findProducer(suspended.streamId(), suspended.producerEpoch()))
+          .ifPresent(producer -> producer.getSender().handleSuspended(broker, suspended.reason()));
+    } else if (message instanceof ClientMessage.ProducerEnded ended) {
+      Optional.ofNullable(findProducer(ended.streamId(), ended.producerEpoch()))
+          .ifPresent(producer -> producer.handleEnded(ended.lastSequence(), ended.superseded()));
+    } else {
+      throw MalformedDataException.createUnexpected(message);
+    }
+  }
+
+  private void handleAck(
+      int streamId, long producerEpoch, long baseSequence, int recordCount, long baseOffset) {
+    ProducerMachine producer = findProducer(streamId, producerEpoch);
+    if (producer != null) {
+      producer.handleAck(baseSequence, recordCount, baseOffset);
+    }
+  }
+
+  private @Nullable ProducerMachine findProducer(int streamId, long producerEpoch) {
+    LongObjectMap<ProducerMachine> producers = producersByStreamAndEpoch.get(streamId);
+    return producers == null ? null : producers.get(producerEpoch);
+  }
+}

@@ -1,0 +1,125 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.transport.EventLoop;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+
+/**
+ * Carries writes from any number of application threads to the event loop, off-heap and without a
+ * lock. The loop moves each write to its producer's queue at once, so a producer that cannot
+ * transmit occupies no space here.
+ *
+ * <p>A thread claims a range by advancing {@code tail}, fills it, and publishes it by storing its
+ * length, which is 0 until then. A negative length marks padding up to the end of the buffer. The
+ * loop zeroes what it has consumed before it advances {@code head}.
+ */
+final class WriteRing {
+  /** Returned by {@link #tryClaim} when there is no space. */
+  static final int FULL = -1;
+
+  /** Holds the largest write at any position, or 170 ms of 200-byte records at 200,000/s. */
+  private static final int CAPACITY_BYTES = 8 << 20;
+
+  private static final int ALIGNMENT_BYTES = 8;
+  private static final byte[] ZEROS = new byte[4096];
+  private static final VarHandle LENGTH =
+      MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+
+  // The garbage collector frees this buffer, because a thread may append while the client closes.
+  private final ByteBuffer buffer =
+      ByteBuffer.allocateDirect(CAPACITY_BYTES + ALIGNMENT_BYTES).alignedSlice(ALIGNMENT_BYTES);
+  private final ByteBuffer view = buffer.duplicate();
+  private final AtomicLong head = new AtomicLong();
+  private final AtomicLong tail = new AtomicLong();
+  private final AtomicBoolean drainRequested = new AtomicBoolean();
+  private final Runnable drainTask = this::drainWrites;
+  private final EventLoop eventLoop;
+  private final Consumer<ByteBuffer> handler;
+
+  /**
+   * Creates an empty ring.
+   *
+   * @param handler gets each write on the event loop, as the remaining bytes of a reused buffer
+   */
+  WriteRing(EventLoop eventLoop, Consumer<ByteBuffer> handler) {
+    this.eventLoop = eventLoop;
+    this.handler = handler;
+  }
+
+  /** Returns the buffer in which to fill a claimed range, with absolute methods only. */
+  ByteBuffer getBuffer() {
+    return buffer;
+  }
+
+  /** Returns the index of a range that the caller must publish, or {@link #FULL}. Thread-safe. */
+  int tryClaim(int length) {
+    int alignedLength = alignLength(length);
+    while (true) {
+      long position = tail.get();
+      int index = toIndex(position);
+      int padding = index + alignedLength > CAPACITY_BYTES ? CAPACITY_BYTES - index : 0;
+      long newTail = position + padding + alignedLength;
+      if (newTail - head.get() > CAPACITY_BYTES) {
+        return FULL;
+      }
+      if (tail.compareAndSet(position, newTail)) {
+        if (padding == 0) {
+          return index;
+        }
+        LENGTH.setRelease(buffer, index, -padding);
+        return 0;
+      }
+    }
+  }
+
+  /** Stores the length of a claimed and filled range, and wakes the event loop. Thread-safe. */
+  void publish(int index, int length) {
+    // Volatile, so that the flag is read after it: a drain that cleared the flag sees this write.
+    LENGTH.setVolatile(buffer, index, length);
+    if (!drainRequested.get() && drainRequested.compareAndSet(false, true)) {
+      eventLoop.execute(drainTask);
+    }
+  }
+
+  /** Consumes the writes claimed so far, up to the first that is not published yet. */
+  void drainWrites() {
+    drainRequested.set(false);
+    long position = head.get();
+    long end = tail.get();
+    try {
+      while (position < end) {
+        int index = toIndex(position);
+        int length = (int) LENGTH.getVolatile(buffer, index);
+        if (length == 0) {
+          break;
+        }
+        if (length > 0) {
+          handler.accept(view.limit(index + length).position(index));
+        }
+        zeroRange(index, length > 0 ? length : Integer.BYTES);
+        position += alignLength(Math.abs(length));
+      }
+    } finally {
+      head.lazySet(position);
+    }
+  }
+
+  private void zeroRange(int index, int length) {
+    for (int done = 0; done < length; done += ZEROS.length) {
+      buffer.put(index + done, ZEROS, 0, Math.min(ZEROS.length, length - done));
+    }
+  }
+
+  private static int toIndex(long position) {
+    return (int) position & (CAPACITY_BYTES - 1);
+  }
+
+  private static int alignLength(int length) {
+    return (length + ALIGNMENT_BYTES - 1) & -ALIGNMENT_BYTES;
+  }
+}
