@@ -1,4 +1,7 @@
-/** The storage node, which holds write-ahead log replicas. */
+/**
+ * The storage target: it stores, fences, reads and trims write-once segments. All state belongs to
+ * the event loop; only tasks of I/O threads block. May depend on: protocol, transport, node.
+ */
 @NullMarked
 package io.orderbus.storage;
 

@@ -9,47 +9,63 @@ import java.nio.file.Path;
 import java.util.zip.CRC32C;
 
 /**
- * The format of a small file that holds one value and is replaced atomically.
+ * The format of a file, or of a part of one, that holds one value. Padding may follow it.
  *
  * <pre>
- * 0  int32  CRC32C of the rest of the file
- * 4  int32  format version
- * 8         the value, as {@code codec} encodes it
+ *  0  int32  CRC32C of bytes 4 to length
+ *  4  int32  length, including this header
+ *  8  int32  format version
+ * 12         the value, as {@code codec} encodes it
  * </pre>
  */
 public record ChecksummedFile<T>(Codec<T> codec, int formatVersion) {
-  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int LENGTH = 4;
+  private static final int VERSION = 8;
+  private static final int HEADER_BYTES = 12;
 
   /** Creates or replaces {@code file} atomically and durably. */
   public void write(Disk disk, Path file, T value) throws IOException {
-    ByteBuf bytes = Unpooled.buffer().writeInt(0).writeInt(formatVersion);
+    disk.replaceFile(file, encode(value).nioBuffer());
+  }
+
+  /** Returns the value in {@code file}. Throws like {@link #decode}. */
+  public T read(Disk disk, Path file) throws IOException {
+    return decode(Unpooled.wrappedBuffer(disk.readFile(file)), file);
+  }
+
+  /** Returns a heap buffer, which needs no release. */
+  public ByteBuf encode(T value) {
+    ByteBuf bytes = Unpooled.buffer().writeInt(0).writeInt(0).writeInt(formatVersion);
     codec.encode(value, bytes);
-    disk.replaceFile(file, bytes.setInt(0, computeChecksum(bytes)).nioBuffer());
+    bytes.setInt(LENGTH, bytes.writerIndex());
+    return bytes.setInt(0, computeChecksum(bytes, bytes.writerIndex()));
   }
 
   /**
-   * Returns the value in {@code file}.
+   * Returns the value at the start of {@code input}, which was read from {@code file}.
    *
-   * @throws MalformedDataException if the file is corrupt
-   * @throws IOException if it cannot be read, or has another format version
+   * @throws MalformedDataException if it is corrupt
+   * @throws IOException if it has another format version
    */
-  public T read(Disk disk, Path file) throws IOException {
-    ByteBuf bytes = Unpooled.wrappedBuffer(disk.readFile(file));
-    if (bytes.readableBytes() < HEADER_BYTES || bytes.readInt() != computeChecksum(bytes)) {
+  public T decode(ByteBuf input, Path file) throws IOException {
+    ByteBuf bytes = input.slice();
+    int length = bytes.capacity() < HEADER_BYTES ? 0 : bytes.getInt(LENGTH);
+    if (length < HEADER_BYTES
+        || length > bytes.capacity()
+        || bytes.getInt(0) != computeChecksum(bytes, length)) {
       throw new MalformedDataException(file + " is corrupt: checksum mismatch");
     }
-    int fileVersion = bytes.readInt();
-    if (fileVersion != formatVersion) {
+    if (bytes.getInt(VERSION) != formatVersion) {
       throw new IOException(
           "%s has format version=%d; this release reads version=%d"
-              .formatted(file, fileVersion, formatVersion));
+              .formatted(file, bytes.getInt(VERSION), formatVersion));
     }
-    return codec.decode(bytes);
+    return codec.decode(bytes.setIndex(HEADER_BYTES, length));
   }
 
-  private static int computeChecksum(ByteBuf bytes) {
+  private static int computeChecksum(ByteBuf bytes, int length) {
     CRC32C checksum = new CRC32C();
-    checksum.update(bytes.nioBuffer(Integer.BYTES, bytes.writerIndex() - Integer.BYTES));
+    checksum.update(bytes.nioBuffer(LENGTH, length - LENGTH));
     return (int) checksum.getValue();
   }
 }

@@ -7,6 +7,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
@@ -31,8 +32,10 @@ public final class DataDirectory implements Closeable {
   private final Path path;
   private final Closeable lock;
   private final long diskId;
+  private final boolean newlyFormatted;
 
-  private DataDirectory(Path path, Closeable lock, long diskId) {
+  private DataDirectory(Path path, Closeable lock, long diskId, boolean newlyFormatted) {
+    this.newlyFormatted = newlyFormatted;
     this.path = path;
     this.lock = lock;
     this.diskId = diskId;
@@ -53,7 +56,9 @@ public final class DataDirectory implements Closeable {
             .orElseThrow(
                 () -> new IOException("directory %s is in use by another process".formatted(path)));
     try {
-      return new DataDirectory(path, lock, loadIdentity(disk, path, node, random).diskId());
+      boolean newlyFormatted = Collections.disjoint(disk.listNames(path), IDENTITY_FILES);
+      long diskId = loadIdentity(disk, path, node, random).diskId();
+      return new DataDirectory(path, lock, diskId, newlyFormatted);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
@@ -67,6 +72,11 @@ public final class DataDirectory implements Closeable {
   /** Returns the positive random id that was assigned when the directory was formatted. */
   public long getDiskId() {
     return diskId;
+  }
+
+  /** Returns whether {@link #open} assigned the disk id. */
+  public boolean isNewlyFormatted() {
+    return newlyFormatted;
   }
 
   /** Releases the lock. */

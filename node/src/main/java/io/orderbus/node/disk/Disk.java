@@ -29,6 +29,8 @@ public interface Disk {
     DIRECT_READ,
     /** Reads and writes through the page cache. Creates a missing file. */
     READ_WRITE,
+    /** Reads and writes with {@code O_DIRECT}, which does not sync. Creates a missing file. */
+    DIRECT_WRITE,
     /**
      * Reads and writes with {@code O_DIRECT | O_DSYNC}: a write is durable when it returns. Creates
      * a missing file.

@@ -36,6 +36,7 @@ public final class LocalDisk implements Disk {
           case READ -> FileChannel.open(file, READ);
           case DIRECT_READ -> FileChannel.open(file, READ, DIRECT);
           case READ_WRITE -> FileChannel.open(file, READ, WRITE, CREATE);
+          case DIRECT_WRITE -> FileChannel.open(file, READ, WRITE, CREATE, DIRECT);
           case DIRECT_SYNC -> FileChannel.open(file, READ, WRITE, CREATE, DSYNC, DIRECT);
         };
     return new LocalFile(file, channel);

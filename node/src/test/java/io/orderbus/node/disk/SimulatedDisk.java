@@ -160,7 +160,7 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public DiskFile open(Path file, Mode mode) throws IOException {
-    if (!files.containsKey(file) && (mode == Mode.READ_WRITE || mode == Mode.DIRECT_SYNC)) {
+    if (!files.containsKey(file) && mode != Mode.READ && mode != Mode.DIRECT_READ) {
       checkDirectory(file.resolveSibling(""));
       changeName(new NameChange(file.resolveSibling(""), null, file, new SimulatedInode()));
     }
@@ -342,7 +342,7 @@ public final class SimulatedDisk implements Disk {
 
     private void checkAccess(ByteBuffer buffer, long position) throws IOException {
       checkOpen();
-      boolean direct = mode == Mode.DIRECT_READ || mode == Mode.DIRECT_SYNC;
+      boolean direct = mode != Mode.READ && mode != Mode.READ_WRITE;
       if (direct && (position % BLOCK_BYTES != 0 || buffer.remaining() % BLOCK_BYTES != 0)) {
         throw new IllegalArgumentException(
             "unaligned direct I/O: position=%d, length=%d".formatted(position, buffer.remaining()));

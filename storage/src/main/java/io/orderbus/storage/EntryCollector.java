@@ -1,0 +1,56 @@
+package io.orderbus.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.message.Command.ReadEntries;
+import io.orderbus.storage.index.EntrySource;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** Copies the entries that one read returns. Used by the read's I/O thread until it completes. */
+final class EntryCollector implements EntrySource.Visitor {
+  /** Bounds how long a response occupies the event loop and the connection. */
+  private static final int MAX_RESPONSE_BYTES = 1 << 20;
+
+  private final ReadEntries request;
+  private final ByteBuf output;
+  private @Nullable MalformedDataException corruption;
+  private long lastIndex;
+
+  EntryCollector(ReadEntries request, ByteBuf output) {
+    this.request = request;
+    this.output = output;
+  }
+
+  Optional<MalformedDataException> getCorruption() {
+    return Optional.ofNullable(corruption);
+  }
+
+  @Override
+  public boolean visitEntry(Entry entry) {
+    int maxBytes = Math.min(request.maxBytes(), MAX_RESPONSE_BYTES);
+    boolean included =
+        output.isReadable()
+            ? entry.getIndex() == lastIndex + 1
+                && output.readableBytes() + entry.getLength() <= maxBytes
+            : startsAtOrBeforePosition(entry);
+    if (!included || entry.getIndex() > request.lastIndex()) {
+      return false;
+    }
+    output.writeBytes(entry.bytes(), entry.bytes().readerIndex(), entry.getLength());
+    lastIndex = entry.getIndex();
+    return lastIndex < request.lastIndex();
+  }
+
+  /** Continues while nothing is collected, because the corrupt entry may precede the position. */
+  @Override
+  public boolean visitCorruption(MalformedDataException cause) {
+    corruption = cause;
+    return !output.isReadable();
+  }
+
+  private boolean startsAtOrBeforePosition(Entry entry) {
+    return !request.position().isWithin(entry.getIndex() - 1, entry.getBaseOffset());
+  }
+}

@@ -1,0 +1,131 @@
+package io.orderbus.storage;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.orderbus.node.disk.Disk;
+import io.orderbus.node.disk.IoThread;
+import io.orderbus.protocol.message.Command.ReadEntries;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Message.Response;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.EntriesRead;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.storage.file.FileAccess;
+import io.orderbus.storage.file.FileWindow;
+import io.orderbus.storage.index.DataFile;
+import io.orderbus.storage.index.EntrySource;
+import io.orderbus.storage.index.Extent;
+import io.orderbus.storage.index.SegmentIndex;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Iterator;
+import java.util.Optional;
+import java.util.Queue;
+
+/**
+ * Serves reads one at a time on a thread of its own. A read waits while its connection has a
+ * backlog, so that responses cannot pile up in front of sync notices.
+ */
+final class ReadQueue implements AutoCloseable {
+  private record PendingRead(Connection connection, long requestId, ReadEntries request) {
+    void respond(Result result) {
+      connection.send(new Response(requestId, result));
+    }
+
+    void respondNotFound() {
+      respond(new Failure(ErrorCode.ENTRY_NOT_FOUND, "the target has no entry for " + request));
+    }
+  }
+
+  private static final int MAX_PENDING_READS = 4096;
+
+  private final IoThread thread;
+  private final FileWindow window;
+  private final SegmentIndex index;
+  private final Runnable onFileUnused;
+  private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
+  private final ByteBuf entries = Unpooled.buffer();
+  private boolean reading;
+
+  /** {@code onFileUnused} runs when a read ends whose file was trimmed meanwhile. */
+  ReadQueue(
+      String name, Disk disk, EventLoop eventLoop, SegmentIndex index, Runnable onFileUnused) {
+    this.thread = disk.startThread(name, eventLoop);
+    this.window = new FileWindow(disk);
+    this.index = index;
+    this.onFileUnused = onFileUnused;
+  }
+
+  void submitRead(Connection connection, long requestId, ReadEntries request) {
+    PendingRead read = new PendingRead(connection, requestId, request);
+    if (pendingReads.size() >= MAX_PENDING_READS) {
+      read.respond(Failure.createUnavailable(MAX_PENDING_READS + " reads are already queued"));
+    } else {
+      pendingReads.add(read);
+      startNextRead();
+    }
+  }
+
+  void cancelReads(Connection connection) {
+    pendingReads.removeIf(read -> read.connection().equals(connection));
+  }
+
+  void startNextRead() {
+    for (Iterator<PendingRead> reads = pendingReads.iterator(); !reading && reads.hasNext(); ) {
+      PendingRead read = reads.next();
+      if (read.connection().isWritable()) {
+        reads.remove();
+        findExtent(read.request())
+            .ifPresentOrElse(extent -> startRead(read, extent), read::respondNotFound);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private Optional<Extent> findExtent(ReadEntries request) {
+    return Optional.ofNullable(index.findSegment(request.streamId(), request.segmentId()))
+        .flatMap(segment -> segment.findExtent(request.position()));
+  }
+
+  private void startRead(PendingRead read, Extent extent) {
+    reading = true;
+    DataFile file = extent.getFile();
+    file.pin();
+    FileAccess access = file.getReadAccess();
+    EntrySource source = extent.createSource();
+    EntryCollector collector = new EntryCollector(read.request(), entries.clear());
+    thread.execute(
+        () -> {
+          try (FileWindow.Reader reader = window.openReader(access)) {
+            source.readEntries(reader, read.request().position(), collector);
+          }
+        },
+        () -> {
+          collector.getCorruption().ifPresent(e -> index.reportCorruption(extent.getSegment(), e));
+          if (entries.isReadable()) {
+            read.respond(new EntriesRead(entries));
+          } else {
+            read.respondNotFound();
+          }
+          finishRead(file);
+        },
+        e -> {
+          read.respond(Failure.createUnavailable("cannot read %s: %s".formatted(access.path(), e)));
+          finishRead(file);
+        });
+  }
+
+  private void finishRead(DataFile file) {
+    reading = false;
+    file.unpin();
+    if (!file.hasExtents()) {
+      onFileUnused.run();
+    }
+    startNextRead();
+  }
+}

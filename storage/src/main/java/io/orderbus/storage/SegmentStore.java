@@ -1,0 +1,154 @@
+package io.orderbus.storage;
+
+import io.orderbus.node.disk.DataDirectory;
+import io.orderbus.node.disk.Disk;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.storage.file.Catalog;
+import io.orderbus.storage.index.SegmentIndex;
+import io.orderbus.storage.spill.SpillBudget;
+import io.orderbus.storage.spill.SpillStore;
+import io.orderbus.storage.spill.Spiller;
+import io.orderbus.storage.wal.WalGeometry;
+import io.orderbus.storage.wal.WalPool;
+import io.orderbus.storage.wal.WalWriter;
+import io.orderbus.transport.EventLoop;
+import java.io.Closeable;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Opens, recovers and connects the parts that hold a target's entries. */
+final class SegmentStore implements Closeable {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
+
+  /** In the order in which they are closed. */
+  private final Deque<AutoCloseable> resources;
+
+  private final long diskId;
+  private final Catalog catalog;
+  private final SegmentIndex index;
+  private final WalPool pool;
+  private final SpillStore spill;
+  private final WalWriter writer;
+  private final ReadQueue urgentReads;
+  private final ReadQueue backgroundReads;
+
+  /** Corruption that is found later is attributed to its own segment. */
+  private final int lastDamagedRunAtStart;
+
+  private SegmentStore(
+      StorageConfig config, EventLoop eventLoop, Disk disk, Deque<AutoCloseable> resources)
+      throws IOException {
+    this.resources = resources;
+    long startNanos = eventLoop.getTimeNanos();
+    WalGeometry geometry = new WalGeometry(config.walBytes(), config.walFileBytes());
+    RandomGenerator random = eventLoop.getRandom();
+    DataDirectory directory =
+        register(DataDirectory.open(disk, config.dataDirectory(), config.node(), random));
+    if (!config.spillDirectory().normalize().equals(config.dataDirectory().normalize())) {
+      register(DataDirectory.open(disk, config.spillDirectory(), config.node(), random));
+    }
+    diskId = directory.getDiskId();
+    catalog = register(Catalog.load(disk, eventLoop, directory));
+    index = new SegmentIndex(catalog);
+    spill = register(new SpillStore(disk, config.spillDirectory(), catalog, eventLoop));
+    pool = register(new WalPool(disk, config.dataDirectory(), geometry, catalog, eventLoop));
+
+    pool.recoverFiles(index);
+    spill.recoverFiles(index);
+    catalog.writeNow();
+    lastDamagedRunAtStart = catalog.getLastDamagedRun();
+
+    writer = register(new WalWriter(disk, geometry, pool, eventLoop));
+    SpillBudget budget = new SpillBudget(config.spillLimitBytes(), geometry);
+    register(new Spiller(disk, eventLoop, catalog, index, pool, spill, budget));
+    urgentReads =
+        register(new ReadQueue("read-urgent", disk, eventLoop, index, this::reclaimFiles));
+    backgroundReads =
+        register(new ReadQueue("read-background", disk, eventLoop, index, this::reclaimFiles));
+    reclaimFiles();
+    LOG.info(
+        "Opened {} in {} ms: run={}, spillFileCount={}",
+        config.dataDirectory(),
+        TimeUnit.NANOSECONDS.toMillis(eventLoop.getTimeNanos() - startNanos),
+        catalog.getRunNumber(),
+        catalog.getSpillFiles().size());
+  }
+
+  /** Locks the directories and scans their files. Blocks. */
+  static SegmentStore open(StorageConfig config, EventLoop eventLoop, Disk disk)
+      throws IOException {
+    Deque<AutoCloseable> resources = new ArrayDeque<>();
+    try {
+      return new SegmentStore(config, eventLoop, disk, resources);
+    } catch (IOException | RuntimeException e) {
+      closeResources(resources);
+      throw e;
+    }
+  }
+
+  long getDiskId() {
+    return diskId;
+  }
+
+  int getRunNumber() {
+    return catalog.getRunNumber();
+  }
+
+  SegmentIndex getIndex() {
+    return index;
+  }
+
+  WalWriter getWriter() {
+    return writer;
+  }
+
+  ReadQueue getReadQueue(boolean urgent) {
+    return urgent ? urgentReads : backgroundReads;
+  }
+
+  boolean hasSpace() {
+    return pool.hasSpace();
+  }
+
+  /** Returns whether the scan found corruption that may affect the segments of a run. */
+  boolean isRunDamaged(int runNumber) {
+    return runNumber <= lastDamagedRunAtStart;
+  }
+
+  /** Fences and trims as the metadata of {@code streams} allows. */
+  void applyMetadata(List<StreamMetadata> streams) {
+    streams.forEach(stream -> index.getOrCreateStream(stream.streamId()).applyMetadata(stream));
+    reclaimFiles();
+  }
+
+  @Override
+  public void close() {
+    closeResources(resources);
+  }
+
+  private void reclaimFiles() {
+    pool.reclaimFiles();
+    spill.reclaimFiles();
+  }
+
+  private <T extends AutoCloseable> T register(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  private static void closeResources(Deque<AutoCloseable> resources) {
+    while (!resources.isEmpty()) {
+      try {
+        resources.pop().close();
+      } catch (Exception e) {
+        LOG.warn("Cannot close a file: {}", e.toString());
+      }
+    }
+  }
+}

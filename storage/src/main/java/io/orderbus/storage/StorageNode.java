@@ -1,0 +1,114 @@
+package io.orderbus.storage;
+
+import io.orderbus.node.ControllerClient;
+import io.orderbus.node.Node;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.node.disk.Disk;
+import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+
+/** A running storage target. It serves brokers whether or not it reaches a controller. */
+public final class StorageNode implements Node, AutoCloseable {
+  private final SegmentStore store;
+  private final NodeInfo info;
+  private final Cancellable listener;
+  private final ControllerClient controllers;
+  private final ClusterMetadata metadata = new ClusterMetadata();
+  private final Queue<Runnable> drainCallbacks = new ArrayDeque<>();
+  private boolean draining;
+
+  private StorageNode(NodeConfig config, EventLoop eventLoop, Network network, SegmentStore store) {
+    this.store = store;
+    this.info = config.createNodeInfo(Role.STORAGE, store.getDiskId(), eventLoop.getRandom());
+    this.listener = network.listen(config.listen(), new TargetService(store, info.bootId()));
+    this.controllers =
+        new ControllerClient(config, eventLoop, network, metadata, new ControllerListener());
+  }
+
+  /**
+   * Opens or formats the directories, and starts to serve. Call it on {@code eventLoop}, which it
+   * blocks while it scans the WAL.
+   *
+   * @throws UncheckedIOException with a message for the operator, if a directory or the listen
+   *     address cannot be used
+   */
+  public static StorageNode start(
+      StorageConfig config, EventLoop eventLoop, Network network, Disk disk) {
+    SegmentStore store;
+    try {
+      store = SegmentStore.open(config, eventLoop, disk);
+    } catch (IOException e) {
+      // The message of a FileSystemException is often only a path.
+      String cause = e.getClass() == IOException.class ? e.getMessage() : e.toString();
+      throw new UncheckedIOException(
+          "cannot open data_directory=%s: %s".formatted(config.dataDirectory(), cause), e);
+    }
+    try {
+      return new StorageNode(config.node(), eventLoop, network, store);
+    } catch (RuntimeException e) {
+      store.close();
+      throw e;
+    }
+  }
+
+  public NodeInfo getInfo() {
+    return info;
+  }
+
+  /** Completes when no open segment has this run as a member. */
+  @Override
+  public void drain(Runnable onDrained) {
+    draining = true;
+    drainCallbacks.add(onDrained);
+    controllers.sendHeartbeat();
+    checkDrained();
+  }
+
+  /**
+   * Stops the I/O threads and unlocks the directories, for a process that outlives the event loop.
+   * Blocks. Ending the process without it is safe.
+   */
+  @Override
+  public void close() {
+    listener.cancel();
+    store.close();
+  }
+
+  private void checkDrained() {
+    while (!drainCallbacks.isEmpty() && metadata.getVersion() > 0 && !isMemberOfOpenSegment()) {
+      drainCallbacks.remove().run();
+    }
+  }
+
+  private boolean isMemberOfOpenSegment() {
+    return metadata.getStreams().stream()
+        .flatMap(stream -> stream.findOpenSegment().stream())
+        .flatMap(segment -> segment.ensemble().stream())
+        .anyMatch(
+            member -> member.targetId().equals(info.nodeId()) && member.bootId() == info.bootId());
+  }
+
+  private final class ControllerListener implements ControllerClient.Listener {
+    @Override
+    public Heartbeat createHeartbeat() {
+      return new Heartbeat(info, metadata.getVersion(), draining, List.of(), List.of());
+    }
+
+    @Override
+    public void handleMetadataUpdate(MetadataUpdate update) {
+      store.applyMetadata(update.streams());
+      checkDrained();
+    }
+  }
+}

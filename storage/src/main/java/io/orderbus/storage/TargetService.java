@@ -1,0 +1,176 @@
+package io.orderbus.storage;
+
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Command.FenceSegment;
+import io.orderbus.protocol.message.Command.ProbeTarget;
+import io.orderbus.protocol.message.Command.ReadEntries;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Message.Request;
+import io.orderbus.protocol.message.Message.Response;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.Result.SegmentStatus;
+import io.orderbus.protocol.message.Result.TargetStatus;
+import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.storage.index.StoredSegment;
+import io.orderbus.storage.index.StoredStream;
+import io.orderbus.storage.wal.WalWriter;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.ConnectionHandler;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Answers brokers: stores entries, fences segments, and passes on probes and reads. */
+final class TargetService implements ConnectionHandler {
+  private static final Logger LOG = LoggerFactory.getLogger(TargetService.class);
+  private static final int FIRST_RUN = 1;
+
+  private final SegmentStore store;
+  private final long bootId;
+
+  TargetService(SegmentStore store, long bootId) {
+    this.store = store;
+    this.bootId = bootId;
+  }
+
+  @Override
+  public void handleOpen(Connection connection) {
+    LOG.debug("Accepted a connection from {}", connection.getPeer());
+  }
+
+  @Override
+  public void handleMessage(Connection connection, Message message) {
+    switch (message) {
+      case StoreEntry request -> {
+        RejectReason reason = storeEntry(connection, request);
+        if (reason != null) {
+          connection.send(new StoreRejected(request.streamId(), request.segmentId(), reason));
+        }
+      }
+      case Request(long requestId, ProbeTarget _) ->
+          store
+              .getWriter()
+              .waitForNextWrite(createResponder(connection, requestId, this::getTargetStatus));
+      case Request(long requestId, FenceSegment fence) -> {
+        StoredStream stream = store.getIndex().getOrCreateStream(fence.streamId());
+        stream.raiseFence(fence.epoch());
+        store
+            .getWriter()
+            .waitForQueuedEntries(
+                createResponder(
+                    connection, requestId, () -> getSegmentStatus(stream, fence.segmentId())));
+      }
+      case Request(long requestId, ReadEntries read) ->
+          store.getReadQueue(read.urgent()).submitRead(connection, requestId, read);
+      case Request request -> throw MalformedDataException.createUnexpected(request.command());
+      default -> throw MalformedDataException.createUnexpected(message);
+    }
+  }
+
+  @Override
+  public void handleWritable(Connection connection) {
+    store.getReadQueue(true).startNextRead();
+    store.getReadQueue(false).startNextRead();
+  }
+
+  @Override
+  public void handleClose(Connection connection, String reason, boolean timedOut) {
+    LOG.debug("A connection closed: {}", reason);
+    store.getReadQueue(true).cancelReads(connection);
+    store.getReadQueue(false).cancelReads(connection);
+  }
+
+  /** Returns null if the entry is queued or was accepted before, and otherwise why it is not. */
+  private @Nullable RejectReason storeEntry(Connection connection, StoreEntry request) {
+    long index = request.entry().verify().getIndex();
+    if (request.firstIndex() < 0 || index < request.firstIndex() || index == Long.MAX_VALUE) {
+      throw new MalformedDataException(
+          "entry index=%d is invalid with firstIndex=%d".formatted(index, request.firstIndex()));
+    }
+    if (request.targetBootId() != bootId) {
+      return RejectReason.WRONG_BOOT_ID;
+    }
+    StoredStream stream = store.getIndex().getOrCreateStream(request.streamId());
+    int epoch = Segment.getEpoch(request.segmentId());
+    if (epoch < stream.getFenceEpoch()) {
+      return RejectReason.FENCED;
+    }
+    stream.raiseFence(epoch);
+    StoredSegment segment = stream.findSegment(request.segmentId());
+    if (segment == null) {
+      if (stream.isObsolete(request.segmentId())) {
+        return RejectReason.FENCED;
+      }
+      segment = stream.getOrCreateSegment(request.segmentId(), store.getRunNumber());
+    }
+    return appendEntry(connection, segment, request);
+  }
+
+  private @Nullable RejectReason appendEntry(
+      Connection connection, StoredSegment segment, StoreEntry request) {
+    if (segment.getRunNumber() != store.getRunNumber()) {
+      return RejectReason.WRONG_BOOT_ID;
+    }
+    if (segment.isWriteFailed()) {
+      return RejectReason.DISK_FAILED;
+    }
+    long index = request.entry().getIndex();
+    long nextIndex =
+        segment.getAcceptedIndex() == StoredSegment.NO_INDEX
+            ? request.firstIndex()
+            : segment.getAcceptedIndex() + 1;
+    if (index > nextIndex) {
+      return RejectReason.GAP;
+    }
+    segment.setConnection(connection);
+    if (index < nextIndex) {
+      segment.reportSyncedIndex();
+      return null;
+    }
+    RejectReason reason = store.getWriter().appendEntry(segment, request);
+    if (reason == null) {
+      segment.setAcceptedIndex(index);
+    }
+    return reason;
+  }
+
+  private static WalWriter.Waiter createResponder(
+      Connection connection, long requestId, Supplier<Result> result) {
+    return synced ->
+        connection.send(
+            new Response(
+                requestId,
+                synced ? result.get() : Failure.createUnavailable("the target cannot sync")));
+  }
+
+  private Result getTargetStatus() {
+    return new TargetStatus(store.getDiskId(), bootId, store.hasSpace());
+  }
+
+  private Result getSegmentStatus(StoredStream stream, long segmentId) {
+    if (stream.isObsolete(segmentId)) {
+      // Its entries are deleted, so a status would wrongly claim that there never were any.
+      return Failure.createUnavailable(
+          "segmentId=%s has left the chain".formatted(Segment.formatId(segmentId)));
+    }
+    StoredSegment segment = stream.findSegment(segmentId);
+    if (segment == null) {
+      // Corruption may have erased every trace of the segment, unless it belongs to this run.
+      boolean intact = !store.isRunDamaged(FIRST_RUN) || stream.isOpenedFor(segmentId, bootId);
+      long none = StoredSegment.NO_INDEX;
+      return new SegmentStatus(store.getDiskId(), bootId, intact, none, none, none);
+    }
+    return new SegmentStatus(
+        store.getDiskId(),
+        bootId,
+        !segment.isCorrupt() && !store.isRunDamaged(segment.getRunNumber()),
+        segment.getSyncedIndex(),
+        segment.getCommitIndex(),
+        segment.getCheckpointIndex());
+  }
+}

@@ -1,0 +1,166 @@
+package io.orderbus.storage.file;
+
+import io.orderbus.node.disk.DataDirectory;
+import io.orderbus.node.disk.Disk;
+import io.orderbus.node.disk.IoThread;
+import io.orderbus.storage.file.Manifest.SpillRecord;
+import io.orderbus.storage.file.Manifest.WalRecord;
+import io.orderbus.transport.DeferredTask;
+import io.orderbus.transport.EventLoop;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The current {@link Manifest}. Changes are written in the background, and those of one event loop
+ * task become durable atomically.
+ */
+public final class Catalog implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Catalog.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final EventLoop eventLoop;
+  private final ManifestFiles files;
+  private final IoThread thread;
+  private final DeferredTask writeTask;
+  private final int runNumber;
+  private final Map<Long, WalRecord> walFiles = new TreeMap<>();
+  private final Map<Long, SpillRecord> spillFiles = new TreeMap<>();
+  private final Queue<Runnable> callbacks = new ArrayDeque<>();
+  private long sequence;
+  private long lastGeneration;
+  private int lastDamagedRun;
+  private boolean changed;
+  private boolean writing;
+
+  private Catalog(Disk disk, EventLoop eventLoop, ManifestFiles files, Manifest previous) {
+    this.eventLoop = eventLoop;
+    this.files = files;
+    this.thread = disk.startThread("manifest", eventLoop);
+    this.writeTask = new DeferredTask(eventLoop, this::startWrite);
+    this.runNumber = previous.runNumber() + 1;
+    this.sequence = previous.sequence();
+    this.lastGeneration = previous.lastGeneration();
+    this.lastDamagedRun = previous.lastDamagedRun();
+    previous.walFiles().forEach(file -> walFiles.put(file.generation(), file));
+    previous.spillFiles().forEach(file -> spillFiles.put(file.generation(), file));
+  }
+
+  /** Reads the manifest, and begins a new run. Blocks. */
+  public static Catalog load(Disk disk, EventLoop eventLoop, DataDirectory directory)
+      throws IOException {
+    ManifestFiles files = new ManifestFiles(disk, directory.getPath());
+    return new Catalog(
+        disk, eventLoop, files, files.read().orElseGet(() -> createEmptyManifest(directory)));
+  }
+
+  public int getRunNumber() {
+    return runNumber;
+  }
+
+  public int getLastDamagedRun() {
+    return lastDamagedRun;
+  }
+
+  public List<WalRecord> getWalFiles() {
+    return List.copyOf(walFiles.values());
+  }
+
+  public List<SpillRecord> getSpillFiles() {
+    return List.copyOf(spillFiles.values());
+  }
+
+  public long allocateGeneration() {
+    return ++lastGeneration;
+  }
+
+  public void putWalFile(WalRecord file) {
+    walFiles.put(file.generation(), file);
+    requestWrite();
+  }
+
+  public void putSpillFile(SpillRecord file) {
+    spillFiles.put(file.generation(), file);
+    requestWrite();
+  }
+
+  public void removeFile(long generation) {
+    walFiles.remove(generation);
+    spillFiles.remove(generation);
+    requestWrite();
+  }
+
+  /** Records that entries which were written in {@code damagedRun} may be lost. */
+  public void recordDamage(int damagedRun) {
+    if (damagedRun > lastDamagedRun) {
+      lastDamagedRun = damagedRun;
+      requestWrite();
+    }
+  }
+
+  /** Runs {@code callback} when all earlier changes are durable. */
+  public void runWhenDurable(Runnable callback) {
+    callbacks.add(callback);
+    requestWrite();
+  }
+
+  /** Makes all changes durable. Blocks; only for start-up, before any background write. */
+  public void writeNow() throws IOException {
+    files.write(createManifest());
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private static Manifest createEmptyManifest(DataDirectory directory) {
+    if (directory.isNewlyFormatted()) {
+      return new Manifest(0, 0, 0, 0, List.of(), List.of());
+    }
+    LOG.error("{} has no valid manifest; all its entries are lost", directory.getPath());
+    return new Manifest(0, 1, 1, 0, List.of(), List.of());
+  }
+
+  private Manifest createManifest() {
+    return new Manifest(
+        ++sequence, runNumber, lastDamagedRun, lastGeneration, getWalFiles(), getSpillFiles());
+  }
+
+  private void requestWrite() {
+    changed = true;
+    writeTask.request();
+  }
+
+  private void startWrite() {
+    if (writing || !changed) {
+      return;
+    }
+    writing = true;
+    changed = false;
+    Manifest manifest = createManifest();
+    int callbackCount = callbacks.size();
+    thread.execute(
+        () -> files.write(manifest), () -> finishWrite(callbackCount), this::handleWriteFailure);
+  }
+
+  private void finishWrite(int callbackCount) {
+    writing = false;
+    writeTask.request();
+    for (int count = 0; count < callbackCount; count++) {
+      callbacks.remove().run();
+    }
+  }
+
+  private void handleWriteFailure(IOException failure) {
+    LOG.error("Cannot write the manifest; retrying: {}", failure.toString());
+    changed = true;
+    eventLoop.schedule(RETRY_DELAY_NANOS, () -> finishWrite(0));
+  }
+}

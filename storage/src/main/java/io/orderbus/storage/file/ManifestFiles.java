@@ -1,0 +1,78 @@
+package io.orderbus.storage.file;
+
+import static io.orderbus.node.disk.Disk.BLOCK_BYTES;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.node.disk.ChecksummedFile;
+import io.orderbus.node.disk.Disk;
+import io.orderbus.node.disk.DiskFile;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.codec.Codec;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The two copies of the manifest. They are overwritten in place, one after the other, so that one
+ * is always valid and an update needs no free space. Blocking; used by one thread at a time.
+ */
+public final class ManifestFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(ManifestFiles.class);
+  private static final ChecksummedFile<Manifest> FORMAT =
+      new ChecksummedFile<>(Codec.of(Manifest.class), 1);
+
+  private final Disk disk;
+  private final Path directory;
+  private final List<Path> copies;
+  private ByteBuffer buffer = Disk.allocateAligned(BLOCK_BYTES);
+
+  /** The copy that is safe to overwrite, because the other one is valid and at least as new. */
+  private int nextCopyIndex;
+
+  public ManifestFiles(Disk disk, Path directory) {
+    this.disk = disk;
+    this.directory = directory;
+    this.copies = List.of(directory.resolve("manifest"), directory.resolve("manifest.copy"));
+  }
+
+  /** Returns the newest valid copy, after making it durable. */
+  Optional<Manifest> read() throws IOException {
+    Manifest newest = null;
+    for (int index = 0; index < copies.size(); index++) {
+      Path path = copies.get(index);
+      try (DiskFile file = disk.open(path, Disk.Mode.DIRECT_SYNC)) {
+        file.sync();
+        if (file.getSize() > 0) {
+          Manifest manifest = FORMAT.read(disk, path);
+          if (newest == null || manifest.sequence() > newest.sequence()) {
+            newest = manifest;
+            nextCopyIndex = 1 - index;
+          }
+        }
+      } catch (MalformedDataException e) {
+        LOG.warn("Ignoring a copy of the manifest: {}", e.getMessage());
+      }
+    }
+    disk.syncDirectory(directory);
+    return Optional.ofNullable(newest);
+  }
+
+  void write(Manifest manifest) throws IOException {
+    ByteBuf bytes = FORMAT.encode(manifest);
+    int length = Blocks.roundUp(bytes.readableBytes());
+    if (buffer.capacity() < length) {
+      buffer = Disk.allocateAligned(2 * length);
+    }
+    buffer.clear().put(bytes.writeZero(length - bytes.readableBytes()).nioBuffer()).flip();
+    for (int count = 0; count < copies.size(); count++) {
+      try (DiskFile file = disk.open(copies.get(nextCopyIndex), Disk.Mode.DIRECT_SYNC)) {
+        file.write(buffer.rewind(), 0);
+      }
+      nextCopyIndex = 1 - nextCopyIndex;
+    }
+  }
+}

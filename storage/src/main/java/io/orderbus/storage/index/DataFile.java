@@ -1,0 +1,59 @@
+package io.orderbus.storage.index;
+
+import io.orderbus.storage.file.FileAccess;
+import java.nio.file.Path;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.Set;
+
+/** A WAL generation or a spill file, and the untrimmed extents in it. */
+public abstract class DataFile {
+  private final Path path;
+  private final Set<Extent> extents = new LinkedHashSet<>();
+  private int pinCount;
+
+  protected DataFile(Path path) {
+    this.path = path;
+  }
+
+  /** Returns how a read of one segment should access the file now. */
+  public abstract FileAccess getReadAccess();
+
+  /** Returns how a copy of all untrimmed entries should access the file. */
+  public abstract FileAccess getCopyAccess();
+
+  public Path getPath() {
+    return path;
+  }
+
+  /** Returns a live view. */
+  public Collection<Extent> getExtents() {
+    return Collections.unmodifiableSet(extents);
+  }
+
+  public boolean hasExtents() {
+    return !extents.isEmpty();
+  }
+
+  /** Keeps the file from being recycled or deleted while an I/O thread reads it. */
+  public void pin() {
+    pinCount++;
+  }
+
+  public void unpin() {
+    pinCount--;
+  }
+
+  public boolean isPinned() {
+    return pinCount > 0;
+  }
+
+  void addExtent(Extent extent) {
+    extents.add(extent);
+  }
+
+  void removeExtent(Extent extent) {
+    extents.remove(extent);
+  }
+}

@@ -1,0 +1,44 @@
+package io.orderbus.storage.index;
+
+import io.netty.util.collection.IntObjectHashMap;
+import io.netty.util.collection.IntObjectMap;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.storage.file.Catalog;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** All streams that this target knows. */
+public final class SegmentIndex {
+  private static final Logger LOG = LoggerFactory.getLogger(SegmentIndex.class);
+
+  private final Catalog catalog;
+  private final IntObjectMap<StoredStream> streams = new IntObjectHashMap<>();
+
+  public SegmentIndex(Catalog catalog) {
+    this.catalog = catalog;
+  }
+
+  public StoredStream getOrCreateStream(int streamId) {
+    StoredStream stream = streams.get(streamId);
+    if (stream == null) {
+      stream = new StoredStream(streamId);
+      streams.put(streamId, stream);
+    }
+    return stream;
+  }
+
+  public @Nullable StoredSegment findSegment(int streamId, long segmentId) {
+    StoredStream stream = streams.get(streamId);
+    return stream == null ? null : stream.findSegment(segmentId);
+  }
+
+  /** Records, for this run and for later ones, that an entry of {@code segment} is corrupt. */
+  public void reportCorruption(StoredSegment segment, MalformedDataException cause) {
+    if (!segment.isCorrupt()) {
+      LOG.error("Found a corrupt entry: {}: {}", segment, cause.getMessage());
+      segment.markCorrupt();
+      catalog.recordDamage(segment.getRunNumber());
+    }
+  }
+}

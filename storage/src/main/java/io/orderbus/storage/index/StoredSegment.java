@@ -1,0 +1,186 @@
+package io.orderbus.storage.index;
+
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.transport.Connection;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/** What this target has of one segment. Each index is {@link #NO_INDEX} if it has nothing. */
+public final class StoredSegment {
+  public static final long NO_INDEX = -1;
+
+  private final int streamId;
+  private final long segmentId;
+  private final int runNumber;
+  private final NavigableMap<Long, Extent> extentsByFirstIndex = new TreeMap<>();
+  private @Nullable Extent lastExtent;
+  private @Nullable Connection connection;
+  private long acceptedIndex = NO_INDEX;
+  private long syncedIndex = NO_INDEX;
+  private long reportedIndex = NO_INDEX;
+  private long commitIndex = NO_INDEX;
+  private long checkpointIndex = NO_INDEX;
+  private long trimIndex;
+  private boolean deleted;
+  private boolean writeFailed;
+  private boolean corrupt;
+
+  StoredSegment(int streamId, long segmentId, int runNumber) {
+    this.streamId = streamId;
+    this.segmentId = segmentId;
+    this.runNumber = runNumber;
+  }
+
+  public int getStreamId() {
+    return streamId;
+  }
+
+  public long getSegmentId() {
+    return segmentId;
+  }
+
+  /** Returns the run that wrote the segment. A boot id admits entries in one run only. */
+  public int getRunNumber() {
+    return runNumber;
+  }
+
+  /** Returns the last entry that was queued for the WAL in this run. */
+  public long getAcceptedIndex() {
+    return acceptedIndex;
+  }
+
+  public void setAcceptedIndex(long index) {
+    acceptedIndex = index;
+  }
+
+  public long getSyncedIndex() {
+    return syncedIndex;
+  }
+
+  public long getCommitIndex() {
+    return commitIndex;
+  }
+
+  public long getCheckpointIndex() {
+    return checkpointIndex;
+  }
+
+  /** Returns the index below which entries are not needed. */
+  public long getTrimIndex() {
+    return trimIndex;
+  }
+
+  /** Returns whether a write failed. The segment then accepts no more entries. */
+  public boolean isWriteFailed() {
+    return writeFailed;
+  }
+
+  /** Returns whether a read in this run found a corrupt entry. */
+  public boolean isCorrupt() {
+    return corrupt;
+  }
+
+  /** Sets the connection that receives the segment's sync notices. */
+  public void setConnection(Connection writer) {
+    connection = writer;
+  }
+
+  /** Notes that the entry at {@code index}, which came with the other two indexes, is durable. */
+  public void markSynced(long index, long entryCommitIndex, long entryCheckpointIndex) {
+    syncedIndex = Math.max(syncedIndex, index);
+    commitIndex = Math.max(commitIndex, entryCommitIndex);
+    checkpointIndex = Math.max(checkpointIndex, entryCheckpointIndex);
+  }
+
+  /** Sends the synced index to the segment's writer, if it has advanced. */
+  public void reportSyncProgress() {
+    if (syncedIndex > reportedIndex) {
+      reportSyncedIndex();
+    }
+  }
+
+  /** Sends the synced index, if there is one, to the segment's writer. */
+  public void reportSyncedIndex() {
+    if (connection != null && syncedIndex != NO_INDEX && !deleted) {
+      reportedIndex = syncedIndex;
+      connection.send(new Synced(streamId, segmentId, syncedIndex));
+    }
+  }
+
+  /** Notes that accepted entries were not synced, and tells the segment's writer once. */
+  public void markWriteFailed() {
+    if (!writeFailed && connection != null) {
+      connection.send(new StoreRejected(streamId, segmentId, RejectReason.DISK_FAILED));
+    }
+    writeFailed = true;
+  }
+
+  /** Returns the extent with the highest indexes. */
+  public @Nullable Extent getLastExtent() {
+    return lastExtent;
+  }
+
+  /** Returns the extent that has the entry at {@code position}, or else a later one. */
+  public Optional<Extent> findExtent(LogPosition position) {
+    Long floorIndex = extentsByFirstIndex.floorKey(position.index());
+    return extentsByFirstIndex.tailMap(floorIndex == null ? 0 : floorIndex).values().stream()
+        .filter(extent -> position.isWithin(extent.getLastIndex(), extent.getEndOffset()))
+        .findFirst();
+  }
+
+  /** Adds {@code extent}, unless all of it is trimmed. */
+  public void addExtent(Extent extent) {
+    if (extent.getLastIndex() < trimIndex) {
+      return;
+    }
+    var previous = extentsByFirstIndex.floorEntry(extent.getLastIndex());
+    if (previous != null && previous.getValue().getLastIndex() >= extent.getFirstIndex()) {
+      throw new InvariantViolationError(
+          "two extents contain index=%d: %s".formatted(extent.getFirstIndex(), this));
+    }
+    extentsByFirstIndex.put(extent.getFirstIndex(), extent);
+    extent.getFile().addExtent(extent);
+    updateLastExtent();
+  }
+
+  public void removeExtent(Extent extent) {
+    extentsByFirstIndex.remove(extent.getFirstIndex(), extent);
+    extent.getFile().removeExtent(extent);
+    updateLastExtent();
+  }
+
+  @Override
+  public String toString() {
+    return "streamId=%d, segmentId=%s".formatted(streamId, Segment.formatId(segmentId));
+  }
+
+  void markCorrupt() {
+    corrupt = true;
+  }
+
+  /** Drops the extents that lie entirely below {@code index}. */
+  void trim(long index) {
+    trimIndex = Math.max(trimIndex, index);
+    while (!extentsByFirstIndex.isEmpty()
+        && extentsByFirstIndex.firstEntry().getValue().getLastIndex() < trimIndex) {
+      removeExtent(extentsByFirstIndex.firstEntry().getValue());
+    }
+  }
+
+  /** Drops all entries, including those that are still being written or spilled. */
+  void delete() {
+    deleted = true;
+    trim(Long.MAX_VALUE);
+  }
+
+  private void updateLastExtent() {
+    lastExtent = extentsByFirstIndex.isEmpty() ? null : extentsByFirstIndex.lastEntry().getValue();
+  }
+}

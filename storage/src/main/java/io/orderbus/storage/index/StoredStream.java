@@ -1,0 +1,70 @@
+package io.orderbus.storage.index;
+
+import io.netty.util.collection.LongObjectHashMap;
+import io.netty.util.collection.LongObjectMap;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.ArrayList;
+import org.jspecify.annotations.Nullable;
+
+/** One stream's fence and segments. */
+public final class StoredStream {
+  private final int streamId;
+  private final LongObjectMap<StoredSegment> segments = new LongObjectHashMap<>();
+  private @Nullable StreamMetadata metadata;
+  private int fenceEpoch;
+
+  StoredStream(int streamId) {
+    this.streamId = streamId;
+  }
+
+  /** Returns the lowest epoch that may still store entries. */
+  public int getFenceEpoch() {
+    return fenceEpoch;
+  }
+
+  public void raiseFence(int epoch) {
+    fenceEpoch = Math.max(fenceEpoch, epoch);
+  }
+
+  /** Returns whether the metadata, however stale, proves that {@code segmentId} is not needed. */
+  public boolean isObsolete(long segmentId) {
+    return metadata != null && metadata.isObsolete(segmentId);
+  }
+
+  /** Returns whether the metadata shows that {@code segmentId} was opened for {@code bootId}. */
+  public boolean isOpenedFor(long segmentId, long bootId) {
+    return metadata != null
+        && metadata.chain().stream()
+            .filter(segment -> segment.segmentId() == segmentId)
+            .flatMap(segment -> segment.ensemble().stream())
+            .anyMatch(member -> member.bootId() == bootId);
+  }
+
+  public @Nullable StoredSegment findSegment(long segmentId) {
+    return segments.get(segmentId);
+  }
+
+  public StoredSegment getOrCreateSegment(long segmentId, int runNumber) {
+    StoredSegment segment = segments.get(segmentId);
+    if (segment == null) {
+      segment = new StoredSegment(streamId, segmentId, runNumber);
+      segment.trim(metadata == null ? 0 : metadata.offloadedIndex());
+      segments.put(segmentId, segment);
+    }
+    return segment;
+  }
+
+  /** Fences lower epochs, deletes obsolete segments and trims the others. */
+  public void applyMetadata(StreamMetadata newMetadata) {
+    metadata = newMetadata;
+    raiseFence(newMetadata.epoch());
+    for (StoredSegment segment : new ArrayList<>(segments.values())) {
+      if (newMetadata.isObsolete(segment.getSegmentId())) {
+        segments.remove(segment.getSegmentId());
+        segment.delete();
+      } else {
+        segment.trim(newMetadata.offloadedIndex());
+      }
+    }
+  }
+}

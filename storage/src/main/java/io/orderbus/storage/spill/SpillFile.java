@@ -1,0 +1,49 @@
+package io.orderbus.storage.spill;
+
+import io.orderbus.node.disk.Disk;
+import io.orderbus.storage.file.FileAccess;
+import io.orderbus.storage.file.Manifest.SpillRecord;
+import io.orderbus.storage.index.DataFile;
+import io.orderbus.storage.index.StoredSegment;
+import java.nio.file.Path;
+
+/** An immutable file of entries that are grouped by segment. */
+final class SpillFile extends DataFile {
+  private static final String NAME_PREFIX = "spill-";
+
+  private final SpillRecord record;
+
+  SpillFile(Path directory, SpillRecord record) {
+    super(resolvePath(directory, record.generation()));
+    this.record = record;
+  }
+
+  static Path resolvePath(Path directory, long generation) {
+    return directory.resolve(NAME_PREFIX + generation);
+  }
+
+  static boolean isSpillFileName(String name) {
+    return name.matches(NAME_PREFIX + "[0-9]+");
+  }
+
+  SpillRecord getRecord() {
+    return record;
+  }
+
+  /** Indexes a section of this file, whose entries belong to {@code segment}. */
+  void addSection(StoredSegment segment, SpillFormat.Section section) {
+    SpillFormat.SegmentSummary summary = section.segment();
+    segment.markSynced(section.lastIndex(), summary.commitIndex(), summary.checkpointIndex());
+    segment.addExtent(new SpillExtent(this, segment, section));
+  }
+
+  @Override
+  public FileAccess getReadAccess() {
+    return new FileAccess(getPath(), Disk.Mode.READ, _ -> SpillFormat.SEEK_INTERVAL_BYTES);
+  }
+
+  @Override
+  public FileAccess getCopyAccess() {
+    return getReadAccess();
+  }
+}

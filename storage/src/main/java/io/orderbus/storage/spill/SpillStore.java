@@ -1,0 +1,131 @@
+package io.orderbus.storage.spill;
+
+import io.orderbus.node.disk.Disk;
+import io.orderbus.node.disk.IoThread;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.storage.file.Catalog;
+import io.orderbus.storage.file.FileWindow;
+import io.orderbus.storage.file.Manifest.SpillRecord;
+import io.orderbus.storage.index.DataFile;
+import io.orderbus.storage.index.SegmentIndex;
+import io.orderbus.storage.index.StoredStream;
+import io.orderbus.transport.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The files of the spill directory, and the space that they use. */
+public final class SpillStore implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(SpillStore.class);
+
+  /** A file is rewritten when that makes it this many times smaller. */
+  private static final int COMPACTION_FACTOR = 8;
+
+  private final Disk disk;
+  private final Path directory;
+  private final Catalog catalog;
+  private final IoThread thread;
+  private final List<SpillFile> files = new ArrayList<>();
+  private final List<SpillFile> releasedFiles = new ArrayList<>();
+  private long usedBytes;
+
+  public SpillStore(Disk disk, Path directory, Catalog catalog, EventLoop eventLoop) {
+    this.disk = disk;
+    this.directory = directory;
+    this.catalog = catalog;
+    this.thread = disk.startThread("spill-deleter", eventLoop);
+  }
+
+  /**
+   * Adds the sections of the manifest's files to {@code index}, and deletes other files. Blocks.
+   */
+  public void recoverFiles(SegmentIndex index) throws IOException {
+    FileWindow window = new FileWindow(disk);
+    Set<Path> listedPaths = new TreeSet<>();
+    for (SpillRecord record : catalog.getSpillFiles()) {
+      SpillFile file = trackFile(record);
+      listedPaths.add(file.getPath());
+      try (FileWindow.Reader reader = window.openReader(file.getReadAccess())) {
+        for (SpillFormat.Section section : SpillFormat.readSections(reader, record)) {
+          SpillFormat.SegmentSummary summary = section.segment();
+          StoredStream stream = index.getOrCreateStream(summary.streamId());
+          file.addSection(
+              stream.getOrCreateSegment(summary.segmentId(), summary.runNumber()), section);
+        }
+      } catch (MalformedDataException e) {
+        LOG.error("A spill file is lost: {}", e.getMessage());
+        catalog.recordDamage(catalog.getRunNumber() - 1);
+      }
+    }
+    for (String name : disk.listNames(directory)) {
+      if (SpillFile.isSpillFileName(name) && !listedPaths.contains(directory.resolve(name))) {
+        disk.delete(directory.resolve(name));
+      }
+    }
+  }
+
+  /** Deletes the files that hold no untrimmed entries, once the manifest omits them. */
+  public void reclaimFiles() {
+    for (SpillFile file : files) {
+      if (!file.hasExtents()) {
+        catalog.removeFile(file.getRecord().generation());
+        releasedFiles.add(file);
+      }
+    }
+    files.removeIf(file -> !file.hasExtents());
+    for (SpillFile file : releasedFiles) {
+      if (!file.isPinned()) {
+        catalog.runWhenDurable(() -> deleteFile(file));
+      }
+    }
+    releasedFiles.removeIf(file -> !file.isPinned());
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  Path getDirectory() {
+    return directory;
+  }
+
+  long getUsedBytes() {
+    return usedBytes;
+  }
+
+  /** Adds a durable file to the manifest. */
+  SpillFile addFile(SpillRecord record) {
+    catalog.putSpillFile(record);
+    return trackFile(record);
+  }
+
+  /** Returns the files that are mostly trimmed, such as all but an idle stream's checkpoint. */
+  Stream<DataFile> findCompactionCandidates() {
+    return files.stream()
+        .filter(
+            file ->
+                SpillFormat.estimateFileBytes(file)
+                    <= file.getRecord().sizeBytes() / COMPACTION_FACTOR)
+        .map(DataFile.class::cast);
+  }
+
+  private SpillFile trackFile(SpillRecord record) {
+    files.add(new SpillFile(directory, record));
+    usedBytes += record.sizeBytes();
+    return files.getLast();
+  }
+
+  private void deleteFile(SpillFile file) {
+    thread.execute(
+        () -> disk.delete(file.getPath()),
+        () -> usedBytes -= file.getRecord().sizeBytes(),
+        e -> LOG.warn("Cannot delete {} before a restart: {}", file.getPath(), e.toString()));
+  }
+}

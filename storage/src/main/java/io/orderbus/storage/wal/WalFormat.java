@@ -1,0 +1,143 @@
+package io.orderbus.storage.wal;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.storage.file.Blocks;
+import io.orderbus.storage.file.Manifest.WalRecord;
+import java.util.zip.CRC32C;
+
+/**
+ * The layout of a WAL file: a sequence of groups. A group is the unit of one synced write. It is
+ * padded with zeros to whole blocks, so no later write touches a block with acknowledged bytes.
+ *
+ * <pre>
+ * Group                                       Frame
+ *  0  int32  CRC32C of bytes 4 to length       0  int32  streamId
+ *  4  int32  format version                    4  int64  segmentId
+ *  8  int64  generation of the file           12  int64  commitIndex
+ * 16  int64  nonce of the generation          20  int64  checkpointIndex
+ * 24  int32  position in the file             28         entry
+ * 28  int32  length, without the padding
+ * 32  int32  end position of the run's previous file
+ * 36         frames; none in a probe
+ * </pre>
+ */
+final class WalFormat {
+  static final int GROUP_HEADER_BYTES = 36;
+  static final int FRAME_HEADER_BYTES = 28;
+  static final int INVALID = -1;
+
+  private static final int FORMAT_VERSION = 1;
+  private static final int VERSION = 4;
+  private static final int GENERATION = 8;
+  private static final int NONCE = 16;
+  private static final int POSITION = 24;
+  private static final int LENGTH = 28;
+  private static final int PREVIOUS_FILE_END = 32;
+  private static final int SEGMENT_ID = 4;
+  private static final int COMMIT_INDEX = 12;
+  private static final int CHECKPOINT_INDEX = 20;
+
+  /** A view of the frame at {@code start} in {@code bytes}. */
+  record Frame(ByteBuf bytes, int start) {
+    int getStreamId() {
+      return bytes.getInt(start);
+    }
+
+    long getSegmentId() {
+      return bytes.getLong(start + SEGMENT_ID);
+    }
+
+    long getCommitIndex() {
+      return bytes.getLong(start + COMMIT_INDEX);
+    }
+
+    long getCheckpointIndex() {
+      return bytes.getLong(start + CHECKPOINT_INDEX);
+    }
+
+    int getEntryLength() {
+      return bytes.getInt(start + FRAME_HEADER_BYTES);
+    }
+
+    int getEnd() {
+      return start + FRAME_HEADER_BYTES + getEntryLength();
+    }
+
+    Entry getEntry() {
+      return new Entry(bytes.slice(start + FRAME_HEADER_BYTES, getEntryLength()));
+    }
+  }
+
+  private WalFormat() {}
+
+  static void writeFrame(ByteBuf group, StoreEntry message) {
+    ByteBuf entry = message.entry().bytes();
+    group
+        .writeInt(message.streamId())
+        .writeLong(message.segmentId())
+        .writeLong(message.commitIndex())
+        .writeLong(message.checkpointIndex())
+        .writeBytes(entry, entry.readerIndex(), entry.readableBytes());
+  }
+
+  /** Fills in the header and the padding of {@code group}, which ends at its writer index. */
+  static void finishGroup(ByteBuf group, WalRecord file, int position, int previousFileEnd) {
+    int length = group.writerIndex();
+    group
+        .setInt(VERSION, FORMAT_VERSION)
+        .setLong(GENERATION, file.generation())
+        .setLong(NONCE, file.nonce())
+        .setInt(POSITION, position)
+        .setInt(LENGTH, length)
+        .setInt(PREVIOUS_FILE_END, previousFileEnd)
+        .setZero(length, Blocks.roundUp(length) - length);
+    group.setInt(0, computeChecksum(group, 0, length));
+  }
+
+  /**
+   * Returns the length of the group at {@code position} in the {@code contents} of {@code file}, or
+   * {@link #INVALID} if no complete, correct group of that generation is there.
+   */
+  static int checkGroup(ByteBuf contents, WalRecord file, int position) {
+    int remaining = contents.capacity() - position;
+    if (remaining < GROUP_HEADER_BYTES
+        || contents.getLong(position + NONCE) != file.nonce()
+        || contents.getLong(position + GENERATION) != file.generation()
+        || contents.getInt(position + POSITION) != position
+        || contents.getInt(position + VERSION) != FORMAT_VERSION) {
+      return INVALID;
+    }
+    int length = contents.getInt(position + LENGTH);
+    boolean valid =
+        length >= GROUP_HEADER_BYTES
+            && length <= remaining
+            && contents.getInt(position) == computeChecksum(contents, position, length)
+            && hasWholeFrames(contents, position + GROUP_HEADER_BYTES, position + length);
+    return valid ? length : INVALID;
+  }
+
+  static int getPreviousFileEnd(ByteBuf contents, int position) {
+    return contents.getInt(position + PREVIOUS_FILE_END);
+  }
+
+  private static boolean hasWholeFrames(ByteBuf contents, int start, int end) {
+    int position = start;
+    while (end - position >= FRAME_HEADER_BYTES + Entry.HEADER_BYTES) {
+      Frame frame = new Frame(contents, position);
+      if (frame.getEntryLength() < Entry.HEADER_BYTES
+          || frame.getEntryLength() > end - position - FRAME_HEADER_BYTES) {
+        return false;
+      }
+      position = frame.getEnd();
+    }
+    return position == end;
+  }
+
+  private static int computeChecksum(ByteBuf bytes, int position, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes.nioBuffer(position + VERSION, length - VERSION));
+    return (int) checksum.getValue();
+  }
+}

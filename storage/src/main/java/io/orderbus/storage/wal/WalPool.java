@@ -1,0 +1,269 @@
+package io.orderbus.storage.wal;
+
+import io.orderbus.node.disk.Disk;
+import io.orderbus.node.disk.DiskFile;
+import io.orderbus.node.disk.IoThread;
+import io.orderbus.storage.file.Catalog;
+import io.orderbus.storage.file.Manifest.WalRecord;
+import io.orderbus.storage.index.DataFile;
+import io.orderbus.storage.index.SegmentIndex;
+import io.orderbus.transport.EventLoop;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The files of the WAL. The pool grows on demand up to its limit, and reuses a file before it
+ * creates one. A file goes through these states:
+ *
+ * <ol>
+ *   <li>free: not in the manifest;
+ *   <li>spare: the manifest has durably given it a new generation;
+ *   <li>active: the writer has taken it;
+ *   <li>sealed: it is complete, and holds untrimmed entries;
+ *   <li>released: it holds none, and becomes free when no read uses it.
+ * </ol>
+ */
+public final class WalPool implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(WalPool.class);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final Disk disk;
+  private final Path directory;
+  private final WalGeometry geometry;
+  private final Catalog catalog;
+  private final EventLoop eventLoop;
+  private final WalAllocator allocator;
+  private final IoThread thread;
+  private final Deque<Integer> freeFileNumbers = new ArrayDeque<>();
+  private final Queue<WalFile> spareFiles = new ArrayDeque<>();
+  private final List<WalFile> sealedFiles = new ArrayList<>();
+  private final List<WalFile> releasedFiles = new ArrayList<>();
+  private final List<Runnable> listeners = new ArrayList<>();
+  private int pendingSpareCount;
+  private int takenFileCount;
+  private int lastFileNumber;
+  private long allocatedBytes;
+  private boolean creating;
+  private boolean creationFailed;
+
+  public WalPool(
+      Disk disk, Path directory, WalGeometry geometry, Catalog catalog, EventLoop eventLoop) {
+    this.disk = disk;
+    this.directory = directory;
+    this.geometry = geometry;
+    this.catalog = catalog;
+    this.eventLoop = eventLoop;
+    this.allocator = new WalAllocator(disk, directory, geometry);
+    this.thread = disk.startThread("wal-allocator", eventLoop);
+  }
+
+  /** Adds the entries of the existing files to {@code index}. Blocks. */
+  public void recoverFiles(SegmentIndex index) throws IOException {
+    Set<Integer> listedFileNumbers = new TreeSet<>();
+    for (WalFile file : new WalRecovery(disk, directory, catalog, index).recoverFiles()) {
+      WalRecord record = file.getRecord();
+      listedFileNumbers.add(record.fileNumber());
+      lastFileNumber = Math.max(lastFileNumber, record.fileNumber());
+      allocatedBytes += record.sizeBytes();
+      sealedFiles.add(file);
+      if (!hasSize(file.getPath(), record.sizeBytes())) {
+        file.markTruncated();
+      }
+    }
+    for (String name : disk.listNames(directory)) {
+      Optional<Integer> fileNumber = WalFile.parseName(name);
+      if (fileNumber.isPresent() && !listedFileNumbers.contains(fileNumber.get())) {
+        recoverFreeFile(fileNumber.get());
+      }
+    }
+  }
+
+  /** Adds a task that runs whenever a file is taken or becomes a spare, or creation fails. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
+  /** Returns whether more than the reserve is free. */
+  public boolean hasSpace() {
+    return getFreeFileCount() > WalGeometry.RESERVE_FILE_COUNT;
+  }
+
+  public boolean isBelowLowWatermark() {
+    return getFreeFileCount() < geometry.getLowWatermark();
+  }
+
+  /** Returns a live view of the files that can be spilled, oldest first. */
+  public List<DataFile> getSealedFiles() {
+    return Collections.unmodifiableList(sealedFiles);
+  }
+
+  /** Recycles the files that hold no untrimmed entries, and replenishes the spares. */
+  public void reclaimFiles() {
+    for (Iterator<WalFile> files = sealedFiles.iterator(); files.hasNext(); ) {
+      WalFile file = files.next();
+      if (!file.hasExtents()) {
+        files.remove();
+        catalog.removeFile(file.getRecord().generation());
+        releasedFiles.add(file);
+      }
+    }
+    for (Iterator<WalFile> files = releasedFiles.iterator(); files.hasNext(); ) {
+      WalFile file = files.next();
+      if (!file.isPinned()) {
+        files.remove();
+        freeFile(file);
+      }
+    }
+    while (getSpareCount() < WalGeometry.SPARE_FILE_COUNT && !freeFileNumbers.isEmpty()) {
+      prepareSpare(freeFileNumbers.pop());
+    }
+    if (getSpareCount() < WalGeometry.SPARE_FILE_COUNT && !creating && getUncreatedCount() > 0) {
+      createFile();
+    }
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  /** Returns the number of files that the writer can use without any trim or spill. */
+  long getFreeFileCount() {
+    return getSpareCount() + freeFileNumbers.size() + (creationFailed ? 0 : getUncreatedCount());
+  }
+
+  /** Returns the spare with the lowest generation, if there is one. */
+  @Nullable WalFile takeSpare() {
+    WalFile file = spareFiles.poll();
+    if (file != null) {
+      takenFileCount++;
+      reclaimFiles();
+      notifyListeners();
+    }
+    return file;
+  }
+
+  void sealFile(WalFile file, int endPosition) {
+    file.seal(endPosition);
+    catalog.putWalFile(file.getRecord());
+    sealedFiles.add(file);
+    reclaimFiles();
+  }
+
+  private int getSpareCount() {
+    return spareFiles.size() + pendingSpareCount;
+  }
+
+  private long getUncreatedCount() {
+    return Math.max(0, geometry.walBytes() - allocatedBytes) / geometry.fileBytes();
+  }
+
+  private boolean hasSize(Path path, int expectedBytes) throws IOException {
+    if (!disk.exists(path)) {
+      return false;
+    }
+    try (DiskFile file = disk.open(path, Disk.Mode.READ)) {
+      return file.getSize() == expectedBytes;
+    }
+  }
+
+  private void recoverFreeFile(int fileNumber) throws IOException {
+    Path path = WalFile.resolvePath(directory, fileNumber);
+    lastFileNumber = Math.max(lastFileNumber, fileNumber);
+    if (getUncreatedCount() == 0 || !hasSize(path, geometry.fileBytes())) {
+      disk.delete(path);
+      return;
+    }
+    // The previous run may have ended between creating the file and syncing it.
+    try (DiskFile file = disk.open(path, Disk.Mode.DIRECT_WRITE)) {
+      file.sync();
+    }
+    allocatedBytes += geometry.fileBytes();
+    freeFileNumbers.add(fileNumber);
+  }
+
+  private void freeFile(WalFile file) {
+    int sizeBytes = file.getRecord().sizeBytes();
+    if (!file.isTruncated()
+        && sizeBytes == geometry.fileBytes()
+        && allocatedBytes <= geometry.walBytes()) {
+      freeFileNumbers.push(file.getRecord().fileNumber());
+      return;
+    }
+    // Creation runs on the same thread, and a failed deletion is repeated at the next start.
+    catalog.runWhenDurable(
+        () -> {
+          thread.execute(
+              () -> disk.delete(file.getPath()),
+              this::reclaimFiles,
+              e -> LOG.warn("Cannot delete {}: {}", file.getPath(), e.toString()));
+          allocatedBytes -= sizeBytes;
+        });
+  }
+
+  private void prepareSpare(int fileNumber) {
+    WalRecord record =
+        new WalRecord(
+            catalog.allocateGeneration(),
+            eventLoop.getRandom().nextLong(),
+            fileNumber,
+            catalog.getRunNumber(),
+            geometry.fileBytes(),
+            WalRecord.UNSEALED);
+    pendingSpareCount++;
+    catalog.putWalFile(record);
+    catalog.runWhenDurable(
+        () -> {
+          pendingSpareCount--;
+          spareFiles.add(new WalFile(directory, record));
+          notifyListeners();
+        });
+  }
+
+  private void createFile() {
+    creating = true;
+    int fileNumber = lastFileNumber + 1;
+    // Once the writer outruns the allocator, a slower file is better than none.
+    boolean sparse = takenFileCount > 1 && getSpareCount() < WalGeometry.SPARE_FILE_COUNT / 2;
+    thread.execute(
+        () -> allocator.createFile(fileNumber, sparse),
+        () -> {
+          creationFailed = false;
+          lastFileNumber = fileNumber;
+          allocatedBytes += geometry.fileBytes();
+          freeFileNumbers.add(fileNumber);
+          finishCreation();
+        },
+        e -> {
+          if (!creationFailed) {
+            LOG.warn("Cannot grow the WAL beyond {} bytes: {}", allocatedBytes, e.getMessage());
+          }
+          creationFailed = true;
+          notifyListeners();
+          eventLoop.schedule(RETRY_DELAY_NANOS, this::finishCreation);
+        });
+  }
+
+  private void finishCreation() {
+    creating = false;
+    reclaimFiles();
+  }
+
+  private void notifyListeners() {
+    listeners.forEach(Runnable::run);
+  }
+}
