@@ -1,0 +1,195 @@
+package io.orderbus.broker.target;
+
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Command.ProbeTarget;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.TargetStatus;
+import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Link;
+import io.orderbus.transport.Network;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** A broker's link to one storage target, and what its synced probes say about that target. */
+public final class Target {
+  /** How suitable a target is for a new segment, best first. */
+  enum Health {
+    HEALTHY,
+    /** Failed recently. */
+    RECOVERING,
+    /** Draining, or down to its reserve of space. */
+    RESTRICTED,
+    UNREACHABLE
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(Target.class);
+  private static final long MIN_HOLD_DOWN_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_HOLD_DOWN_NANOS = TimeUnit.SECONDS.toNanos(16);
+  private static final long RELAPSE_WINDOW_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private final EventLoop eventLoop;
+  private final TargetPool.Listener listener;
+  private final Runnable onHealthChange;
+  private final long probeTimeoutNanos;
+  private final Link link;
+
+  private NodeMetadata node;
+  private @Nullable TargetStatus status;
+  private boolean probing;
+  private int connectionCount;
+  private long holdDownNanos;
+  private long holdDownEndNanos;
+
+  Target(
+      NodeMetadata node,
+      EventLoop eventLoop,
+      Network network,
+      long probeTimeoutNanos,
+      TargetPool.Listener listener,
+      Runnable onHealthChange) {
+    this.node = node;
+    this.eventLoop = eventLoop;
+    this.probeTimeoutNanos = probeTimeoutNanos;
+    this.listener = listener;
+    this.onHealthChange = onHealthChange;
+    this.holdDownEndNanos = eventLoop.getTimeNanos() - RELAPSE_WINDOW_NANOS;
+    this.link = new Link(eventLoop, network, node.info().address(), new LinkListener());
+  }
+
+  public String getId() {
+    return node.info().nodeId();
+  }
+
+  public Link getLink() {
+    return link;
+  }
+
+  /** Returns a number that changes whenever messages to this target may have been lost. */
+  public int getConnectionCount() {
+    return connectionCount;
+  }
+
+  /** Returns whether the last synced probe succeeded. */
+  public boolean isReachable() {
+    return status != null;
+  }
+
+  /**
+   * Returns whether the last synced probe succeeded, and came from the run that {@code member}
+   * names.
+   */
+  public boolean isReachableAs(Member member) {
+    return status != null && status.bootId() == member.bootId();
+  }
+
+  /** Returns whether the target has reported that only its reserve of space is left. */
+  public boolean isFull() {
+    return status != null && !status.hasSpace();
+  }
+
+  /** Keeps this target out of new ensembles for a period that doubles with each relapse. */
+  public void reportFailure(String cause) {
+    long nowNanos = eventLoop.getTimeNanos();
+    long healthyNanos = nowNanos - holdDownEndNanos;
+    if (healthyNanos >= 0) {
+      holdDownNanos =
+          healthyNanos >= RELAPSE_WINDOW_NANOS
+              ? MIN_HOLD_DOWN_NANOS
+              : Math.min(2 * holdDownNanos, MAX_HOLD_DOWN_NANOS);
+      LOG.warn("Target {} is unhealthy: {}", getId(), cause);
+    }
+    holdDownEndNanos = nowNanos + holdDownNanos;
+  }
+
+  Health getHealth() {
+    if (status == null) {
+      return Health.UNREACHABLE;
+    }
+    if (!status.hasSpace() || node.status() == NodeStatus.DRAINING) {
+      return Health.RESTRICTED;
+    }
+    return eventLoop.getTimeNanos() - holdDownEndNanos < 0 ? Health.RECOVERING : Health.HEALTHY;
+  }
+
+  /** Returns the identity of a target that {@link #isReachable}, as it stated it. */
+  Member toMember() {
+    TargetStatus current = Objects.requireNonNull(status);
+    return new Member(getId(), node.info().zone(), current.diskId(), current.bootId());
+  }
+
+  void setNode(NodeMetadata node) {
+    this.node = node;
+  }
+
+  void sendProbe() {
+    // Another process may have taken over the target's address.
+    if (!probing && link.isConnected() && link.getPeer().nodeId().equals(getId())) {
+      probing = true;
+      link.call(new ProbeTarget(), probeTimeoutNanos, this::handleProbeResult);
+    }
+  }
+
+  private void handleProbeResult(Result result) {
+    probing = false;
+    if (result instanceof TargetStatus probed) {
+      if (status == null && holdDownNanos > 0) {
+        // The hold-down period counts from the recovery, however long the failure lasted.
+        holdDownEndNanos = eventLoop.getTimeNanos() + holdDownNanos;
+      }
+      setStatus(probed);
+    } else {
+      markUnreachable("probe failed: " + result);
+    }
+  }
+
+  private void markUnreachable(String cause) {
+    if (status != null) {
+      reportFailure(cause);
+      setStatus(null);
+    }
+  }
+
+  private void setStatus(@Nullable TargetStatus newStatus) {
+    if (!Objects.equals(status, newStatus)) {
+      status = newStatus;
+      onHealthChange.run();
+    }
+  }
+
+  private final class LinkListener implements Link.Listener {
+    @Override
+    public void handleConnect() {
+      connectionCount++;
+      sendProbe();
+      listener.handleTargetWritable();
+    }
+
+    @Override
+    public void handleMessage(Message message) {
+      switch (message) {
+        case Synced synced -> listener.handleSynced(Target.this, synced);
+        case StoreRejected rejected -> listener.handleStoreRejected(Target.this, rejected);
+        default -> throw MalformedDataException.createUnexpected(message);
+      }
+    }
+
+    @Override
+    public void handleWritable() {
+      listener.handleTargetWritable();
+    }
+
+    @Override
+    public void handleDisconnect(String reason) {
+      markUnreachable(reason);
+    }
+  }
+}

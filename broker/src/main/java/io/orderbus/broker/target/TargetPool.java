@@ -1,0 +1,155 @@
+package io.orderbus.broker.target;
+
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.Placement;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Network;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+
+/** All storage targets of the cluster, as one broker sees them. */
+public final class TargetPool {
+  /** Receives the targets' messages and state changes. */
+  public interface Listener {
+    void handleSynced(Target target, Synced synced);
+
+    void handleStoreRejected(Target target, StoreRejected rejected);
+
+    /** Some target's link has connected, or has drained its send queue. */
+    void handleTargetWritable();
+
+    /** Some target's reachability, space or identity has changed. */
+    void handleTargetHealthChange();
+  }
+
+  private final NodeConfig config;
+  private final EventLoop eventLoop;
+  private final Network network;
+  private final ClusterMetadata metadata;
+  private final Listener listener;
+  private final Map<String, Target> targetsById = new TreeMap<>();
+
+  /** For each zone, its targets in this broker's order of preference. */
+  private List<List<Target>> rankedTargets = List.of();
+
+  private List<Member> preferredEnsemble = List.of();
+
+  public TargetPool(
+      NodeConfig config,
+      EventLoop eventLoop,
+      Network network,
+      ClusterMetadata metadata,
+      Listener listener) {
+    this.config = config;
+    this.eventLoop = eventLoop;
+    this.network = network;
+    this.metadata = metadata;
+    this.listener = listener;
+    eventLoop.scheduleRepeating(
+        config.failureTimeout().toNanos() / 2,
+        () -> {
+          targetsById.values().forEach(Target::sendProbe);
+          selectEnsemble();
+        });
+  }
+
+  /** Returns the target with {@code targetId}, which must be in the metadata. */
+  public Target getTarget(String targetId) {
+    return Objects.requireNonNull(targetsById.get(targetId), targetId);
+  }
+
+  /** Returns the targets of {@code members}: reachable ones first, and of those the local one. */
+  public List<Target> sortForReading(List<Member> members) {
+    return members.stream()
+        .sorted(
+            Comparator.comparing((Member member) -> !getTarget(member.targetId()).isReachable())
+                .thenComparing(member -> !member.zone().equals(config.zone())))
+        .map(member -> getTarget(member.targetId()))
+        .toList();
+  }
+
+  public List<String> getReachableTargetIds() {
+    return targetsById.values().stream().filter(Target::isReachable).map(Target::getId).toList();
+  }
+
+  /** Returns the ensemble for new segments; empty if fewer than two zones are reachable. */
+  public List<Member> getPreferredEnsemble() {
+    return preferredEnsemble;
+  }
+
+  /** Connects to the targets that the metadata has gained, or that have moved. */
+  public void updateNodes() {
+    for (NodeMetadata node : metadata.getNodes()) {
+      if (node.info().role() == Role.STORAGE) {
+        updateNode(node);
+      }
+    }
+    rankedTargets =
+        Placement.getZones(metadata, Role.STORAGE).stream()
+            .map(
+                zone ->
+                    Placement.rankNodes(metadata, Role.STORAGE, zone, config.nodeId()).stream()
+                        .map(node -> getTarget(node.info().nodeId()))
+                        .toList())
+            .toList();
+    selectEnsemble();
+  }
+
+  private void updateNode(NodeMetadata node) {
+    Target target = targetsById.get(node.info().nodeId());
+    if (target != null && target.getLink().getAddress().equals(node.info().address())) {
+      target.setNode(node);
+      return;
+    }
+    if (target != null) {
+      target.getLink().close();
+    }
+    long probeTimeoutNanos = config.getIdleTimeout().toNanos();
+    targetsById.put(
+        node.info().nodeId(),
+        new Target(
+            node, eventLoop, network, probeTimeoutNanos, listener, this::handleHealthChange));
+  }
+
+  private void handleHealthChange() {
+    selectEnsemble();
+    listener.handleTargetHealthChange();
+  }
+
+  /**
+   * Takes each zone's best target, if it is as healthy as the second best of those. So an unhealthy
+   * target is used only when the quorum needs it, and a problem that all share removes none.
+   */
+  private void selectEnsemble() {
+    Comparator<Target> byHealth = Comparator.comparing(Target::getHealth);
+    List<Target> candidates =
+        rankedTargets.stream()
+            .map(zoneTargets -> Collections.min(zoneTargets, byHealth))
+            .filter(Target::isReachable)
+            .sorted(byHealth)
+            .toList();
+    if (candidates.size() < Segment.QUORUM) {
+      preferredEnsemble = List.of();
+      return;
+    }
+    Target lastOfQuorum = candidates.get(Segment.QUORUM - 1);
+    preferredEnsemble =
+        candidates.stream()
+            .takeWhile(target -> byHealth.compare(target, lastOfQuorum) <= 0)
+            .limit(Segment.MAX_ENSEMBLE_SIZE)
+            .map(Target::toMember)
+            .sorted(Comparator.comparing(Member::zone))
+            .toList();
+  }
+}
