@@ -1,0 +1,240 @@
+package io.orderbus.transport.simulated;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.ConnectionHandler;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Network;
+import io.orderbus.transport.simulated.SimulatedNetwork.Endpoint;
+import io.orderbus.transport.simulated.SimulatedNetwork.Listener;
+import java.util.ArrayDeque;
+import java.util.Queue;
+
+/** One end of a connection. Messages go through the production codec. */
+final class SimulatedConnection implements Connection {
+  private enum State {
+    OPENING,
+    OPEN,
+    CLOSED
+  }
+
+  private record Packet(long arrivalTimeNanos, Runnable onArrival) {}
+
+  private static final long TICK_NANOS = Network.KEEPALIVE_INTERVAL_NANOS / 2;
+  private static final long RETRANSMISSION_INTERVAL_NANOS = 100_000_000;
+
+  private final SimulatedNetwork network;
+  private final Endpoint local;
+  private final String remoteHost;
+  private final ConnectionHandler handler;
+  private final Queue<Packet> packetsInFlight = new ArrayDeque<>();
+  private final Cancellable tickTimer;
+  private SimulatedConnection remote;
+  private State state = State.OPENING;
+  private long queuedBytes;
+  private long ticksSinceRead;
+  private boolean sentSinceTick;
+
+  private SimulatedConnection(
+      SimulatedNetwork network, Endpoint local, String remoteHost, ConnectionHandler handler) {
+    this.network = network;
+    this.local = local;
+    this.remoteHost = remoteHost;
+    this.handler = handler;
+    this.tickTimer = getEventLoop().scheduleRepeating(TICK_NANOS, this::handleTick);
+    network.addConnection(this);
+  }
+
+  static Connection connect(
+      SimulatedNetwork network, Endpoint local, Address address, ConnectionHandler handler) {
+    SimulatedConnection connection =
+        new SimulatedConnection(network, local, address.host(), handler);
+    connection.transmitPacket(() -> connection.dialListener(network.findListener(address)));
+    return connection;
+  }
+
+  @Override
+  public Identity getPeer() {
+    return remote.local.identity();
+  }
+
+  @Override
+  public void send(Message message) {
+    if (state != State.OPEN) {
+      return;
+    }
+    ByteBuf frame = Unpooled.buffer();
+    Message.CODEC.encode(message, frame);
+    int length = frame.readableBytes();
+    queuedBytes += length;
+    if (length > Limits.MAX_FRAME_BYTES || queuedBytes > MAX_QUEUED_BYTES) {
+      reset("the frame or the send queue exceeds its limit", /* timedOut= */ false);
+      return;
+    }
+    sendToPeer(
+        () -> {
+          releaseBytes(length);
+          remote.handleFrame(frame);
+        });
+  }
+
+  @Override
+  public boolean isWritable() {
+    return state == State.OPEN && queuedBytes <= HIGH_WATERMARK_BYTES;
+  }
+
+  @Override
+  public void close(String reason) {
+    if (state != State.CLOSED) {
+      reportClose(reason, /* timedOut= */ false);
+      if (remote != null) {
+        sendToPeer(() -> remote.reportClose(reason, /* timedOut= */ false));
+      }
+    }
+  }
+
+  SimulatedEventLoop getEventLoop() {
+    return local.eventLoop();
+  }
+
+  /** Closes with a reset, which follows the packets in flight and is not retransmitted. */
+  void reset(String reason, boolean timedOut) {
+    if (state != State.CLOSED) {
+      reportClose(reason, timedOut);
+      if (remote != null) {
+        sendToPeer(() -> remote.reportClose("connection reset", /* timedOut= */ false));
+      }
+    }
+  }
+
+  /** Runs when the connection request arrives at the other host. */
+  private void dialListener(Listener listener) {
+    if (state == State.CLOSED || network.isCut(remoteHost, local.host())) {
+      return;
+    }
+    if (listener == null) {
+      getEventLoop().execute(() -> reportClose("connection refused", /* timedOut= */ false));
+    } else {
+      listener.endpoint().eventLoop().execute(() -> acceptConnection(listener));
+    }
+  }
+
+  private void acceptConnection(Listener listener) {
+    String localClusterId = local.identity().clusterId();
+    if (!localClusterId.isEmpty()
+        && !localClusterId.equals(listener.endpoint().identity().clusterId())) {
+      getEventLoop().execute(() -> close("the peer belongs to another cluster"));
+    } else if (state != State.CLOSED) {
+      remote =
+          new SimulatedConnection(network, listener.endpoint(), local.host(), listener.handler());
+      remote.remote = this;
+      remote.sendToPeer(this::handleHandshake);
+      remote.handleHandshake();
+    }
+  }
+
+  private void handleHandshake() {
+    if (state == State.OPENING) {
+      state = State.OPEN;
+      handler.handleOpen(this);
+    }
+  }
+
+  private void handleFrame(ByteBuf frame) {
+    if (state != State.OPEN) {
+      return;
+    }
+    try {
+      handler.handleMessage(this, Message.CODEC.decode(frame));
+    } catch (MalformedDataException e) {
+      close(e.getMessage());
+    }
+    // Exposes a handler that keeps a buffer beyond its callback.
+    frame.setZero(0, frame.writerIndex()).release();
+  }
+
+  private void releaseBytes(int length) {
+    boolean wasWritable = isWritable();
+    queuedBytes -= length;
+    if (!wasWritable && isWritable()) {
+      getEventLoop()
+          .execute(
+              () -> {
+                if (isWritable()) {
+                  handler.handleWritable(this);
+                }
+              });
+    }
+  }
+
+  private void handleTick() {
+    if (ticksSinceRead++ * TICK_NANOS >= local.idleTimeout().toNanos()) {
+      reset(
+          "nothing received for %d ms".formatted(local.idleTimeout().toMillis()),
+          /* timedOut= */ true);
+    } else if (state == State.OPEN && !sentSinceTick) {
+      sendToPeer(() -> {});
+    }
+    sentSinceTick = false;
+  }
+
+  private void reportClose(String reason, boolean timedOut) {
+    if (state != State.CLOSED) {
+      state = State.CLOSED;
+      tickTimer.cancel();
+      network.removeConnection(this);
+      getEventLoop().execute(() -> handler.handleClose(this, reason, timedOut));
+    }
+  }
+
+  /** Runs {@code task} on the other end's loop, after all that was sent earlier. */
+  private void sendToPeer(Runnable task) {
+    sentSinceTick = true;
+    transmitPacket(
+        () ->
+            remote
+                .getEventLoop()
+                .execute(
+                    () -> {
+                      remote.ticksSinceRead = 0;
+                      task.run();
+                    }));
+  }
+
+  private void transmitPacket(Runnable onArrival) {
+    Simulator simulator = network.getSimulator();
+    long delayNanos = network.drawDelayNanos(local.host(), remoteHost);
+    packetsInFlight.add(new Packet(simulator.getTimeNanos() + delayNanos, onArrival));
+    if (packetsInFlight.size() == 1) {
+      simulator.schedule(delayNanos, this::deliverPackets);
+    }
+  }
+
+  private void deliverPackets() {
+    Simulator simulator = network.getSimulator();
+    if (network.isCut(local.host(), remoteHost)) {
+      if (state == State.CLOSED || getEventLoop().isStopped()) {
+        packetsInFlight.clear();
+        // The packets are lost, so no later one may arrive.
+        packetsInFlight.add(new Packet(Long.MAX_VALUE, () -> {}));
+      } else {
+        simulator.schedule(RETRANSMISSION_INTERVAL_NANOS, this::deliverPackets);
+      }
+      return;
+    }
+    while (!packetsInFlight.isEmpty()) {
+      long remainingNanos = packetsInFlight.element().arrivalTimeNanos() - simulator.getTimeNanos();
+      if (remainingNanos > 0) {
+        simulator.schedule(remainingNanos, this::deliverPackets);
+        return;
+      }
+      packetsInFlight.remove().onArrival().run();
+    }
+  }
+}

@@ -1,0 +1,160 @@
+package io.orderbus.transport.simulated;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.UnpooledByteBufAllocator;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/** The event loop of one run of a process. */
+public final class SimulatedEventLoop implements EventLoop {
+  private static final ByteBufAllocator ALLOCATOR =
+      new UnpooledByteBufAllocator(/* preferDirect= */ false, /* disableLeakDetector= */ true);
+
+  /** The time between two iterations, so that a task that resubmits itself lets time pass. */
+  private static final long ITERATION_NANOS = 5_000;
+
+  private final Simulator simulator;
+  private final RandomGenerator random;
+  private final Consumer<Throwable> fatalErrorHandler;
+  private final Queue<Runnable> readyTasks = new ArrayDeque<>();
+  private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
+  private boolean iterationScheduled;
+  private boolean paused;
+  private boolean stopped;
+
+  /** Creates a loop that stops when a task throws, and then calls {@code fatalErrorHandler}. */
+  public SimulatedEventLoop(Simulator simulator, Consumer<Throwable> fatalErrorHandler) {
+    this.simulator = simulator;
+    this.random = simulator.getRandom().split();
+    this.fatalErrorHandler = fatalErrorHandler;
+  }
+
+  /** While paused, input and expired timers accumulate. */
+  public void setPaused(boolean paused) {
+    this.paused = paused;
+    scheduleIteration();
+  }
+
+  /** Runs no further task. {@link SimulatedNetwork#closeSockets} tells the peers. */
+  public void stop() {
+    stopped = true;
+    readyTasks.clear();
+    deferredTasks.clear();
+  }
+
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  @Override
+  public long getTimeNanos() {
+    return simulator.getTimeNanos();
+  }
+
+  @Override
+  public long getWallTimeMicros() {
+    return simulator.getTimeNanos() / 1000;
+  }
+
+  @Override
+  public RandomGenerator getRandom() {
+    return random;
+  }
+
+  @Override
+  public ByteBufAllocator getAllocator() {
+    return ALLOCATOR;
+  }
+
+  @Override
+  public void execute(Runnable task) {
+    addTask(readyTasks, task);
+  }
+
+  @Override
+  public void defer(Runnable task) {
+    addTask(deferredTasks, task);
+  }
+
+  @Override
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    return new Timer(delayNanos, /* repeating= */ false, task).start();
+  }
+
+  @Override
+  public Cancellable scheduleRepeating(long intervalNanos, Runnable task) {
+    return new Timer(intervalNanos, /* repeating= */ true, task).start();
+  }
+
+  private void addTask(Queue<Runnable> queue, Runnable task) {
+    if (!stopped) {
+      queue.add(task);
+      scheduleIteration();
+    }
+  }
+
+  private void scheduleIteration() {
+    if (!iterationScheduled && !paused && !(readyTasks.isEmpty() && deferredTasks.isEmpty())) {
+      iterationScheduled = true;
+      simulator.schedule(ITERATION_NANOS, this::runIteration);
+    }
+  }
+
+  private void runIteration() {
+    try {
+      for (int count = readyTasks.size(); count > 0 && !paused && !stopped; count--) {
+        readyTasks.remove().run();
+      }
+      while (!paused && !deferredTasks.isEmpty()) {
+        deferredTasks.remove().run();
+      }
+    } catch (RuntimeException | Error e) {
+      stop();
+      fatalErrorHandler.accept(e);
+    }
+    iterationScheduled = false;
+    scheduleIteration();
+  }
+
+  private final class Timer implements Cancellable {
+    private final long delayNanos;
+    private final boolean repeating;
+    private final Runnable task;
+    private boolean cancelled;
+
+    Timer(long delayNanos, boolean repeating, Runnable task) {
+      this.delayNanos = delayNanos;
+      this.repeating = repeating;
+      this.task = task;
+    }
+
+    Timer start() {
+      simulator.schedule(delayNanos, this::handleExpiry);
+      return this;
+    }
+
+    @Override
+    public void cancel() {
+      cancelled = true;
+    }
+
+    private void handleExpiry() {
+      if (!cancelled) {
+        execute(this::runTask);
+      }
+    }
+
+    private void runTask() {
+      if (!cancelled) {
+        task.run();
+        if (repeating) {
+          start();
+        }
+      }
+    }
+  }
+}

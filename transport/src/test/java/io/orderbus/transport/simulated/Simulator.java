@@ -1,0 +1,56 @@
+package io.orderbus.transport.simulated;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+
+/** Simulated time, and the events of all processes in it. Events take no time. */
+public final class Simulator {
+  private record Event(long timeNanos, long sequence, Runnable task) {}
+
+  private final Queue<Event> events =
+      new PriorityQueue<>(
+          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private final SplittableRandom random;
+  private long timeNanos;
+  private long nextSequence;
+
+  public Simulator(long seed) {
+    this.random = new SplittableRandom(seed);
+  }
+
+  public long getTimeNanos() {
+    return timeNanos;
+  }
+
+  public SplittableRandom getRandom() {
+    return random;
+  }
+
+  /** Runs {@code task} after {@code delayNanos}. Events of one instant run in scheduling order. */
+  public void schedule(long delayNanos, Runnable task) {
+    events.add(new Event(timeNanos + Math.max(0, delayNanos), nextSequence++, task));
+  }
+
+  public void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Runs events, and tests {@code condition} between them. Returns false on a timeout. */
+  public boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = timeNanos + timeout.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (events.isEmpty() || events.element().timeNanos() > deadlineNanos) {
+        timeNanos = deadlineNanos;
+        return false;
+      }
+      Event event = events.remove();
+      timeNanos = event.timeNanos();
+      event.task().run();
+    }
+    return true;
+  }
+}
