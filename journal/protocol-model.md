@@ -20,7 +20,8 @@ The refinements as first stated were unsafe. Each added rule has a switch and a 
 | Deleting by `segmentId` needs ids that increase along the chain. | Reasoning, then confirmed | `SEGMENT_IDS_INCREASE` |
 
 The first two have one cause: the owner's `commitIndex` is not an upper bound on what has been acknowledged. I saw that
-for followers and missed it for the previous owner.
+for followers and missed it for the previous owner. `ChainWriter` satisfies both rules with one guard: a roll leaves the
+copying phase only when the new quorum has the log's last index as of the roll's start.
 
 ## Keeping the search small
 
@@ -42,7 +43,14 @@ bytes a state, so one case can have about 15 million.
   by a takeover that had no segment left. Separate bounds give about 2.5 times more (row 3, less the symmetry's share).
 - Bitstate hashing and hash compaction were not tried: they cannot show that a search was complete.
 
-LARGER
+Two configurations are too large for CI. Each was searched completely once, with no violation:
+
+| Parameters | States | Time | Memory |
+|---|---|---|---|
+| `MAX_ROLLS=1 MAX_TARGET_RESTARTS=1 ENSEMBLE_CHANGES=1` | 27 M | 135 s | 4.4 GB |
+| `MAX_ROLLS=1 MAX_TARGET_RESTARTS=2` | 67 M | 438 s | 10.5 GB |
+
+A roll, a takeover, two entries and a disk fault together were never searched. The simulation has to cover that.
 
 ## Making the check able to fail
 
