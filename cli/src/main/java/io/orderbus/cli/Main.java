@@ -1,0 +1,119 @@
+package io.orderbus.cli;
+
+import io.orderbus.cli.client.ConsumeCommand;
+import io.orderbus.cli.client.OutcomeCommand;
+import io.orderbus.cli.client.ProduceCommand;
+import io.orderbus.cli.client.StreamCommand;
+import io.orderbus.cli.config.Units;
+import io.orderbus.cli.console.CommandException;
+import io.orderbus.cli.console.ExitCode;
+import io.orderbus.cli.console.Logging;
+import io.orderbus.cli.local.LocalCommand;
+import io.orderbus.cli.server.BrokerCommand;
+import io.orderbus.cli.server.ControllerCommand;
+import io.orderbus.cli.server.StorageCommand;
+import io.orderbus.client.OrderbusException;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ScopeType;
+
+/** The {@code orderbus} command. */
+@Command(
+    name = "orderbus",
+    description = "A strictly ordered, durable order bus.",
+    versionProvider = Main.VersionProvider.class,
+    subcommands = {
+      LocalCommand.class,
+      StreamCommand.class,
+      ProduceCommand.class,
+      ConsumeCommand.class,
+      OutcomeCommand.class,
+      BrokerCommand.class,
+      StorageCommand.class,
+      ControllerCommand.class
+    },
+    footer = {
+      "  demo        Run the main job on a local cluster, through a failure.",
+      "  workload    Run a workload file on the test rig.",
+      "%nExample:",
+      "  ./orderbus local start --directory /tmp/bus",
+      "  ./orderbus stream create orders --local /tmp/bus",
+      "  seq 3 | ./orderbus produce orders --producer gateway-1 --local /tmp/bus",
+      "  ./orderbus consume orders --from 0 --count 3 --local /tmp/bus",
+      "%nExit codes: 0 success, 1 failure, 2 invalid input, 3 rejected,",
+      "4 unknown outcome, 5 cluster unavailable."
+    })
+public final class Main {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Show this help.")
+  boolean helpRequested;
+
+  @Option(names = "--version", versionHelp = true, description = "Show the version.")
+  boolean versionRequested;
+
+  private Main() {}
+
+  public static void main(String[] arguments) {
+    Logging.configure();
+    int exitCode = createCommandLine().execute(arguments);
+    Logging.flush();
+    System.exit(exitCode);
+  }
+
+  static CommandLine createCommandLine() {
+    return new CommandLine(new Main())
+        .setExpandAtFiles(false)
+        .registerConverter(Duration.class, Main::convertDuration)
+        .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))
+        .setExecutionExceptionHandler(
+            (failure, command, _) -> reportFailure(failure, command.getErr()));
+  }
+
+  private static Duration convertDuration(String text) {
+    try {
+      return Units.parseDuration(text);
+    } catch (IllegalArgumentException e) {
+      throw new CommandLine.TypeConversionException(e.getMessage());
+    }
+  }
+
+  private static int reportUsageError(ParameterException failure) {
+    CommandLine command = failure.getCommandLine();
+    PrintWriter errors = command.getErr();
+    errors.println("orderbus: " + failure.getMessage());
+    CommandLine.UnmatchedArgumentException.printSuggestions(failure, errors);
+    errors.printf("See: ./%s --help%n", command.getCommandSpec().qualifiedName());
+    return ExitCode.INVALID_INPUT.getValue();
+  }
+
+  private static int reportFailure(Exception failure, PrintWriter errors) throws Exception {
+    Exception cause = failure instanceof UncheckedIOException io ? io.getCause() : failure;
+    ExitCode exitCode =
+        switch (cause) {
+          case CommandException e -> e.getExitCode();
+          case OrderbusException e -> ExitCode.of(e);
+          case IllegalArgumentException _ -> ExitCode.INVALID_INPUT;
+          case IOException _ -> ExitCode.FAILURE;
+          default -> throw failure;
+        };
+    errors.println("orderbus: " + CommandException.formatMessage(failure));
+    return exitCode.getValue();
+  }
+
+  /** Reads the version from the jar's manifest. */
+  static final class VersionProvider implements CommandLine.IVersionProvider {
+    @Override
+    public String[] getVersion() {
+      return new String[] {"orderbus " + Main.class.getPackage().getImplementationVersion()};
+    }
+  }
+}

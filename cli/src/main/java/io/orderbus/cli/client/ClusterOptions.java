@@ -1,0 +1,71 @@
+package io.orderbus.cli.client;
+
+import io.orderbus.cli.console.CommandException;
+import io.orderbus.cli.console.ExitCode;
+import io.orderbus.cli.local.ClusterDirectory;
+import io.orderbus.client.OrderbusClient;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that select a cluster. */
+final class ClusterOptions {
+  private static final String BOOTSTRAP_VARIABLE = "ORDERBUS_BOOTSTRAP";
+
+  @Option(names = "--local", paramLabel = "DIR", description = "The directory of a local cluster.")
+  @Nullable Path localDirectory;
+
+  @Option(
+      names = "--bootstrap",
+      paramLabel = "HOST:PORT,...",
+      description = "Brokers of any other cluster. Default: $" + BOOTSTRAP_VARIABLE + ".")
+  @Nullable String bootstrap;
+
+  @Option(names = "--zone", paramLabel = "ZONE", description = "Prefer this zone's brokers.")
+  String zone = "";
+
+  @Option(
+      names = "--timeout",
+      paramLabel = "DURATION",
+      defaultValue = "10s",
+      description = "Limit on each request or write. Default: ${DEFAULT-VALUE}.")
+  Duration timeout;
+
+  OrderbusClient createClient() throws IOException {
+    return OrderbusClient.builder()
+        .bootstrap(resolveBootstrap())
+        .zone(zone)
+        .requestTimeout(timeout)
+        .writeTimeout(timeout)
+        .build();
+  }
+
+  /** Returns the shell words that select the same cluster. */
+  String formatArguments() throws IOException {
+    return localDirectory != null
+        ? "--local " + quoteForShell(localDirectory.toString())
+        : "--bootstrap " + quoteForShell(resolveBootstrap());
+  }
+
+  private String resolveBootstrap() throws IOException {
+    if (localDirectory != null) {
+      if (bootstrap != null) {
+        throw new CommandException(ExitCode.INVALID_INPUT, "give --local or --bootstrap, not both");
+      }
+      return ClusterDirectory.open(localDirectory).getRunningBootstrap();
+    }
+    String addresses = bootstrap != null ? bootstrap : System.getenv(BOOTSTRAP_VARIABLE);
+    if (addresses == null) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT,
+          "give --local DIR or --bootstrap HOST:PORT,..., or set " + BOOTSTRAP_VARIABLE);
+    }
+    return addresses;
+  }
+
+  private static String quoteForShell(String word) {
+    return word.matches("[\\w./:,-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
+  }
+}

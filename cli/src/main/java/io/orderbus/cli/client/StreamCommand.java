@@ -1,0 +1,96 @@
+package io.orderbus.cli.client;
+
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.orderbus.cli.console.Output;
+import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.OrderbusException;
+import io.orderbus.client.StreamDescription;
+import java.io.IOException;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "stream",
+    description = "Create and inspect streams.",
+    footer = "%nExample:%n  ./orderbus stream list --local /tmp/bus")
+public final class StreamCommand {
+  record Created(String name) {}
+
+  record Summary(
+      String name,
+      int streamId,
+      String state,
+      String owner,
+      int epoch,
+      List<String> ensemble,
+      long offloadedOffset) {
+    static Summary of(StreamDescription stream) {
+      return new Summary(
+          stream.name(),
+          stream.streamId(),
+          stream.takeoverComplete() ? "open" : "recovering",
+          stream.ownerId(),
+          stream.epoch(),
+          stream.ensemble(),
+          stream.offloadedOffset());
+    }
+  }
+
+  /** A stream, with a null {@code endOffset} if it has no quorum. */
+  record Details(@JsonUnwrapped Summary summary, @Nullable Long endOffset) {}
+
+  @Command(
+      name = "create",
+      description = "Create a stream.",
+      footer = "%nExample:%n  ./orderbus stream create orders --local /tmp/bus")
+  void createStream(
+      @Parameters(paramLabel = "NAME", description = "The stream.") String name,
+      @Mixin ClusterOptions cluster,
+      @Mixin Output output)
+      throws IOException {
+    try (OrderbusClient client = cluster.createClient()) {
+      client.getAdmin().createStream(name);
+      output.printResult(new Created(name), "created stream " + name);
+    }
+  }
+
+  @Command(
+      name = "list",
+      description = "List the streams.",
+      footer = "%nExample:%n  ./orderbus stream list --local /tmp/bus --json")
+  void listStreams(@Mixin ClusterOptions cluster, @Mixin Output output) throws IOException {
+    try (OrderbusClient client = cluster.createClient()) {
+      output.printTable(client.getAdmin().listStreams().stream().map(Summary::of).toList());
+    }
+  }
+
+  @Command(
+      name = "describe",
+      description = "Show a stream's owner, ensemble and offsets.",
+      footer = "%nExample:%n  ./orderbus stream describe orders --local /tmp/bus")
+  void describeStream(
+      @Parameters(paramLabel = "NAME", description = "The stream.") String name,
+      @Mixin ClusterOptions cluster,
+      @Mixin Output output)
+      throws IOException {
+    try (OrderbusClient client = cluster.createClient()) {
+      Long endOffset = findEndOffset(client, name);
+      output.printFields(
+          new Details(Summary.of(client.getAdmin().describeStream(name)), endOffset));
+    }
+  }
+
+  private static @Nullable Long findEndOffset(OrderbusClient client, String name) {
+    try {
+      return client.getEndOffset(name);
+    } catch (OrderbusException e) {
+      if (e.getCode() != OrderbusException.Code.UNAVAILABLE) {
+        throw e;
+      }
+      return null;
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package io.orderbus.cli.config;
+
+import io.orderbus.broker.BrokerConfig;
+import io.orderbus.broker.archive.S3Config;
+import io.orderbus.cli.console.CommandException;
+import io.orderbus.controller.ControllerConfig;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.Address;
+import io.orderbus.storage.StorageConfig;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+
+/**
+ * Reads the files of docs/configuration.md. An invalid file causes a {@link CommandException} that
+ * names it.
+ */
+public final class ConfigFiles {
+  private static final List<String> NODE_KEYS =
+      List.of(
+          "cluster_id", "node_id", "zone", "listen", "advertise", "controllers", "failure_timeout");
+  private static final Set<String> WILDCARD_HOSTS = Set.of("0.0.0.0", "::", "[::]");
+
+  /** The contents of a broker's file. */
+  public record BrokerFile(BrokerConfig broker, S3Config objectStore) {}
+
+  private ConfigFiles() {}
+
+  public static ControllerConfig readController(Path file) {
+    return readFile(
+        file,
+        List.of("data_directory"),
+        root ->
+            new ControllerConfig(
+                parseNode(root), root.getValue("data_directory", root::resolvePath)));
+  }
+
+  public static StorageConfig readStorage(Path file) {
+    return readFile(
+        file,
+        List.of("data_directory", "wal_size", "spill_directory", "spill_limit"),
+        ConfigFiles::parseStorage);
+  }
+
+  public static BrokerFile readBroker(Path file) {
+    return readFile(
+        file,
+        List.of("cache_size", "object_store"),
+        root ->
+            new BrokerFile(
+                new BrokerConfig(
+                    parseNode(root),
+                    root.findValue("cache_size", Units::parseBytes)
+                        .orElse(BrokerConfig.DEFAULT_CACHE_BYTES)),
+                parseObjectStore(root.getSection("object_store"))));
+  }
+
+  private static <T> T readFile(
+      Path file, List<String> roleKeys, Function<ConfigSection, T> parser) {
+    ConfigSection root = ConfigSection.read(file);
+    root.checkKeys(Stream.concat(NODE_KEYS.stream(), roleKeys.stream()).toList());
+    try {
+      return parser.apply(root);
+    } catch (IllegalArgumentException e) {
+      throw root.createError(CommandException.formatMessage(e));
+    }
+  }
+
+  private static NodeConfig parseNode(ConfigSection root) {
+    Address listen = root.getValue("listen", Address::parse);
+    Address advertise = root.findValue("advertise", Address::parse).orElse(listen);
+    if (WILDCARD_HOSTS.contains(advertise.host())) {
+      throw root.createError(
+          "other nodes cannot connect to %s; set advertise to this node's HOST:PORT"
+              .formatted(advertise));
+    }
+    return new NodeConfig(
+        root.getString("cluster_id"),
+        root.getString("node_id"),
+        root.getString("zone"),
+        listen,
+        advertise,
+        parseControllers(root.getSection("controllers")),
+        root.findValue("failure_timeout", Units::parseDuration)
+            .orElse(NodeConfig.DEFAULT_FAILURE_TIMEOUT));
+  }
+
+  private static Map<String, Address> parseControllers(ConfigSection section) {
+    Map<String, Address> controllers = new TreeMap<>();
+    for (String nodeId : section.getKeys()) {
+      Address address = section.getValue(nodeId, Address::parse);
+      if (controllers.containsValue(address)) {
+        throw section.createError("two controllers have the address " + address);
+      }
+      controllers.put(nodeId, address);
+    }
+    return controllers;
+  }
+
+  private static StorageConfig parseStorage(ConfigSection root) {
+    Path dataDirectory = root.getValue("data_directory", root::resolvePath);
+    return new StorageConfig(
+        parseNode(root),
+        dataDirectory,
+        root.findValue("wal_size", Units::parseBytes).orElse(StorageConfig.DEFAULT_WAL_BYTES),
+        root.findValue("spill_directory", root::resolvePath)
+            .orElse(dataDirectory.resolve(StorageConfig.DEFAULT_SPILL_DIRECTORY)),
+        root.findValue("spill_limit", Units::parseBytes).orElse(StorageConfig.NO_SPILL_LIMIT));
+  }
+
+  private static S3Config parseObjectStore(ConfigSection section) {
+    section.checkKeys(List.of("bucket", "region", "endpoint", "access_key", "secret_key"));
+    return new S3Config(
+        section.getString("bucket"),
+        section.getString("region"),
+        section.findValue("endpoint", URI::create).orElse(null),
+        section.getString("access_key"),
+        section.getString("secret_key"));
+  }
+}

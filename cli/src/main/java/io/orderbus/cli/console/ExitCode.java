@@ -1,0 +1,36 @@
+package io.orderbus.cli.console;
+
+import io.orderbus.client.OrderbusException;
+
+/** The exit codes of every command. Scripts depend on the values. */
+public enum ExitCode {
+  SUCCESS(0),
+  FAILURE(1),
+  /** An argument, a configuration file or the input is invalid. */
+  INVALID_INPUT(2),
+  /** The cluster refused the request, and it will never take effect. */
+  REJECTED(3),
+  /** A write may or may not commit. */
+  UNKNOWN_OUTCOME(4),
+  /** The cluster did not answer in time. */
+  UNAVAILABLE(5);
+
+  private final int value;
+
+  ExitCode(int value) {
+    this.value = value;
+  }
+
+  public static ExitCode of(OrderbusException failure) {
+    return switch (failure.getCode()) {
+      case UNAVAILABLE -> UNAVAILABLE;
+      case INVALID_ARGUMENT -> INVALID_INPUT;
+      case STREAM_NOT_FOUND, STREAM_EXISTS, LIMIT_EXCEEDED, BACKPRESSURE -> REJECTED;
+      default -> FAILURE;
+    };
+  }
+
+  public int getValue() {
+    return value;
+  }
+}

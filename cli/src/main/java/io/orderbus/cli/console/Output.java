@@ -1,0 +1,116 @@
+package io.orderbus.cli.console;
+
+import java.io.PrintWriter;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+import tools.jackson.core.type.TypeReference;
+import tools.jackson.databind.MapperFeature;
+import tools.jackson.databind.PropertyNamingStrategies;
+import tools.jackson.databind.json.JsonMapper;
+
+/**
+ * The {@code --json} option, and a command's standard output. A result is a record, and its
+ * components name the JSON keys and the table columns alike.
+ */
+public final class Output {
+  @Spec(Spec.Target.MIXEE)
+  CommandSpec command;
+
+  @Option(names = "--json", description = "Print JSON.")
+  boolean json;
+
+  /** Loads Jackson only for the commands that need it. */
+  private static final class Json {
+    static final JsonMapper MAPPER =
+        JsonMapper.builder()
+            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)
+            .build();
+  }
+
+  public boolean isJson() {
+    return json;
+  }
+
+  /** Prints {@code result} as JSON, or else {@code text} unless it is empty. */
+  public void printResult(Record result, String text) {
+    if (json) {
+      printJson(result);
+    } else if (!text.isEmpty()) {
+      getWriter().println(text);
+    }
+  }
+
+  /** Prints one line for each component of {@code result}, or a JSON object. */
+  public void printFields(Record result) {
+    if (json) {
+      printJson(result);
+      return;
+    }
+    printAligned(
+        getFields(result).entrySet().stream()
+            .map(field -> List.of(field.getKey(), formatValue(field.getValue())))
+            .toList());
+  }
+
+  /** Prints a table, which has no header if it is empty, or a JSON array. */
+  public void printTable(List<? extends Record> rows) {
+    if (json) {
+      printJson(rows);
+    } else if (!rows.isEmpty()) {
+      List<List<String>> lines = new ArrayList<>();
+      lines.add(formatCells(rows.getFirst(), field -> field.getKey().toUpperCase(Locale.ROOT)));
+      rows.forEach(row -> lines.add(formatCells(row, field -> formatValue(field.getValue()))));
+      printAligned(lines);
+    }
+  }
+
+  private void printJson(Object value) {
+    getWriter().println(Json.MAPPER.writeValueAsString(value));
+  }
+
+  private void printAligned(List<List<String>> lines) {
+    int[] widths = new int[lines.getFirst().size()];
+    Arrays.setAll(
+        widths, column -> lines.stream().mapToInt(row -> row.get(column).length()).max().orElse(0));
+    for (List<String> cells : lines) {
+      StringBuilder line = new StringBuilder();
+      for (int column = 0; column < widths.length; column++) {
+        line.append(cells.get(column)).repeat(' ', widths[column] - cells.get(column).length() + 2);
+      }
+      getWriter().println(line.toString().stripTrailing());
+    }
+  }
+
+  private PrintWriter getWriter() {
+    return command.commandLine().getOut();
+  }
+
+  private static List<String> formatCells(
+      Record row, Function<Map.Entry<String, Object>, String> formatter) {
+    return getFields(row).entrySet().stream().map(formatter).toList();
+  }
+
+  private static Map<String, Object> getFields(Record result) {
+    return Json.MAPPER.convertValue(result, new TypeReference<>() {});
+  }
+
+  private static String formatValue(Object value) {
+    String text =
+        switch (value) {
+          case null -> "";
+          case List<?> items ->
+              items.stream().map(String::valueOf).collect(Collectors.joining(","));
+          default -> value.toString();
+        };
+    return text.isEmpty() ? "-" : text;
+  }
+}

@@ -1,0 +1,61 @@
+package io.orderbus.cli.local;
+
+import io.orderbus.cli.local.LocalNode.Kind;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+
+/** Starts the process of a node. The system property {@code orderbus.home} locates the build. */
+public final class NodeLauncher {
+  /**
+   * Job control gives the process a group of its own, so that it outlives the caller and is out of
+   * reach of its Ctrl-C. Arguments: the log file, then the command. Prints the pid.
+   */
+  private static final String DETACH_SCRIPT =
+      "set -m; log_file=$1; shift; nohup \"$@\" </dev/null >>\"$log_file\" 2>&1 & echo $!";
+
+  private NodeLauncher() {}
+
+  /** Starts {@code node}, which must not be running, and does not wait for it. */
+  public static void launchNode(LocalNode node) throws IOException {
+    List<String> command =
+        new ArrayList<>(List.of("bash", "-c", DETACH_SCRIPT, "bash", node.getLogFile().toString()));
+    command.addAll(getProgram(node.kind()));
+    command.add(node.getConfigFile().toString());
+    ProcessBuilder shell =
+        new ProcessBuilder(command)
+            .directory(node.directory().toFile())
+            .redirectError(ProcessBuilder.Redirect.appendTo(node.getLogFile().toFile()));
+    shell.environment().put("ORDERBUS_SKIP_BUILD", "1");
+    String pid;
+    try (var output = shell.start().getInputStream()) {
+      pid = new String(output.readAllBytes(), StandardCharsets.US_ASCII).strip();
+    }
+    if (!pid.matches("[0-9]+")) {
+      throw new IOException("cannot start %s; see %s".formatted(node.name(), node.getLogFile()));
+    }
+    node.recordProcess(Long.parseLong(pid));
+  }
+
+  private static List<String> getProgram(Kind kind) {
+    Path home =
+        Path.of(
+            Objects.requireNonNull(
+                System.getProperty("orderbus.home"), "orderbus.home is not set; use ./orderbus"));
+    if (kind != Kind.S3) {
+      return List.of(home.resolve("orderbus").toString(), kind.toString(), "--config");
+    }
+    return List.of(
+        Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+        "-XX:+UseSerialGC",
+        "-Xms64m",
+        "-Xmx2g",
+        "-XX:+ExitOnOutOfMemoryError",
+        "-cp",
+        home.resolve("local-s3/target/lib") + "/*",
+        "io.orderbus.locals3.LocalS3Main");
+  }
+}

@@ -1,0 +1,24 @@
+package io.orderbus.cli.server;
+
+import io.orderbus.broker.BrokerNode;
+import io.orderbus.broker.archive.S3ObjectStore;
+import io.orderbus.cli.config.ConfigFiles;
+import io.orderbus.protocol.metadata.Role;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "broker",
+    description = "Run a broker. SIGTERM drains and stops it.",
+    footer = "%nExample:%n  ./orderbus broker --config broker-a.yaml")
+public final class BrokerCommand extends ServerCommand {
+  @Override
+  public Void call() throws InterruptedException {
+    ConfigFiles.BrokerFile config = ConfigFiles.readBroker(configFile);
+    return runNode(
+        Role.BROKER,
+        config.broker().node(),
+        (loop, network) ->
+            BrokerNode.start(
+                config.broker(), loop, network, new S3ObjectStore(config.objectStore(), loop)));
+  }
+}

@@ -1,0 +1,23 @@
+package io.orderbus.cli.server;
+
+import io.orderbus.cli.config.ConfigFiles;
+import io.orderbus.controller.ControllerConfig;
+import io.orderbus.controller.ControllerNode;
+import io.orderbus.node.disk.LocalDisk;
+import io.orderbus.protocol.metadata.Role;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "controller",
+    description = "Run a controller. SIGTERM drains and stops it.",
+    footer = "%nExample:%n  ./orderbus controller --config controller-a.yaml")
+public final class ControllerCommand extends ServerCommand {
+  @Override
+  public Void call() throws InterruptedException {
+    ControllerConfig config = ConfigFiles.readController(configFile);
+    return runNode(
+        Role.CONTROLLER,
+        config.node(),
+        (loop, network) -> ControllerNode.start(config, loop, network, new LocalDisk()));
+  }
+}

@@ -1,0 +1,92 @@
+package io.orderbus.cli.server;
+
+import io.orderbus.cli.console.ExitCode;
+import io.orderbus.cli.console.Logging;
+import io.orderbus.node.Node;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Network;
+import io.orderbus.transport.netty.NettyRuntime;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** Runs one node until a signal or a fatal error ends the process. */
+abstract class ServerCommand implements Callable<Void> {
+  private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      required = true,
+      description = "The node's YAML file; see docs/configuration.md.")
+  Path configFile;
+
+  /**
+   * Starts a node on a new event loop, and never returns.
+   *
+   * @param nodeStarter runs on the loop
+   */
+  static Void runNode(
+      Role role, NodeConfig config, BiFunction<EventLoop, Network, Node> nodeStarter)
+      throws InterruptedException {
+    Logging.enableServerEvents();
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
+    NettyRuntime runtime = NettyRuntime.start(config.nodeId(), ServerCommand::haltOnFailure);
+    EventLoop loop = runtime.getEventLoop();
+    Network network =
+        runtime.createNetwork(
+            new Identity(config.clusterId(), role, config.nodeId()),
+            config.getIdleTimeout().toNanos());
+    Node node = runtime.invokeAndWait(() -> nodeStarter.apply(loop, network));
+    Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndHalt(loop, node), "shutdown"));
+    LOG.info(
+        "started: role={}, cluster_id={}, node_id={}, zone={}, listen={}, pid={}",
+        role,
+        config.clusterId(),
+        config.nodeId(),
+        config.zone(),
+        config.listen(),
+        ProcessHandle.current().pid());
+    Thread.currentThread().join();
+    throw new AssertionError("a thread cannot outlive itself");
+  }
+
+  private static void drainAndHalt(EventLoop loop, Node node) {
+    LOG.info("draining");
+    CountDownLatch drained = new CountDownLatch(1);
+    loop.execute(() -> node.drain(drained::countDown));
+    try {
+      boolean isDrained = drained.await(DRAIN_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+      LOG.info("stopping: drained={}", isDrained);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    haltProcess(ExitCode.SUCCESS);
+  }
+
+  private static void haltOnFailure(Throwable failure) {
+    try {
+      LOG.error("fatal error in thread {}", Thread.currentThread().getName(), failure);
+    } finally {
+      haltProcess(ExitCode.FAILURE);
+    }
+  }
+
+  private static void haltProcess(ExitCode exitCode) {
+    try {
+      Logging.flush();
+    } finally {
+      Runtime.getRuntime().halt(exitCode.getValue());
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.orderbus.cli.server;
+
+import io.orderbus.cli.config.ConfigFiles;
+import io.orderbus.node.disk.LocalDisk;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.storage.StorageConfig;
+import io.orderbus.storage.StorageNode;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "storage",
+    description = "Run a storage target. SIGTERM drains and stops it.",
+    footer = "%nExample:%n  ./orderbus storage --config storage-a.yaml")
+public final class StorageCommand extends ServerCommand {
+  @Override
+  public Void call() throws InterruptedException {
+    StorageConfig config = ConfigFiles.readStorage(configFile);
+    return runNode(
+        Role.STORAGE,
+        config.node(),
+        (loop, network) -> StorageNode.start(config, loop, network, new LocalDisk()));
+  }
+}
