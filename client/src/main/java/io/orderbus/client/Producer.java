@@ -78,6 +78,12 @@ public interface Producer extends AutoCloseable {
   Optional<ProducerPosition> tryResume();
 
   /**
+   * Makes this instance halt after a failure, as one with a cursor does, so that no write commits
+   * after one that did not. Call it before the first append.
+   */
+  void enableHalting();
+
+  /**
    * Stops accepting writes, waits until each accepted write has a result, and ends the epoch. Takes
    * at most the write timeout plus one second. A write that is still unknown then can be resolved
    * with {@link OrderbusClient#getAppendOutcome}. On the event loop thread it starts this and

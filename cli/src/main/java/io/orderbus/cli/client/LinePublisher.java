@@ -66,6 +66,7 @@ final class LinePublisher {
 
   /** Publishes {@code lines}, and closes the producer. */
   Report publishLines(LineReader lines) {
+    producer.enableHalting();
     try {
       sendLines(lines);
     } catch (CommandException e) {
@@ -107,8 +108,6 @@ final class LinePublisher {
     if (isStoppedEarly) {
       return;
     }
-    // With a cursor, the producer halts after a failure instead of committing later batches.
-    batch.setCursor(producer.getInitialPosition().cursor().orElse(0));
     pendingBatches.add(
         new PendingBatch(
             sentLineCount + 1,

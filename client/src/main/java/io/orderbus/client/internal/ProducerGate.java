@@ -65,6 +65,10 @@ final class ProducerGate {
     return generation.get();
   }
 
+  void enableHalting() {
+    usesCursor = true;
+  }
+
   Optional<ProducerPosition> tryResume() {
     ProducerPosition position = resumePosition.get();
     if (position == null || isClosed() || !resumePosition.compareAndSet(position, null)) {

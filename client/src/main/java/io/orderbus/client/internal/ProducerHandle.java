@@ -87,6 +87,11 @@ final class ProducerHandle implements Producer {
   }
 
   @Override
+  public void enableHalting() {
+    gate.enableHalting();
+  }
+
+  @Override
   public void close() {
     CompletableFuture<Void> closed = closeAsync();
     if (!operations.isEventLoopThread()) {
