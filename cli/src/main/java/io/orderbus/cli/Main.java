@@ -96,13 +96,12 @@ public final class Main {
   }
 
   private static int reportFailure(Exception failure, PrintWriter errors) throws Exception {
-    Exception cause = failure instanceof UncheckedIOException io ? io.getCause() : failure;
     ExitCode exitCode =
-        switch (cause) {
+        switch (failure) {
           case CommandException e -> e.getExitCode();
           case OrderbusException e -> ExitCode.of(e);
           case IllegalArgumentException _ -> ExitCode.INVALID_INPUT;
-          case IOException _ -> ExitCode.FAILURE;
+          case IOException _, UncheckedIOException _ -> ExitCode.FAILURE;
           default -> throw failure;
         };
     errors.println("orderbus: " + CommandException.formatMessage(failure));
