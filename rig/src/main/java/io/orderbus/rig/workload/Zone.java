@@ -9,7 +9,6 @@ public enum Zone {
   C;
 
   /** Returns the zone {@code steps} after this one; the next zone after {@code C} is {@code A}. */
-  @SuppressWarnings("EnumOrdinal") // The declaration order is the cyclic order of the zones.
   public Zone plus(int steps) {
     return values()[Math.floorMod(ordinal() + steps, values().length)];
   }

@@ -1,0 +1,136 @@
+package io.orderbus.rig.bus;
+
+import io.orderbus.client.AppendListener;
+import io.orderbus.client.AppendResult;
+import io.orderbus.client.AppendStatus;
+import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.Producer;
+import io.orderbus.client.RecordBatch;
+import io.orderbus.client.RejectReason;
+import io.orderbus.client.StreamReader;
+import io.orderbus.client.WriteId;
+import io.orderbus.rig.workload.Zone;
+import java.nio.ByteBuffer;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+
+/** Drives orderbus through its public client API, with the default settings. */
+final class OrderbusAdapter implements BusClient {
+  private final OrderbusClient client;
+
+  OrderbusAdapter(String bootstrap, Zone zone) {
+    client = OrderbusClient.builder().bootstrap(bootstrap).zone(zone.toString()).build();
+  }
+
+  @Override
+  public CompletableFuture<BusProducer> openProducer(
+      String streamName, String producerName, AnswerListener listener) {
+    return client
+        .openProducerAsync(streamName, producerName, new ListenerAdapter(listener))
+        .thenApply(producer -> new ProducerAdapter(producer, new RecordBatch()));
+  }
+
+  @Override
+  public CompletableFuture<BusReader> openReader(String streamName, long fromOffset) {
+    return client.openReaderAsync(streamName, fromOffset).thenApply(ReaderAdapter::new);
+  }
+
+  @Override
+  public CompletableFuture<Long> getEndOffset(String streamName) {
+    return client.getEndOffsetAsync(streamName);
+  }
+
+  @Override
+  public CompletableFuture<OptionalLong> queryOutcome(
+      String streamName, String producerName, long writeId) {
+    return client
+        .getAppendOutcomeAsync(
+            new WriteId(streamName, producerName, writeId >>> Integer.SIZE, (int) writeId))
+        .thenApply(
+            outcome ->
+                switch (outcome) {
+                  case AppendResult.Committed committed -> OptionalLong.of(committed.offset());
+                  case AppendResult.Rejected _ -> OptionalLong.empty();
+                });
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private record ListenerAdapter(AnswerListener listener) implements AppendListener {
+    @Override
+    public void handleCommitted(long correlationId, long offset) {
+      listener.handleCommitted(correlationId, offset);
+    }
+
+    @Override
+    public void handleRejected(long correlationId, RejectReason reason) {
+      listener.handleRefused(correlationId);
+    }
+
+    @Override
+    public void handleUnknown(long correlationId, WriteId writeId) {
+      listener.handleUnknown(correlationId);
+    }
+
+    @Override
+    public void handleTransmit(long correlationId, long producerEpoch, long sequence) {
+      // Both start near 0 in a run's new streams, so 31 bits each are enough.
+      long writeId =
+          (long) Math.toIntExact(producerEpoch) << Integer.SIZE | Math.toIntExact(sequence);
+      listener.handleTransmit(correlationId, writeId);
+    }
+  }
+
+  private record ProducerAdapter(Producer producer, RecordBatch batch) implements BusProducer {
+    @Override
+    public boolean tryAppendRecord(ByteBuffer payload, long correlationId) {
+      return producer.tryAppendRecord(payload, correlationId) == AppendStatus.ACCEPTED;
+    }
+
+    @Override
+    public void addBatchRecord(ByteBuffer payload) {
+      batch.addRecord(payload);
+    }
+
+    @Override
+    public boolean tryAppendBatch(long cursor, long correlationId) {
+      AppendStatus status = producer.tryAppendBatch(batch.setCursor(cursor), correlationId);
+      batch.clear();
+      return status == AppendStatus.ACCEPTED;
+    }
+
+    @Override
+    public long getInitialCursor() {
+      return producer.getInitialPosition().cursor().orElse(0);
+    }
+
+    @Override
+    public OptionalLong tryResume() {
+      return producer
+          .tryResume()
+          .map(position -> OptionalLong.of(position.cursor().orElse(0)))
+          .orElse(OptionalLong.empty());
+    }
+
+    @Override
+    public boolean isFenced() {
+      return producer.getState() == Producer.State.FENCED;
+    }
+
+    @Override
+    public void close() {
+      producer.closeAsync();
+    }
+  }
+
+  private record ReaderAdapter(StreamReader reader) implements BusReader {
+    @Override
+    public int pollRecords(Handler handler, int maxRecordCount) {
+      return reader.pollRecords(
+          (offset, _, payload) -> handler.handleRecord(offset, payload), maxRecordCount);
+    }
+  }
+}

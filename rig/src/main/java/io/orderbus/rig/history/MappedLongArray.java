@@ -1,0 +1,69 @@
+package io.orderbus.rig.history;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.invoke.VarHandle;
+import java.nio.channels.FileChannel;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+
+/**
+ * An unbounded array of longs, initially zero, in a memory-mapped file that threads and processes
+ * share. Reads have acquire and writes have release semantics. A mapping that was outgrown stays
+ * valid, because it shares its pages with the larger one.
+ */
+public final class MappedLongArray {
+  private static final long FORMAT_VERSION = 1;
+  private static final long MIN_MAPPING_BYTES = 1 << 16;
+  private static final VarHandle ELEMENTS = ValueLayout.JAVA_LONG.arrayElementVarHandle();
+
+  private final Path file;
+  private volatile MemorySegment mapping = MemorySegment.NULL;
+
+  /** Opens {@code file}, and creates it if it does not exist. */
+  public MappedLongArray(Path file) {
+    this.file = file;
+    long version = (long) ELEMENTS.compareAndExchange(getMapping(0), 0L, 0L, 0L, FORMAT_VERSION);
+    if (version != 0 && version != FORMAT_VERSION) {
+      throw new IllegalStateException(
+          "%s has version=%d, expected %d".formatted(file, version, FORMAT_VERSION));
+    }
+  }
+
+  public long get(long index) {
+    return (long) ELEMENTS.getAcquire(getMapping(index), (long) Long.BYTES, index);
+  }
+
+  public void set(long index, long value) {
+    ELEMENTS.setRelease(getMapping(index), (long) Long.BYTES, index, value);
+  }
+
+  public boolean compareAndSet(long index, long expectedValue, long value) {
+    return (boolean)
+        ELEMENTS.compareAndSet(getMapping(index), (long) Long.BYTES, index, expectedValue, value);
+  }
+
+  private MemorySegment getMapping(long index) {
+    MemorySegment current = mapping;
+    long requiredBytes = (index + 2) * Long.BYTES;
+    return requiredBytes <= current.byteSize() ? current : growMapping(requiredBytes);
+  }
+
+  /** Readers access only indexes that were written, so only a writer extends the file. */
+  private MemorySegment growMapping(long requiredBytes) {
+    long sizeBytes = Math.max(MIN_MAPPING_BYTES, Long.highestOneBit(requiredBytes) * 2);
+    try (FileChannel channel =
+        FileChannel.open(
+            file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
+      MemorySegment grown =
+          channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes, Arena.ofAuto());
+      mapping = grown;
+      return grown;
+    } catch (IOException e) {
+      throw new UncheckedIOException("Cannot map %d bytes of %s".formatted(sizeBytes, file), e);
+    }
+  }
+}

@@ -1,0 +1,51 @@
+package io.orderbus.rig.history;
+
+import java.nio.file.Path;
+
+/**
+ * An append-only table of longs in a memory-mapped file. A row becomes visible as a whole, also if
+ * its writer is killed. One thread at a time appends; any thread or process reads.
+ */
+final class MappedTable {
+  private final MappedLongArray cells;
+  private final int columnCount;
+
+  MappedTable(Path file, int columnCount) {
+    this.cells = new MappedLongArray(file);
+    this.columnCount = columnCount;
+  }
+
+  long getRowCount() {
+    return cells.get(0);
+  }
+
+  long get(long row, int column) {
+    return cells.get(getCellIndex(row, column));
+  }
+
+  /** Sets a cell of an existing row, or of the next row before {@link #commitRow}. */
+  void set(long row, int column, long value) {
+    cells.set(getCellIndex(row, column), value);
+  }
+
+  boolean compareAndSet(long row, int column, long expectedValue, long value) {
+    return cells.compareAndSet(getCellIndex(row, column), expectedValue, value);
+  }
+
+  /** Makes {@code row}, which must equal the row count, visible. */
+  void commitRow(long row) {
+    cells.set(0, row + 1);
+  }
+
+  void appendRow(long... values) {
+    long row = getRowCount();
+    for (int column = 0; column < columnCount; column++) {
+      set(row, column, values[column]);
+    }
+    commitRow(row);
+  }
+
+  private long getCellIndex(long row, int column) {
+    return 1 + row * columnCount + column;
+  }
+}

@@ -1,0 +1,127 @@
+package io.orderbus.rig.load;
+
+import io.orderbus.rig.bus.BusClient;
+import io.orderbus.rig.history.HistoryFiles;
+import io.orderbus.rig.plan.LoadPlan;
+import io.orderbus.rig.plan.ProducerPlan;
+import io.orderbus.rig.plan.ReaderPlan;
+import io.orderbus.rig.plan.StreamPlan;
+import io.orderbus.rig.plan.WorkerPlan;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.function.Supplier;
+
+/**
+ * The clients of one worker process, on three threads: one sends orders, one runs the matchers and
+ * tail readers, and one runs the readers whose latency is not measured.
+ */
+final class Worker {
+  private static final long PHASE_POLL_MILLIS = 10;
+  private static final long BACKGROUND_IDLE_NANOS = 1_000_000;
+
+  // A sleep between polls adds half its length to read latency, and each wake-up costs CPU time.
+  // Light workloads are meant for machines with few cores.
+  private static final long TAIL_IDLE_NANOS = 20_000;
+  private static final long LIGHT_LOAD_TAIL_IDLE_NANOS = 200_000;
+  private static final double LIGHT_LOAD_RECORDS_PER_SECOND = 20_000;
+
+  private final WorkerContext context;
+  private final WorkerPlan worker;
+  private final Supplier<BusClient> connector;
+  private final Map<String, BusClient> clientsByPurpose = new ConcurrentHashMap<>();
+
+  Worker(LoadPlan plan, WorkerPlan worker, Path historyDirectory, Supplier<BusClient> connector) {
+    this.context =
+        new WorkerContext(
+            plan, new RunControl(historyDirectory, plan), new HistoryFiles(historyDirectory));
+    this.worker = worker;
+    this.connector = connector;
+  }
+
+  /** Runs until the session ends the run, and throws if a task fails. */
+  void run() throws InterruptedException, ExecutionException {
+    RunControl control = context.control();
+    List<TaskLoop> loops = createLoops();
+    try (ExecutorService threads =
+        Executors.newThreadPerTaskExecutor(Thread.ofPlatform().name("load-", 0).factory())) {
+      List<Future<?>> runs = loops.stream().<Future<?>>map(threads::submit).toList();
+      try {
+        while (runs.stream().noneMatch(Future::isDone)) {
+          Phase phase = control.getPhase();
+          if (loops.stream().allMatch(loop -> loop.hasCompleted(phase))) {
+            control.markCompleted(worker, phase);
+          }
+          Thread.sleep(PHASE_POLL_MILLIS);
+        }
+      } finally {
+        threads.shutdownNow();
+      }
+      for (Future<?> run : runs) {
+        run.get();
+      }
+    } finally {
+      clientsByPurpose.values().forEach(BusClient::close);
+    }
+  }
+
+  private List<TaskLoop> createLoops() {
+    List<OrderProducer> producers = new ArrayList<>();
+    List<Task> tailTasks = new ArrayList<>();
+    List<Task> backgroundTasks = new ArrayList<>();
+    for (StreamPlan stream : context.plan().streams()) {
+      for (ProducerPlan producer : stream.producers()) {
+        if (producer.worker().equals(worker)) {
+          BusClient client = getClient("gateway-" + producer.gatewayIndex());
+          producers.add(new OrderProducer(context, client, stream, producer));
+        }
+      }
+      addReaderTasks(stream, tailTasks, backgroundTasks);
+    }
+    SenderTask sender = new SenderTask(context, worker, producers);
+    long tailIdleNanos =
+        tailTasks.isEmpty()
+            ? BACKGROUND_IDLE_NANOS
+            : context.plan().getRecordsPerSecond() < LIGHT_LOAD_RECORDS_PER_SECOND
+                ? LIGHT_LOAD_TAIL_IDLE_NANOS
+                : TAIL_IDLE_NANOS;
+    return List.of(
+        new TaskLoop(context.control(), List.of(sender), sender::getIdleNanos),
+        new TaskLoop(context.control(), tailTasks, () -> tailIdleNanos),
+        new TaskLoop(context.control(), backgroundTasks, () -> BACKGROUND_IDLE_NANOS));
+  }
+
+  private void addReaderTasks(StreamPlan stream, List<Task> tailTasks, List<Task> backgroundTasks) {
+    Supplier<BusClient> tailClient = () -> getClient("tail");
+    Supplier<BusClient> backgroundClient = () -> getClient("background");
+    for (ReaderPlan reader : stream.getLiveReaders()) {
+      if (!reader.worker().equals(worker)) {
+        continue;
+      }
+      if (!reader.isTailReader()) {
+        backgroundTasks.add(new ReaderTask(context, backgroundClient, stream, reader));
+        continue;
+      }
+      ReaderTask task = new ReaderTask(context, tailClient, stream, reader);
+      tailTasks.add(task);
+      int matcherIndex = stream.matchers().indexOf(reader);
+      if (matcherIndex >= 0 && stream.group().getOutputsPerOrder() > 0) {
+        tailTasks.add(
+            new MatcherTask(context, tailClient.get(), stream, matcherIndex, task.getDeliveries()));
+      }
+    }
+    if (stream.finalReader().worker().equals(worker)) {
+      backgroundTasks.add(new ReaderTask(context, backgroundClient, stream, stream.finalReader()));
+    }
+  }
+
+  private BusClient getClient(String purpose) {
+    return clientsByPurpose.computeIfAbsent(purpose, _ -> connector.get());
+  }
+}

@@ -1,0 +1,24 @@
+package io.orderbus.rig.plan;
+
+import io.orderbus.rig.workload.Workload;
+import java.util.List;
+
+/** The streams, clients and worker processes of a run, with every rate times {@code rateFactor}. */
+public record LoadPlan(
+    Workload workload, double rateFactor, List<StreamPlan> streams, List<WorkerPlan> workers) {
+
+  public static LoadPlan create(Workload workload, double rateFactor) {
+    if (!(rateFactor > 0) || Double.isInfinite(rateFactor)) {
+      throw new IllegalArgumentException("rateFactor must be above 0: rateFactor=" + rateFactor);
+    }
+    return new LoadPlanner(workload, rateFactor).createPlan();
+  }
+
+  /** Returns the mean rate of orders plus outputs over all streams, with the ramp at 1. */
+  public double getRecordsPerSecond() {
+    return rateFactor
+        * workload.streamGroups().stream()
+            .mapToDouble(group -> group.ordersPerSecond() * (1 + group.getOutputsPerOrder()))
+            .sum();
+  }
+}

@@ -1,0 +1,16 @@
+package io.orderbus.rig.plan;
+
+/**
+ * One producer of one stream.
+ *
+ * @param index its position in {@link StreamPlan#producers()}
+ * @param gatewayIndex its position among the stream's producers in its zone; a worker's producers
+ *     with the same value share a client
+ */
+public record ProducerPlan(
+    int index, int gatewayIndex, double ordersPerSecond, long scheduleSeed, WorkerPlan worker) {
+
+  public String getName() {
+    return "gateway-" + index;
+  }
+}
