@@ -15,6 +15,8 @@ import io.microraft.transport.Transport;
 import io.orderbus.controller.consensus.ConsensusMessage.AppendAccepted;
 import io.orderbus.controller.consensus.ConsensusMessage.AppendRejected;
 import io.orderbus.controller.consensus.ConsensusMessage.LogStatus;
+import io.orderbus.controller.consensus.ConsensusMessage.PreVoteResult;
+import io.orderbus.controller.consensus.ConsensusMessage.RequestPreVote;
 import io.orderbus.controller.consensus.ConsensusMessage.RequestVote;
 import io.orderbus.controller.consensus.ConsensusMessage.Sequences;
 import io.orderbus.controller.consensus.ConsensusMessage.VoteResult;
@@ -99,7 +101,7 @@ public final class MicroRaftConsensus implements Consensus {
       if (raftNode == null && gate.isOpen()) {
         startRaft();
       }
-    } else if (raftNode != null && gate.permits(message)) {
+    } else if (raftNode != null && gate.permitsReceiving(message, store.getState().getLastId())) {
       Endpoint sender = new Endpoint(senderId);
       ConsensusMessage adjusted =
           message instanceof AppendRejected rejection ? rewindFollower(sender, rejection) : message;
@@ -234,7 +236,7 @@ public final class MicroRaftConsensus implements Consensus {
       String peerId = RaftModels.getControllerId(target);
       ConsensusMessage message =
           RaftMessages.toWireMessage(raftMessage, store.getState().getLastId().index());
-      if (!gate.permits(message)) {
+      if (!gate.permitsSending(message)) {
         return;
       }
       if (store.isSynced() || !requiresSync(message)) {
@@ -261,11 +263,16 @@ public final class MicroRaftConsensus implements Consensus {
       return true;
     }
 
-    /** Returns whether {@code message} states a vote or acknowledges entries. */
+    /**
+     * Votes and acknowledgements must be durable. Pre-votes wait too: one that overtook a delayed
+     * vote would start a competing election.
+     */
     private static boolean requiresSync(ConsensusMessage message) {
-      return message instanceof AppendAccepted
-          || message instanceof RequestVote
-          || message instanceof VoteResult;
+      return switch (message) {
+        case AppendAccepted _, RequestVote _, VoteResult _, RequestPreVote _, PreVoteResult _ ->
+            true;
+        default -> false;
+      };
     }
   }
 }

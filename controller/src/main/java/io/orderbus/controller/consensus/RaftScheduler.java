@@ -68,11 +68,26 @@ final class RaftScheduler implements RaftNodeExecutor {
     double jitter = eventLoop.getRandom().nextDouble(1 - TIMER_JITTER, 1 + TIMER_JITTER);
     long delayNanos = (long) (timeUnit.toNanos(delay) * jitter / clockRate);
     if (task instanceof LeaderElectionTimeoutTask) {
-      // An election takes two syncs. With a fixed timeout, none would finish on slow disks.
-      delayNanos *= electionTimeoutFactor;
-      electionTimeoutFactor = Math.min(2 * electionTimeoutFactor, MAX_ELECTION_TIMEOUT_FACTOR);
+      scheduleElectionTimeout(task, delayNanos);
+    } else {
+      eventLoop.schedule(delayNanos, task);
     }
-    eventLoop.schedule(delayNanos, task);
+  }
+
+  /**
+   * An election takes a sync by the candidate and then one by a voter, so with a fixed timeout none
+   * would finish on slow disks. This one starts after the first sync, allows for a voter that is as
+   * slow, and doubles with each failed election in case the voter is slower.
+   */
+  private void scheduleElectionTimeout(Runnable task, long delayNanos) {
+    long timeoutNanos = delayNanos * electionTimeoutFactor;
+    electionTimeoutFactor = Math.min(2 * electionTimeoutFactor, MAX_ELECTION_TIMEOUT_FACTOR);
+    long electionStartNanos = eventLoop.getTimeNanos();
+    store.runWhenSynced(
+        () -> {
+          long syncNanos = eventLoop.getTimeNanos() - electionStartNanos;
+          eventLoop.schedule(timeoutNanos + 2 * syncNanos, task);
+        });
   }
 
   private void runWhenStoreIsIdle(Runnable task) {

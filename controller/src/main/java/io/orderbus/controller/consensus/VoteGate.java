@@ -1,8 +1,10 @@
 package io.orderbus.controller.consensus;
 
 import io.orderbus.controller.consensus.ConsensusMessage.LogStatus;
+import io.orderbus.controller.consensus.ConsensusMessage.PreVoteResult;
 import io.orderbus.controller.consensus.ConsensusMessage.RequestPreVote;
 import io.orderbus.controller.consensus.ConsensusMessage.RequestVote;
+import io.orderbus.controller.consensus.ConsensusMessage.VoteResult;
 import io.orderbus.controller.consensus.LogRecord.Vote;
 import java.util.Collections;
 import java.util.Comparator;
@@ -47,8 +49,17 @@ final class VoteGate {
     return new Vote(Math.max(storedVote.term(), highestTerm), localId);
   }
 
-  /** Returns whether an open gate passes {@code message}, in either direction. */
-  boolean permits(ConsensusMessage message) {
+  /** Returns whether an open gate passes an incoming {@code message}. */
+  boolean permitsReceiving(ConsensusMessage message, LogId localLastId) {
+    return switch (message) {
+      // It may answer a request of an earlier run, which had a longer log.
+      case PreVoteResult _, VoteResult _ -> isElectable(localLastId);
+      default -> permitsSending(message);
+    };
+  }
+
+  /** Returns whether an open gate passes an outgoing {@code message}. */
+  boolean permitsSending(ConsensusMessage message) {
     return switch (message) {
       case RequestPreVote request -> isElectable(request.lastId());
       case RequestVote request -> isElectable(request.lastId());

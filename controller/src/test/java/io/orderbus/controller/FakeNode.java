@@ -1,0 +1,87 @@
+package io.orderbus.controller;
+
+import io.orderbus.node.ControllerClient;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.message.StreamChange.OpenSegment;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Network;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** A broker or target as controllers see it. A broker's takeover only proposes a new segment. */
+final class FakeNode implements ControllerClient.Listener {
+  final NodeInfo info;
+  final ClusterMetadata metadata = new ClusterMetadata();
+  final ControllerClient client;
+  final Set<String> unreachableTargetIds = new HashSet<>();
+  boolean draining;
+
+  /** While set, the broker reaches its targets but commits nothing. */
+  boolean failing;
+
+  FakeNode(NodeConfig config, Role role, EventLoop eventLoop, Network network) {
+    info = config.createNodeInfo(role, role == Role.BROKER ? 0 : 1, eventLoop.getRandom());
+    client = new ControllerClient(config, eventLoop, network, metadata, this);
+    eventLoop.scheduleRepeating(2 * config.getHeartbeatIntervalNanos(), this::proposeSegments);
+  }
+
+  @Override
+  public Heartbeat createHeartbeat() {
+    List<Integer> unavailableStreamIds =
+        getOwnedStreams().stream()
+            .filter(stream -> !canCommit() || !stream.isTakeoverComplete())
+            .map(StreamMetadata::streamId)
+            .toList();
+    List<String> targetIds = getReachableTargets().stream().map(Member::targetId).toList();
+    return new Heartbeat(info, metadata.getVersion(), draining, targetIds, unavailableStreamIds);
+  }
+
+  @Override
+  public void handleMetadataUpdate(MetadataUpdate update) {
+    proposeSegments();
+  }
+
+  private void proposeSegments() {
+    for (StreamMetadata stream : getOwnedStreams()) {
+      if (!stream.isTakeoverComplete() && canCommit()) {
+        Segment segment =
+            new Segment(Segment.createId(stream.epoch(), 1), 1, 0, getReachableTargets());
+        client.broadcast(
+            new ProposeChange(
+                stream.streamId(),
+                stream.epoch(),
+                new OpenSegment(stream.getOpenSegmentId(), segment)));
+      }
+    }
+  }
+
+  private boolean canCommit() {
+    return !failing && getReachableTargets().size() >= Segment.QUORUM;
+  }
+
+  private List<StreamMetadata> getOwnedStreams() {
+    return metadata.getStreams().stream().filter(stream -> stream.isOwnedBy(info)).toList();
+  }
+
+  private List<Member> getReachableTargets() {
+    return metadata.getNodes().stream()
+        .filter(node -> info.role() == Role.BROKER && node.status() == NodeStatus.UP)
+        .map(NodeMetadata::info)
+        .filter(
+            node -> node.role() == Role.STORAGE && !unreachableTargetIds.contains(node.nodeId()))
+        .map(node -> new Member(node.nodeId(), node.zone(), node.diskId(), node.bootId()))
+        .toList();
+  }
+}
