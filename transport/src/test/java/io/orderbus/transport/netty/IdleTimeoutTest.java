@@ -5,10 +5,13 @@ import static io.orderbus.transport.netty.TestRuntime.CLIENT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.netty.RecordingHandler.Closed;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
@@ -46,6 +49,24 @@ class IdleTimeoutTest extends LoopbackTestBase {
     assertThat(serverHandler.events.poll(waitMillis, TimeUnit.MILLISECONDS)).isNull();
     server.runOnLoop(() -> connection.send(PING));
     assertThat(serverHandler.takeEvent(Message.class)).isEqualTo(PING);
+  }
+
+  @Test
+  void keepsManyIdleConnectionsOpenWhileOthersClose() throws Exception {
+    Address address = server.listen(IDLE_TIMEOUT, serverHandler);
+    List<Connection> connections = new ArrayList<>();
+    for (int count = 0; count < 40; count++) {
+      server.connect(CLIENT, IDLE_TIMEOUT, address, clientHandler);
+      connections.add(clientHandler.takeOpened());
+    }
+
+    for (Connection connection : connections.subList(0, 20)) {
+      server.runOnLoop(() -> connection.close("done"));
+      assertThat(clientHandler.takeClosed().reason()).isEqualTo("done");
+    }
+
+    assertThat(clientHandler.events.poll(2 * IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+        .isNull();
   }
 
   @Test
