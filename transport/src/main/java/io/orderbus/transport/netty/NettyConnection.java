@@ -13,6 +13,7 @@ import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
+import io.orderbus.transport.Network;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -38,6 +39,8 @@ final class NettyConnection implements Connection {
 
   private static final Logger LOG = LoggerFactory.getLogger(NettyConnection.class);
 
+  // Silence is counted in timer ticks, so a pause of this process counts as one tick at most.
+  private static final long TICK_NANOS = Network.KEEPALIVE_INTERVAL_NANOS * 2 / 5;
   private static final int KEEPALIVE_TICKS = 2;
 
   private final NettyEventLoop eventLoop;
@@ -53,8 +56,6 @@ final class NettyConnection implements Connection {
   private State state = State.OPENING;
   private @Nullable Channel channel;
   private @Nullable Identity peer;
-
-  // Silence is counted in ticks, so that a pause of this process counts as one tick at most.
   private int ticksSinceRead;
   private int ticksSinceWrite;
   private boolean flushRequested;
@@ -65,7 +66,6 @@ final class NettyConnection implements Connection {
 
   NettyConnection(
       NettyEventLoop eventLoop,
-      Ticker ticker,
       Identity identity,
       long idleTimeoutNanos,
       ConnectionHandler handler,
@@ -77,7 +77,7 @@ final class NettyConnection implements Connection {
     this.outbound = outbound;
     this.reader = new FrameReader(eventLoop.getAllocator(), this::handleFrame);
     this.writer = new FrameWriter(eventLoop.getAllocator());
-    this.tickTimer = ticker.add(this::handleTick);
+    this.tickTimer = eventLoop.scheduleRepeating(TICK_NANOS, this::handleTick);
   }
 
   @Override
@@ -202,7 +202,7 @@ final class NettyConnection implements Connection {
 
   private void handleTick() {
     // The first tick comes at any time after the read, so it does not count.
-    if (ticksSinceRead++ * Ticker.INTERVAL_NANOS >= idleTimeoutNanos) {
+    if (ticksSinceRead++ * TICK_NANOS >= idleTimeoutNanos) {
       reset(
           "%s for %d ms"
               .formatted(

@@ -27,7 +27,6 @@ final class NettyNetwork implements Network {
   private final NettyEventLoop eventLoop;
   private final SocketDriver driver;
   private final HostResolver resolver;
-  private final Ticker ticker;
   private final Identity identity;
   private final long idleTimeoutNanos;
 
@@ -45,7 +44,6 @@ final class NettyNetwork implements Network {
     this.eventLoop = eventLoop;
     this.driver = driver;
     this.resolver = resolver;
-    this.ticker = new Ticker(eventLoop);
     this.identity = identity;
     this.idleTimeoutNanos = idleTimeoutNanos;
     WireFormat.warmUp(identity);
@@ -79,7 +77,7 @@ final class NettyNetwork implements Network {
   }
 
   private NettyConnection createConnection(ConnectionHandler handler, boolean outbound) {
-    return new NettyConnection(eventLoop, ticker, identity, idleTimeoutNanos, handler, outbound);
+    return new NettyConnection(eventLoop, identity, idleTimeoutNanos, handler, outbound);
   }
 
   private void connectSocket(NettyConnection connection, InetSocketAddress address) {
