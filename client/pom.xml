@@ -16,12 +16,19 @@
   <properties>
     <!-- Client applications may run on Java 17. -->
     <maven.compiler.release>17</maven.compiler.release>
+    <!-- Applications pass no JVM flag for the client, so its tests pass none either. -->
+    <argLine>-Xmx2g</argLine>
   </properties>
 
   <dependencies>
     <dependency>
       <groupId>io.orderbus</groupId>
       <artifactId>orderbus-transport</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-transport</artifactId>
+      <type>test-jar</type>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>

@@ -71,9 +71,10 @@ public interface Producer extends AutoCloseable {
    * Resumes a {@link State#HALTED} producer, and returns what it has committed. In any other state
    * it does nothing and returns empty, cheaply enough for every iteration of a polling loop.
    *
-   * <p>A producer that has a cursor halts after any result other than committed, so that it cannot
-   * skip an output. Call this on the appending thread, and continue from the returned cursor. Every
-   * earlier write beyond that cursor is rejected, although its result may arrive after this call.
+   * <p>An instance that has appended a cursor halts after any result other than committed, so that
+   * it cannot skip an output. Call this on the appending thread, and continue from the returned
+   * cursor. Every earlier write beyond that cursor is rejected, although its result may arrive
+   * after this call.
    */
   Optional<ProducerPosition> tryResume();
 

@@ -236,6 +236,7 @@ public final class DefaultClient implements OrderbusClient {
       String message = "the client stopped after an internal error: " + error;
       operations.close(message);
       context.getSessions().abortAll(message);
+      context.getBrokers().close();
     } finally {
       termination.complete(null);
     }

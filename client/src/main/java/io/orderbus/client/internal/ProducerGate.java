@@ -35,9 +35,8 @@ final class ProducerGate {
   private int minValidGeneration;
   private boolean resumeOfferPending;
 
-  ProducerGate(long capacityBytes, boolean usesCursor) {
+  ProducerGate(long capacityBytes) {
     this.capacityBytes = capacityBytes;
-    this.usesCursor = usesCursor;
   }
 
   /** Accepts {@code length} bytes, unless the gate is closed or they exceed its capacity. */

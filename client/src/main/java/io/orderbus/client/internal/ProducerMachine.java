@@ -80,7 +80,7 @@ final class ProducerMachine implements SessionTable.Participant {
     this.route = route;
     this.producerName = producerName;
     this.producerId = sessions.createId();
-    this.gate = new ProducerGate(context.getConfig().producerQueueBytes(), opened.hasCursor());
+    this.gate = new ProducerGate(context.getConfig().producerQueueBytes());
     this.reporter = new ResultReporter(route.getStreamName(), producerName, listener);
     this.pipeline =
         new WritePipeline(eventLoop.getAllocator(), route.getStreamId(), gate, reporter);

@@ -14,10 +14,10 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 
 /**
  * An {@link EventLoop} on one Netty thread. An iteration reads each ready socket once, then runs
@@ -28,8 +28,8 @@ final class NettyEventLoop implements EventLoop {
   private static final Runnable END_OF_TASKS = () -> {};
 
   // Netty drains its own queue until it is empty, so a task that resubmitted itself there would
-  // starve the sockets.
-  private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
+  // starve the sockets. An array queue, so that a thread allocates nothing to wake the loop.
+  private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());

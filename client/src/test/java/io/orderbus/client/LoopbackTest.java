@@ -1,0 +1,301 @@
+package io.orderbus.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.sun.management.ThreadMXBean;
+import io.netty.util.ResourceLeakDetector;
+import io.orderbus.client.AppendResult.Committed;
+import io.orderbus.client.AppendResult.Unknown;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.transport.Network;
+import io.orderbus.transport.netty.NettyRuntime;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
+import org.awaitility.Awaitility;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** The client on its own thread, with application threads and a real socket. */
+@Timeout(60)
+class LoopbackTest {
+  private static final ThreadMXBean THREADS = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+  private final CompletableFuture<Throwable> brokerError = new CompletableFuture<>();
+  private final NettyRuntime brokerRuntime = NettyRuntime.start("broker", brokerError::complete);
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final ScriptedStream stream = new ScriptedStream();
+  private final CountingListener listener = new CountingListener();
+  private OrderbusClient client;
+
+  private static final class CountingListener implements AppendListener {
+    final AtomicLong committedCount = new AtomicLong();
+    final AtomicLong failedCount = new AtomicLong();
+    final AtomicReference<Runnable> nextCommitTask = new AtomicReference<>();
+    volatile Thread eventLoopThread;
+
+    @Override
+    public void handleCommitted(long correlationId, long offset) {
+      eventLoopThread = Thread.currentThread();
+      Runnable task = nextCommitTask.getAndSet(null);
+      if (task != null) {
+        task.run();
+      }
+      committedCount.incrementAndGet();
+    }
+
+    @Override
+    public void handleRejected(long correlationId, RejectReason reason) {
+      failedCount.incrementAndGet();
+    }
+
+    @Override
+    public void handleUnknown(long correlationId, WriteId writeId) {
+      failedCount.incrementAndGet();
+    }
+  }
+
+  @BeforeEach
+  void startBrokerAndClient() throws IOException {
+    Address address;
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
+      address = new Address("127.0.0.1", socket.getLocalPort());
+    }
+    ScriptedBroker broker = new ScriptedBroker(stream, address);
+    Network network =
+        brokerRuntime.createNetwork(broker.getIdentity(), TimeUnit.SECONDS.toNanos(30));
+    brokerRuntime.invokeAndWait(() -> network.listen(address, broker));
+    client = buildClient();
+  }
+
+  @AfterEach
+  void stopBrokerAndClient() {
+    threads.shutdownNow();
+    client.close();
+    brokerRuntime.close();
+    assertThat(brokerError).isNotDone();
+  }
+
+  @Test
+  void keepsEachThreadsOrderAndPayloadsAcrossRingWraps() throws Exception {
+    int threadCount = 4;
+    int recordsPerThread = 20_000;
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    StreamReader reader = client.openReader(ScriptedStream.NAME, 0);
+    for (int thread = 0; thread < threadCount; thread++) {
+      int threadIndex = thread;
+      threads.execute(
+          () -> {
+            for (int index = 0; index < recordsPerThread; index++) {
+              appendRecord(producer, createPayload(threadIndex, index));
+            }
+          });
+    }
+
+    int[] nextIndexes = new int[threadCount];
+    while (reader.getNextOffset() < (long) threadCount * recordsPerThread) {
+      reader.pollRecords(
+          (offset, timestampMicros, payload) -> {
+            int threadIndex = payload.get(payload.position());
+            assertThat(payload).isEqualTo(createPayload(threadIndex, nextIndexes[threadIndex]++));
+          },
+          1000,
+          Duration.ofHours(1));
+    }
+    producer.close();
+    assertThat(nextIndexes).containsOnly(recordsPerThread);
+    assertThat(listener.committedCount).hasValue((long) threadCount * recordsPerThread);
+  }
+
+  @Test
+  void answersEveryWriteThatRacesWithClose() throws Exception {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    List<Future<Long>> acceptedCounts = new ArrayList<>();
+    for (int thread = 0; thread < 4; thread++) {
+      acceptedCounts.add(
+          threads.submit(
+              () -> {
+                long acceptedCount = 0;
+                while (appendRecord(producer, ByteBuffer.allocate(100))) {
+                  acceptedCount++;
+                }
+                return acceptedCount;
+              }));
+    }
+    waitUntilCommitted(10_000);
+    client.close();
+
+    long committedCount = listener.committedCount.get();
+    long expectedCount = 0;
+    for (Future<Long> acceptedCount : acceptedCounts) {
+      expectedCount += acceptedCount.get();
+    }
+    assertThat(committedCount).isEqualTo(expectedCount);
+    assertThatThrownBy(() -> client.getEndOffset(ScriptedStream.NAME))
+        .hasMessage("the client is closed");
+  }
+
+  @Test
+  void blocksFutureAppendsUntilThereIsSpace() {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway");
+    byte[] payload = new byte[Producer.MAX_RECORD_BYTES];
+    List<CompletableFuture<AppendResult>> results =
+        IntStream.range(0, 100).mapToObj(index -> producer.appendRecordAsync(payload)).toList();
+
+    assertThat(results.get(99).join()).isEqualTo(new Committed(99));
+    assertThat(client.getEndOffset(ScriptedStream.NAME)).isEqualTo(100);
+  }
+
+  @Test
+  void answersEverythingAfterFatalError() {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway");
+    StreamReader reader = client.openReader(ScriptedStream.NAME, 0);
+    ScriptedBroker broker = stream.brokers.get(0);
+    long producerEpoch = producer.getInitialPosition().producerEpoch();
+    brokerRuntime.invokeAndWait(() -> broker.dropsBatches = true);
+    CompletableFuture<AppendResult> transmitted = producer.appendRecordAsync(new byte[1]);
+    Awaitility.await().until(() -> brokerRuntime.invokeAndWait(broker.receivedBatches::size) > 0);
+    CompletableFuture<?> request = client.getAdmin().listStreamsAsync();
+
+    // Another producer reopens at a sequence that contradicts the end of its previous epoch.
+    long otherEpoch =
+        client.openProducer(ScriptedStream.NAME, "other").getInitialPosition().producerEpoch();
+    brokerRuntime
+        .getEventLoop()
+        .execute(
+            () -> {
+              stream.getEpoch(otherEpoch).lastSequence = 5;
+              broker.sendToClients(
+                  new ClientMessage.ProducerEnded(ScriptedStream.STREAM_ID, otherEpoch, 0, false));
+            });
+
+    assertThat(((Unknown) transmitted.join()).writeId())
+        .isEqualTo(new WriteId(ScriptedStream.NAME, "gateway", producerEpoch, 1));
+    assertThatThrownBy(request::join).hasMessageContaining("reopened at lastSequence=5");
+    assertThatThrownBy(
+            () ->
+                reader.pollRecords(
+                    (offset, timestampMicros, payload) -> {}, 1, Duration.ofHours(1)))
+        .hasMessageContaining("internal error");
+    assertThatThrownBy(() -> producer.appendRecordAsync(new byte[1]))
+        .hasMessageContaining("closed");
+  }
+
+  @Test
+  void wakesWaitingPollOnClose() {
+    StreamReader reader = client.openReader(ScriptedStream.NAME, 0);
+    RecordHandler handler = (offset, timestampMicros, payload) -> {};
+    assertThat(reader.pollRecords(handler, 1, Duration.ofMillis(10))).isZero();
+
+    CompletableFuture.delayedExecutor(50, TimeUnit.MILLISECONDS).execute(client::close);
+    assertThatThrownBy(() -> reader.pollRecords(handler, 1, Duration.ofHours(1)))
+        .hasMessage("the client is closed");
+  }
+
+  @Test
+  void allocatesNothingPerRecordOnTheAppendingThread() {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    ByteBuffer payload = ByteBuffer.allocateDirect(200);
+    int recordCount = 5000;
+    long allocatedBytes = 0;
+    for (int index = -100; index < recordCount; index++) {
+      // Each record finds the event loop idle, and wakes it.
+      waitUntilCommitted(index + 100);
+      long startBytes = THREADS.getCurrentThreadAllocatedBytes();
+      producer.tryAppendRecord(payload, index);
+      allocatedBytes += index < 0 ? 0 : THREADS.getCurrentThreadAllocatedBytes() - startBytes;
+    }
+
+    System.out.printf("appending thread: %d bytes for %d records%n", allocatedBytes, recordCount);
+    assertThat(allocatedBytes).isLessThan(recordCount);
+  }
+
+  @Test
+  void allocatesNothingPerRecordOnTheEventLoop() {
+    // The paranoid level of the other tests allocates a stack trace for each access to a buffer.
+    ResourceLeakDetector.Level level = ResourceLeakDetector.getLevel();
+    ResourceLeakDetector.setLevel(ResourceLeakDetector.Level.DISABLED);
+    try {
+      client.close();
+      client = buildClient();
+      Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+      appendBursts(producer, 20);
+      long threadId = listener.eventLoopThread.getId();
+      long startBytes = THREADS.getThreadAllocatedBytes(threadId);
+      long recordCount = appendBursts(producer, 50);
+      long allocatedBytes = THREADS.getThreadAllocatedBytes(threadId) - startBytes;
+
+      // What remains is per message. One object per record would take at least 16 bytes.
+      System.out.printf("event loop: %d bytes for %d records%n", allocatedBytes, recordCount);
+      assertThat(allocatedBytes).isLessThan(4 * recordCount);
+    } finally {
+      ResourceLeakDetector.setLevel(level);
+    }
+  }
+
+  /** Returns the record count. Each burst is appended on the event loop, so it is coalesced. */
+  private long appendBursts(Producer producer, int burstCount) {
+    ByteBuffer payload = ByteBuffer.allocateDirect(200);
+    int recordsPerBurst = 10_000;
+    for (int burst = 0; burst < burstCount; burst++) {
+      long expectedCount = listener.committedCount.get() + recordsPerBurst + 1;
+      listener.nextCommitTask.set(
+          () -> {
+            for (int index = 0; index < recordsPerBurst; index++) {
+              producer.tryAppendRecord(payload, index);
+            }
+          });
+      producer.tryAppendRecord(payload, 0);
+      waitUntilCommitted(expectedCount);
+    }
+    return (long) burstCount * recordsPerBurst;
+  }
+
+  private OrderbusClient buildClient() {
+    return OrderbusClient.builder()
+        .bootstrap(stream.brokers.get(0).info.address().toString())
+        .writeTimeout(Duration.ofSeconds(30))
+        .build();
+  }
+
+  private static ByteBuffer createPayload(int threadIndex, int index) {
+    byte[] bytes = new byte[5 + index % 997];
+    Arrays.fill(bytes, (byte) index);
+    return ByteBuffer.wrap(bytes).put(0, (byte) threadIndex).putInt(1, index);
+  }
+
+  /** Retries on backpressure. Returns false once the producer is closed. */
+  private static boolean appendRecord(Producer producer, ByteBuffer payload) {
+    AppendStatus status;
+    while ((status = producer.tryAppendRecord(payload, 0)) == AppendStatus.BACKPRESSURE) {
+      LockSupport.parkNanos(100_000);
+    }
+    return status == AppendStatus.ACCEPTED;
+  }
+
+  private void waitUntilCommitted(long recordCount) {
+    while (listener.committedCount.get() < recordCount) {
+      assertThat(listener.failedCount).hasValue(0);
+      LockSupport.parkNanos(100_000);
+    }
+  }
+}
