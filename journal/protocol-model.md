@@ -54,6 +54,8 @@ A roll, a takeover, two entries and a disk fault together were never searched. T
 
 ## Making the check able to fail
 
+- `spec/check` fails as it should with a 140 MB memory limit, a depth limit of 30, a takeover that accepts one reply, a
+  roll that can never be proposed, and a misspelled rule, goal or configuration. I tried each once, on a copy.
 - My first `remove` cases had their own parameters. The unmodified model was unsafe with one of those sets, so any
   counterexample there could have been unrelated to the removed rule. Now a `remove` or `reach` case must name a
   configuration that a `verify` case covers.
