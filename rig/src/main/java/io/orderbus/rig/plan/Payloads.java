@@ -53,7 +53,7 @@ public final class Payloads {
     for (; index < size; index++) {
       buffer.put(index, (byte) SeededHash.computeHash(recordSeed, index));
     }
-    WORDS.set(buffer, 0, id ^ (long) WORDS.get(buffer, Long.BYTES));
+    WORDS.set(buffer, 0, id ^ computeIdMask(buffer, 0));
     return buffer;
   }
 
@@ -67,7 +67,7 @@ public final class Payloads {
     if (size < 2 * Long.BYTES) {
       return RecordId.CORRUPT;
     }
-    long id = (long) WORDS.get(payload, start) ^ (long) WORDS.get(payload, start + Long.BYTES);
+    long id = (long) WORDS.get(payload, start) ^ computeIdMask(payload, start);
     long recordSeed = getRecordSeed(id);
     long difference = size ^ getSize(id);
     int index = Long.BYTES;
@@ -79,6 +79,10 @@ public final class Payloads {
       difference |= payload.get(start + index) ^ (byte) SeededHash.computeHash(recordSeed, index);
     }
     return difference == 0 && id >= 0 ? id : RecordId.CORRUPT;
+  }
+
+  private static long computeIdMask(ByteBuffer payload, int start) {
+    return SeededHash.computeHash((long) WORDS.get(payload, start + Long.BYTES), 0);
   }
 
   private long getRecordSeed(long id) {
