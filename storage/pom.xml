@@ -24,6 +24,16 @@
       <type>test-jar</type>
     </dependency>
     <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-transport</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>org.hdrhistogram</groupId>
+      <artifactId>HdrHistogram</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>com.code-intelligence</groupId>
       <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>
@@ -37,6 +47,14 @@
 
   <build>
     <plugins>
+      <!-- Jazzer instruments the JVM in which it runs, which slows the other tests severalfold. -->
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <forkCount>2</forkCount>
+          <reuseForks>false</reuseForks>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-enforcer-plugin</artifactId>
         <configuration>

@@ -34,7 +34,7 @@ final class EntryCollector implements EntrySource.Visitor {
         output.isReadable()
             ? entry.getIndex() == lastIndex + 1
                 && output.readableBytes() + entry.getLength() <= maxBytes
-            : startsAtOrBeforePosition(entry);
+            : request.position().isAt(entry);
     if (!included || entry.getIndex() > request.lastIndex()) {
       return false;
     }
@@ -48,9 +48,5 @@ final class EntryCollector implements EntrySource.Visitor {
   public boolean visitCorruption(MalformedDataException cause) {
     corruption = cause;
     return !output.isReadable();
-  }
-
-  private boolean startsAtOrBeforePosition(Entry entry) {
-    return !request.position().isWithin(entry.getIndex() - 1, entry.getBaseOffset());
   }
 }

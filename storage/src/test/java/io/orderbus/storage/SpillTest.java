@@ -1,0 +1,168 @@
+package io.orderbus.storage;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SpillTest {
+  private static final int SPILL_LIMIT_BYTES = 1 << 20;
+
+  private final TestSegment segment = TestSegment.create(1, 1, 0);
+
+  @Test
+  void recyclesFilesWithoutSpillWhileTrimKeepsUp() throws IOException {
+    TargetFixture target = TargetFixture.createStarted();
+    for (int index = 0; index < 5000; index += 50) {
+      target.storeEntries(segment, index, index + 49);
+      target.publishStream(1, index, segment);
+    }
+
+    assertThat(target.listFiles("spill-")).isEmpty();
+    assertThat(target.getTotalBytes("wal-")).isLessThan(target.config.walBytes());
+  }
+
+  @Test
+  void servesBacklogBeyondWalAndDeletesItOnTrim() throws IOException {
+    TargetFixture target = TargetFixture.createStarted();
+    TestSegment other = TestSegment.create(2, 1, 0);
+    for (int index = 0; index < 3000; index += 10) {
+      target.storeEntries(segment, index, index + 9);
+      target.storeEntries(other, index, index + 9);
+    }
+    assertThat(target.getTotalBytes("wal-")).isLessThanOrEqualTo(target.config.walBytes());
+    assertThat(target.getTotalBytes("spill-")).isGreaterThan(3 * target.config.walBytes());
+
+    target.restart();
+    assertThat(target.findMissingIndexes(segment, 0, 2999)).isEmpty();
+    assertThat(target.findMissingIndexes(other, 0, 2999)).isEmpty();
+    for (long index = 1; index < 3000; index += 33) {
+      LogPosition position = LogPosition.atOffset(TestSegment.getBaseOffset(index));
+      assertThat(target.readOnce(other, position, 2999, 1)).containsExactly(index);
+    }
+
+    target.publishStream(1, 2999, segment);
+    target.publishStream(1, 2999, other);
+    target.waitUntil(() -> target.listFiles("spill-").isEmpty());
+  }
+
+  @Test
+  void idleCheckpointsPinNeitherWalNorSpillSpace() throws IOException {
+    TargetFixture target = TargetFixture.createStarted();
+    List<TestSegment> idleSegments = new ArrayList<>();
+    for (int streamId = 2; streamId < 32; streamId++) {
+      idleSegments.add(TestSegment.create(streamId, 1, 0));
+      target.storeEntries(idleSegments.getLast(), 0, 69);
+    }
+    idleSegments.forEach(idle -> target.publishStream(1, 69, idle));
+    for (int index = 0; index < 2000; index += 50) {
+      target.storeEntries(segment, index, index + 49);
+      target.publishStream(1, index, segment);
+    }
+    target.runForMillis(2000);
+
+    assertThat(target.getTotalBytes("spill-")).isLessThanOrEqualTo(30 * 4096);
+    target.restart();
+    for (TestSegment idle : idleSegments) {
+      assertThat(target.findMissingIndexes(idle, 69, 69)).isEmpty();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsNoSpaceThenRejectsThenResumes(boolean diskIsFull) throws IOException {
+    TargetFixture target =
+        new TargetFixture(1, diskIsFull ? StorageConfig.NO_SPILL_LIMIT : SPILL_LIMIT_BYTES);
+    if (diskIsFull) {
+      target.disk.setCapacityBytes(target.config.walBytes() + SPILL_LIMIT_BYTES);
+    }
+    target.start();
+    long reserveIndex = storeUntilNoSpace(target);
+    for (long index = reserveIndex; target.getSyncedIndex(segment) == index - 1; index += 10) {
+      target.sendEntries(segment, index, index + 9);
+      target.runForMillis(10);
+    }
+    long lastIndex = target.getSyncedIndex(segment);
+
+    assertThat(lastIndex).isGreaterThan(reserveIndex + 50);
+    assertThat(target.notices)
+        .contains(new StoreRejected(1, segment.segmentId(), RejectReason.NO_SPACE));
+    assertThat(target.getTotalBytes("spill-")).isBetween(500_000L, 1_300_000L);
+    for (int count = 0; count < 200; count++) {
+      assertThat(target.hasSpace()).isFalse();
+    }
+    target.restart();
+    assertThat(target.hasSpace()).isFalse();
+    assertThat(target.findMissingIndexes(segment, 0, lastIndex)).isEmpty();
+
+    // This frees only spill files, so the WAL must move there before writes resume.
+    target.publishStream(1, lastIndex / 2, segment);
+    target.runForMillis(1000);
+    assertThat(target.hasSpace()).isTrue();
+    target.storeEntries(TestSegment.create(2, 1, 0), 0, 100);
+    assertThat(target.findMissingIndexes(segment, lastIndex / 2, lastIndex)).isEmpty();
+  }
+
+  @Test
+  void probesAndControlEntriesDoNotExhaustReserve() throws IOException {
+    TargetFixture target = new TargetFixture(1, SPILL_LIMIT_BYTES);
+    target.start();
+    storeUntilNoSpace(target);
+    TestSegment control = new TestSegment(2, segment.segmentId(), 0, 10);
+    for (int index = 0; index < 20; index++) {
+      target.storeEntries(control, index, index);
+      for (int count = 0; count < 16; count++) {
+        target.hasSpace();
+        target.runForMillis(20);
+      }
+    }
+
+    assertThat(target.getTotalBytes("spill-")).isLessThanOrEqualTo(SPILL_LIMIT_BYTES);
+    assertThat(target.findMissingIndexes(control, 0, 19)).isEmpty();
+  }
+
+  @Test
+  void spillOmitsCorruptEntryAndRemembersIt() throws IOException {
+    TargetFixture target = TargetFixture.createStarted();
+    target.storeEntries(segment, 0, 99);
+    target.corruptEntry(segment, 15);
+    target.storeEntries(segment, 100, 2000);
+    assertThat(target.getStatus(segment).intact()).isFalse();
+
+    target.restart();
+    assertThat(target.getStatus(segment).intact()).isFalse();
+    assertThat(target.findMissingIndexes(segment, 0, 2000)).containsExactly(15L);
+  }
+
+  @Test
+  void detectsMissingSpillFile() {
+    TargetFixture target = TargetFixture.createStarted();
+    target.storeEntries(segment, 0, 2000);
+    target.stop(true);
+    target.disk.delete(target.listFiles("spill-").getFirst());
+    target.start();
+    target.runForMillis(100);
+    target.restart();
+
+    assertThat(target.getStatus(segment).intact()).isFalse();
+    assertThat(target.findMissingIndexes(segment, 0, 2000)).hasSizeBetween(1, 100);
+  }
+
+  /** Returns the next index. */
+  private long storeUntilNoSpace(TargetFixture target) {
+    long index = 0;
+    while (target.hasSpace()) {
+      target.storeEntries(segment, index, index + 9);
+      target.runForMillis(10);
+      index += 10;
+    }
+    return index;
+  }
+}
