@@ -34,6 +34,13 @@ public final class Disk {
     createDataDirectory();
   }
 
+  /** Mounts a tmpfs, which the sandbox frees, on the new directory {@code directory}. */
+  public static Path mountMemoryDirectory(Path directory) {
+    Commands.runCommand("mkdir", directory.toString());
+    Commands.runCommand("mount", "-t", "tmpfs", "tmpfs", directory.toString());
+    return directory;
+  }
+
   /** Returns the directory in which the process keeps its data. */
   public Path getDataDirectory() {
     return mountPoint.resolve("data");

@@ -1,5 +1,8 @@
 package io.orderbus.rig.environment;
 
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Path;
 
 /**
@@ -9,7 +12,19 @@ import java.nio.file.Path;
  * @param namespaceFile the mount point that keeps the namespace alive
  */
 public record Host(String name, int index, Path namespaceFile) {
+  private static final int CONNECT_TIMEOUT_MILLIS = 1000;
+
   public String getAddress() {
     return "10.77.1." + index;
+  }
+
+  /** Returns whether a process on this host accepts TCP connections on {@code port}. */
+  public boolean isListening(int port) {
+    try (Socket socket = new Socket()) {
+      socket.connect(new InetSocketAddress(getAddress(), port), CONNECT_TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException notListening) {
+      return false;
+    }
   }
 }

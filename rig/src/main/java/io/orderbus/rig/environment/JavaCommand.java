@@ -3,6 +3,7 @@ package io.orderbus.rig.environment;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** Builds the command line of another JVM with the JDK and class path of this one. */
 public final class JavaCommand {
@@ -10,6 +11,12 @@ public final class JavaCommand {
 
   public static List<String> buildCommand(
       List<String> jvmOptions, Class<?> mainClass, List<String> arguments) {
+    return buildCommand(
+        jvmOptions, Stream.concat(Stream.of(mainClass.getName()), arguments.stream()).toList());
+  }
+
+  public static List<String> buildCommand(
+      List<String> jvmOptions, List<String> mainClassAndArguments) {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
@@ -17,8 +24,8 @@ public final class JavaCommand {
     // Files under /tmp/hsperfdata are named by PID, which is not unique across sandboxes.
     command.add("-XX:+PerfDisableSharedMem");
     command.addAll(jvmOptions);
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), mainClass.getName()));
-    command.addAll(arguments);
+    command.addAll(List.of("-cp", System.getProperty("java.class.path")));
+    command.addAll(mainClassAndArguments);
     return command;
   }
 }

@@ -1,0 +1,259 @@
+package io.orderbus.rig.runner;
+
+import static java.util.stream.Collectors.toMap;
+
+import io.orderbus.rig.environment.Disk;
+import io.orderbus.rig.environment.EnvironmentException;
+import io.orderbus.rig.environment.JavaCommand;
+import io.orderbus.rig.environment.Machine;
+import io.orderbus.rig.environment.Polling;
+import io.orderbus.rig.environment.VirtualNetwork;
+import io.orderbus.rig.history.RunHistory;
+import io.orderbus.rig.load.LoadSession;
+import io.orderbus.rig.objectstore.ObjectStoreServer;
+import io.orderbus.rig.plan.WorkerPlan;
+import io.orderbus.rig.report.Report;
+import io.orderbus.rig.report.ServerObservations;
+import io.orderbus.rig.system.ClusterState;
+import io.orderbus.rig.system.Deployment;
+import io.orderbus.rig.system.ServerPlan;
+import io.orderbus.rig.system.SystemUnderTest;
+import io.orderbus.rig.system.SystemUnderTest.ClusterAdmin;
+import io.orderbus.rig.workload.Workload;
+import java.io.IOException;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
+/** One run of a workload, from an empty sandbox to the report. */
+final class WorkloadRun {
+  private static final int OBJECT_STORE_PORT = 9000;
+  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(120);
+
+  /** Startup may also take this long for each byte of WAL that a zone preallocates. */
+  private static final long WAL_FORMAT_NANOS_PER_BYTE = 50;
+
+  private static final List<String> OBJECT_STORE_JVM_OPTIONS =
+      List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-Xmx1g");
+  private static final List<String> WORKER_JVM_OPTIONS =
+      List.of(
+          "-XX:+UseZGC",
+          "-Xms512m",
+          "-Xmx4g",
+          "-XX:MaxDirectMemorySize=16g",
+          "-XX:+ExitOnOutOfMemoryError",
+          "-Dio.netty.leakDetection.level=disabled");
+
+  private final RunOptions options;
+  private final Workload workload;
+  private final SystemUnderTest system;
+  private final List<ServerPlan> servers;
+  private final Path runDirectory;
+  private final Path memoryDirectory;
+  private final Path logDirectory;
+  private final RunLog log = new RunLog();
+  private final Testbed testbed;
+  private volatile boolean isFinishing;
+
+  WorkloadRun(RunOptions options, Workload workload, SystemUnderTest system, Path runDirectory) {
+    this.options = options;
+    this.workload = workload;
+    this.system = system;
+    this.runDirectory = runDirectory;
+    servers = system.planServers(workload.topology());
+    memoryDirectory = Disk.mountMemoryDirectory(runDirectory.resolve("memory"));
+    logDirectory =
+        Objects.requireNonNullElse(options.keepDirectory, runDirectory.resolve("logs"))
+            .toAbsolutePath();
+    testbed = new Testbed(workload.topology(), runDirectory, logDirectory, log);
+  }
+
+  /** Returns whether the run passed. The caller's exit ends the processes. */
+  boolean execute() {
+    boolean passed = false;
+    try (LoadSession load =
+        LoadSession.create(
+            options.workloadFile.toAbsolutePath(),
+            options.rateFactor,
+            options.systemName,
+            Files.createDirectory(memoryDirectory.resolve("history")))) {
+      Deployment deployment = buildTopology(load);
+      Report report;
+      try (ClusterAdmin admin = system.connectAdmin(deployment)) {
+        ClusterState state = startCluster(deployment, admin, load.getStreamNames());
+        startWorkers(load, system.getBootstrapAddresses(deployment));
+        report = runTraffic(load, admin, state);
+      }
+      report.writeFiles(options.reportFile);
+      passed = report.hasPassed();
+      printLogTailsUnless(passed);
+      System.out.println(report.formatSummary());
+      return passed;
+    } catch (IOException e) {
+      throw new EnvironmentException("the run could not write a file", e);
+    } catch (RuntimeException e) {
+      printLogTailsUnless(passed);
+      throw e;
+    }
+  }
+
+  private Deployment buildTopology(LoadSession load) throws IOException {
+    Path storeParent = options.objectStoreInMemory ? memoryDirectory : runDirectory;
+    Machine store =
+        testbed.addMachine(
+            Testbed.OBJECT_STORE_NAME, null, storeParent, DiskRequirements.NONE, _ -> false);
+    List<Deployment.Server> deployed = new ArrayList<>();
+    for (ServerPlan server : servers) {
+      DiskRequirements requirements = DiskRequirements.of(server, workload.faults());
+      Machine machine =
+          testbed.addMachine(server.name(), server.zone(), runDirectory, requirements, _ -> false);
+      deployed.add(
+          new Deployment.Server(
+              server, machine.getHost().getAddress(), machine.getDisk().getDataDirectory()));
+    }
+    for (WorkerPlan worker : load.getWorkers()) {
+      testbed.addMachine(
+          worker.name(),
+          worker.zone(),
+          runDirectory,
+          DiskRequirements.NONE,
+          exitCode -> isFinishing && exitCode == 0);
+    }
+    testbed.updateLinks();
+    Files.createDirectories(logDirectory);
+    for (Path logFile : getLogFiles()) {
+      Files.write(logFile, new byte[0]);
+    }
+    return new Deployment(
+        deployed,
+        logDirectory,
+        URI.create("http://" + store.getHost().getAddress() + ":" + OBJECT_STORE_PORT),
+        ObjectStoreServer.BUCKET_NAME,
+        workload.getWalCapacityBytes(options.rateFactor));
+  }
+
+  private ClusterState startCluster(
+      Deployment deployment, ClusterAdmin admin, List<String> streamNames) {
+    log.printProgress("starting the object store and " + servers.size() + " servers");
+    startObjectStore();
+    for (Deployment.Server server : deployment.servers()) {
+      testbed
+          .getMachine(server.plan().name())
+          .startProcess(system.configureServer(deployment, server));
+    }
+    waitDuringStartup("every server to be up", () -> getHealthyState(admin, 0).isPresent());
+    for (String name : streamNames) {
+      waitDuringStartup("the creation of stream " + name, () -> admin.tryCreateStream(name));
+    }
+    List<ClusterState> states = new ArrayList<>();
+    waitDuringStartup(
+        "every stream to be writable in three zones",
+        () -> getHealthyState(admin, streamNames.size()).map(states::add).orElse(false));
+    return states.getLast();
+  }
+
+  private void startObjectStore() {
+    Machine store = testbed.getMachine(Testbed.OBJECT_STORE_NAME);
+    List<String> arguments =
+        List.of(
+            ObjectStoreServer.class.getName(),
+            store.getHost().getAddress(),
+            String.valueOf(OBJECT_STORE_PORT),
+            store.getDisk().getDataDirectory().toString(),
+            Duration.ofNanos(workload.topology().minObjectStoreLatencyNanos()).toString(),
+            Duration.ofNanos(workload.topology().maxObjectStoreLatencyNanos()).toString());
+    store.startProcess(JavaCommand.buildCommand(OBJECT_STORE_JVM_OPTIONS, arguments));
+    waitDuringStartup("the object store", () -> store.getHost().isListening(OBJECT_STORE_PORT));
+  }
+
+  private void startWorkers(LoadSession load, String bootstrapAddresses) {
+    log.printProgress("starting " + load.getWorkers().size() + " client processes");
+    for (WorkerPlan worker : load.getWorkers()) {
+      List<String> arguments = load.getWorkerArguments(worker, bootstrapAddresses);
+      testbed
+          .getMachine(worker.name())
+          .startProcess(JavaCommand.buildCommand(WORKER_JVM_OPTIONS, arguments));
+    }
+    load.waitUntilReady(STARTUP_TIMEOUT);
+  }
+
+  private Report runTraffic(LoadSession load, ClusterAdmin admin, ClusterState initialState) {
+    SelectorResolver resolver =
+        new SelectorResolver(
+            servers,
+            load.getStreamNames(),
+            (role, stream, zone) ->
+                load.selectWorkers(role, stream, zone).stream().map(WorkerPlan::name).toList());
+    List<Machine> machines = servers.stream().map(s -> testbed.getMachine(s.name())).toList();
+    VirtualNetwork network = testbed.getNetwork();
+    long timeZeroNanos =
+        load.startTraffic(servers.stream().collect(toMap(ServerPlan::name, ServerPlan::zone)));
+    log.setTimeZero(timeZeroNanos);
+    log.printProgress("traffic started");
+    ClusterMonitor monitor =
+        new ClusterMonitor(admin, initialState, resolver, machines, timeZeroNanos, log);
+    CompletableFuture<Double> serverCores =
+        monitor.measureCores(monitor::getServerCpuTime, workload.durationNanos());
+    CompletableFuture<Double> delayLineCores =
+        monitor.measureCores(network::getDelayLineCpuTime, workload.durationNanos());
+    new FaultScheduler(
+            workload,
+            testbed,
+            load,
+            selector -> resolver.resolveSelector(selector, monitor.getState()),
+            log)
+        .runSchedule(timeZeroNanos);
+    load.waitUntilTrafficEnds();
+    monitor.close();
+    log.printProgress(
+        String.format(
+            Locale.ROOT,
+            "traffic ended; the delay line used %.2f cores, and %d packets overflowed its queues",
+            delayLineCores.join(),
+            network.getOverflowPacketCount()));
+    isFinishing = true;
+    RunHistory history = load.finishRun();
+    log.printProgress("checking the history");
+    return Report.create(
+        history,
+        new ServerObservations(monitor.getOwnershipSamples(), serverCores.join(), log.getErrors()));
+  }
+
+  private static Optional<ClusterState> getHealthyState(ClusterAdmin admin, int streamCount) {
+    return admin
+        .tryGetState()
+        .filter(state -> state.isHealthy() && state.streamsByName().size() == streamCount);
+  }
+
+  /** Throws after a timeout, or as soon as a process has failed. */
+  private void waitDuringStartup(String description, BooleanSupplier condition) {
+    Duration timeout =
+        STARTUP_TIMEOUT.plusNanos(
+            workload.getWalCapacityBytes(options.rateFactor) * WAL_FORMAT_NANOS_PER_BYTE);
+    if (!Polling.waitUntil(() -> !log.getErrors().isEmpty() || condition.getAsBoolean(), timeout)) {
+      throw new EnvironmentException(
+          "timed out after " + timeout.toSeconds() + " s of waiting for " + description);
+    }
+    if (!log.getErrors().isEmpty()) {
+      throw new EnvironmentException("startup failed: " + String.join("; ", log.getErrors()));
+    }
+  }
+
+  private void printLogTailsUnless(boolean passed) {
+    if (!passed) {
+      log.printLogTails(getLogFiles());
+    }
+  }
+
+  private List<Path> getLogFiles() {
+    return testbed.getProcesses().stream().map(p -> p.getMachine().getLogFile()).toList();
+  }
+}

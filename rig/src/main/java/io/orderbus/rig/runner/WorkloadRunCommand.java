@@ -1,0 +1,109 @@
+package io.orderbus.rig.runner;
+
+import io.orderbus.rig.RigMain;
+import io.orderbus.rig.environment.EnvironmentException;
+import io.orderbus.rig.environment.JavaCommand;
+import io.orderbus.rig.environment.Sandbox;
+import io.orderbus.rig.system.ServerPlan;
+import io.orderbus.rig.system.SystemUnderTest;
+import io.orderbus.rig.workload.Workload;
+import io.orderbus.rig.workload.WorkloadParser;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** Checks the arguments and the machine, then runs the same command again inside a sandbox. */
+@Command(
+    name = "run",
+    description = "Build a workload's topology, run it, check the history, and clean up.",
+    sortOptions = false,
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {
+      "0:Every check and limit holds.",
+      "1:A check or limit failed, or a process exited by itself.",
+      "2:The arguments or the workload are invalid, or the run could not be set up."
+    },
+    footer = "%nExample:%n  ./orderbus workload run workloads/smoke.yaml --report smoke.json")
+public final class WorkloadRunCommand implements Callable<Integer> {
+  /** Set only inside the sandbox, to the directory that is deleted after the run. */
+  private static final String RUN_DIRECTORY_PROPERTY = "orderbus.rig.runDirectory";
+
+  @Spec CommandSpec spec;
+  @Mixin RunOptions options;
+
+  @Override
+  public Integer call() {
+    checkOptions();
+    Workload workload = WorkloadParser.parseFile(options.workloadFile);
+    SystemUnderTest system = SystemUnderTest.createSystem(options.systemName);
+    String runDirectory = System.getProperty(RUN_DIRECTORY_PROPERTY);
+    if (runDirectory == null) {
+      checkMachine(workload, system);
+      return runInSandbox();
+    }
+    Sandbox.exitWithCaller();
+    return new WorkloadRun(options, workload, system, Path.of(runDirectory)).execute() ? 0 : 1;
+  }
+
+  private void checkOptions() {
+    if (!Double.isFinite(options.rateFactor) || options.rateFactor <= 0) {
+      throw new ParameterException(
+          spec.commandLine(), "--rate-factor must be above 0, but is " + options.rateFactor);
+    }
+    if (!SystemUnderTest.NAMES.contains(options.systemName)) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--system must be one of " + SystemUnderTest.NAMES + ", but is " + options.systemName);
+    }
+    if (Files.isDirectory(options.reportFile)) {
+      throw new ParameterException(
+          spec.commandLine(), "--report must name a file, but is " + options.reportFile);
+    }
+  }
+
+  private static void checkMachine(Workload workload, SystemUnderTest system) {
+    DiskRequirements.checkFaults(workload.faults());
+    Sandbox.checkAvailable();
+    for (ServerPlan server : system.planServers(workload.topology())) {
+      if (DiskRequirements.of(server, workload.faults()).powerLoss() && !Sandbox.isRoot()) {
+        throw new EnvironmentException(
+            "power_loss with disk: same can select "
+                + server.name()
+                + ", which requires root to mount a loop device");
+      }
+    }
+  }
+
+  private int runInSandbox() {
+    Path runDirectory;
+    try {
+      Files.createDirectories(options.reportFile.toAbsolutePath().getParent());
+      // A run that ends early must not leave an earlier run's verdict in place.
+      if (Files.isRegularFile(options.reportFile)) {
+        Files.delete(options.reportFile);
+      }
+      Path workDirectory = Files.createDirectories(options.workDirectory.toAbsolutePath());
+      runDirectory = Files.createTempDirectory(workDirectory, "run-");
+    } catch (IOException e) {
+      throw new EnvironmentException("cannot write to --report or --work-directory", e);
+    }
+    List<String> jvmOptions =
+        new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
+    jvmOptions.add("-D" + RUN_DIRECTORY_PROPERTY + "=" + runDirectory);
+    List<String> arguments = spec.root().commandLine().getParseResult().originalArgs();
+    return Sandbox.run(
+        JavaCommand.buildCommand(jvmOptions, RigMain.class, arguments),
+        runDirectory,
+        Redirect.INHERIT);
+  }
+}

@@ -1,0 +1,76 @@
+package io.orderbus.rig.system;
+
+import io.orderbus.client.ClusterDescription;
+import io.orderbus.client.NodeDescription;
+import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.OrderbusException;
+import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.client.StreamDescription;
+import io.orderbus.rig.system.ClusterState.StreamState;
+import io.orderbus.rig.workload.Zone;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/** Reads and changes an orderbus cluster through the public admin API. */
+final class OrderbusAdmin implements SystemUnderTest.ClusterAdmin {
+  private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(1);
+
+  private final OrderbusClient client;
+  private final int expectedNodeCount;
+
+  /** {@code expectedNodeCount} counts the brokers and the storage targets. */
+  OrderbusAdmin(String bootstrapAddresses, int expectedNodeCount) {
+    this.expectedNodeCount = expectedNodeCount;
+    client =
+        OrderbusClient.builder()
+            .bootstrap(bootstrapAddresses)
+            .requestTimeout(REQUEST_TIMEOUT)
+            .build();
+  }
+
+  @Override
+  public boolean tryCreateStream(String streamName) {
+    try {
+      client.getAdmin().createStream(streamName);
+      return true;
+    } catch (OrderbusException e) {
+      if (e.getCode() == Code.STREAM_EXISTS || e.getCode() == Code.UNAVAILABLE) {
+        return e.getCode() == Code.STREAM_EXISTS;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public Optional<ClusterState> tryGetState() {
+    try {
+      return Optional.of(convertDescription(client.getAdmin().describeCluster()));
+    } catch (OrderbusException e) {
+      if (e.getCode() == Code.UNAVAILABLE) {
+        return Optional.empty();
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void close() {
+    client.close();
+  }
+
+  private ClusterState convertDescription(ClusterDescription cluster) {
+    long upNodeCount =
+        cluster.nodes().stream().filter(node -> node.status() == NodeDescription.Status.UP).count();
+    boolean isHealthy = upNodeCount >= expectedNodeCount;
+    Map<String, StreamState> streams = new HashMap<>();
+    for (StreamDescription stream : cluster.streams()) {
+      isHealthy &= stream.takeoverComplete() && stream.ensemble().size() == Zone.values().length;
+      if (!stream.ownerId().isEmpty()) {
+        streams.put(stream.name(), new StreamState(stream.ownerId(), stream.ensemble()));
+      }
+    }
+    return new ClusterState(cluster.leaderControllerId(), streams, isHealthy);
+  }
+}

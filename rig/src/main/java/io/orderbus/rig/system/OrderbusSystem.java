@@ -1,0 +1,105 @@
+package io.orderbus.rig.system;
+
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toMap;
+
+import io.orderbus.rig.system.Deployment.Server;
+import io.orderbus.rig.system.ServerPlan.Kind;
+import io.orderbus.rig.workload.Topology;
+import io.orderbus.rig.workload.Zone;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import tools.jackson.dataformat.yaml.YAMLMapper;
+
+/** Runs orderbus through its launcher and its documented configuration, with default settings. */
+final class OrderbusSystem implements SystemUnderTest {
+  private static final int PORT = 7000;
+  private static final long MEBIBYTE = 1 << 20;
+  private static final long MIN_WAL_MEBIBYTES = 64;
+
+  @Override
+  public List<ServerPlan> planServers(Topology topology) {
+    List<ServerPlan> servers = new ArrayList<>();
+    for (Zone zone : Zone.values()) {
+      servers.add(new ServerPlan("controller-" + zone, zone, Kind.COORDINATOR, true));
+      for (int number = 1; number <= topology.storageTargetsPerZone(); number++) {
+        servers.add(new ServerPlan("storage-" + zone + number, zone, Kind.STORAGE, true));
+      }
+      for (int number = 1; number <= topology.brokersPerZone(); number++) {
+        servers.add(new ServerPlan("broker-" + zone + number, zone, Kind.BROKER, false));
+      }
+    }
+    return servers;
+  }
+
+  @Override
+  public List<String> configureServer(Deployment deployment, Server server) {
+    Path file = deployment.configurationDirectory().resolve(server.plan().name() + ".yaml");
+    new YAMLMapper().writeValue(file, buildConfiguration(deployment, server));
+    String subcommand =
+        switch (server.plan().kind()) {
+          case BROKER -> "broker";
+          case STORAGE -> "storage";
+          case COORDINATOR -> "controller";
+        };
+    String launcher = Path.of(System.getProperty("orderbus.home"), "orderbus").toString();
+    return List.of(
+        "env", "ORDERBUS_SKIP_BUILD=1", launcher, subcommand, "--config", file.toString());
+  }
+
+  @Override
+  public String getBootstrapAddresses(Deployment deployment) {
+    return deployment.getServers(Kind.BROKER).stream()
+        .map(OrderbusSystem::getEndpoint)
+        .collect(joining(","));
+  }
+
+  @Override
+  public ClusterAdmin connectAdmin(Deployment deployment) {
+    int nodeCount =
+        deployment.getServers(Kind.BROKER).size() + deployment.getServers(Kind.STORAGE).size();
+    return new OrderbusAdmin(getBootstrapAddresses(deployment), nodeCount);
+  }
+
+  private static Map<String, Object> buildConfiguration(Deployment deployment, Server server) {
+    Map<String, Object> configuration = new LinkedHashMap<>();
+    configuration.put("cluster_id", "rig");
+    configuration.put("node_id", server.plan().name());
+    configuration.put("zone", server.plan().zone().toString());
+    configuration.put("listen", getEndpoint(server));
+    configuration.put(
+        "controllers",
+        deployment.getServers(Kind.COORDINATOR).stream()
+            .collect(toMap(controller -> controller.plan().name(), OrderbusSystem::getEndpoint)));
+    if (server.plan().usesDisk()) {
+      configuration.put("data_directory", server.dataDirectory().toString());
+    }
+    if (server.plan().kind() == Kind.STORAGE) {
+      configuration.put("wal_size", getWalMebibytes(deployment) + "MiB");
+    }
+    if (server.plan().kind() == Kind.BROKER) {
+      configuration.put(
+          "object_store",
+          Map.of(
+              "endpoint", deployment.objectStoreEndpoint().toString(),
+              "bucket", deployment.bucketName(),
+              "region", "us-east-1",
+              "access_key", "rig",
+              "secret_key", "rig"));
+    }
+    return configuration;
+  }
+
+  /** Framing counts against this size too, so the WAL holds less payload than the limit allows. */
+  private static long getWalMebibytes(Deployment deployment) {
+    int targetsPerZone = deployment.getServers(Kind.STORAGE).size() / Zone.values().length;
+    return Math.max(MIN_WAL_MEBIBYTES, deployment.walCapacityBytes() / targetsPerZone / MEBIBYTE);
+  }
+
+  private static String getEndpoint(Server server) {
+    return server.address() + ":" + PORT;
+  }
+}
