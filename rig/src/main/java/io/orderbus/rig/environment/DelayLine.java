@@ -8,6 +8,18 @@ import java.nio.file.Path;
 
 /** Controls the process built from {@code delay_line.c}. Not thread-safe. */
 final class DelayLine {
+  /** The TUN device to which delayed packets must be routed. */
+  static final String DEVICE = "tun0";
+
+  // A thread forwards about 50,000 packets per second; see journal/rig-environment.md.
+  private static final int CORES_PER_THREAD = 5;
+  private static final int MAX_THREAD_COUNT = 12;
+
+  /** Covers the wake-up of an idle virtual core. A small machine has no core to spare for it. */
+  private static final long SPIN_NANOS = 100_000;
+
+  private static final int MIN_CORES_TO_SPIN = 16;
+
   private final PrintWriter commands;
   private final BufferedReader replies;
   private final ProcessHandle process;
@@ -15,20 +27,20 @@ final class DelayLine {
   DelayLine(Path directory) {
     Path program =
         Commands.compileResource("delay_line.c", directory.resolve("delay_line"), "-pthread");
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    int threadCount = Math.clamp(coreCount / CORES_PER_THREAD, 1, MAX_THREAD_COUNT);
+    long spinNanos = coreCount < MIN_CORES_TO_SPIN ? 0 : SPIN_NANOS;
     try {
       Process started =
-          new ProcessBuilder(program.toString()).redirectError(Redirect.INHERIT).start();
+          new ProcessBuilder(program.toString(), DEVICE, "" + threadCount, "" + spinNanos)
+              .redirectError(Redirect.INHERIT)
+              .start();
       commands = new PrintWriter(started.outputWriter());
       replies = started.inputReader();
       process = started.toHandle();
     } catch (IOException e) {
       throw new EnvironmentException("cannot start " + program, e);
     }
-  }
-
-  /** Creates the TUN device {@code device} for the packets that {@code source} sends. */
-  void addSource(Host source, String device) {
-    commands.println("add " + source.index() + " " + device);
     flushCommands();
   }
 

@@ -14,9 +14,9 @@ import java.util.function.BiFunction;
  * Hosts in a star around the sandbox's own network namespace, which routes between them.
  *
  * <p>The router has one routing table per source host. A destination in that table is either a
- * blackhole (a cut) or the source's TUN device (delay or loss); any other packet is forwarded
- * directly and never enters user space. The process that owns this object runs in the router, so it
- * reaches every connected host without delay, whatever the conditions. Thread-safe.
+ * blackhole (a cut) or the delay line (delay or loss); any other packet is forwarded directly and
+ * never enters user space. The process that owns this object runs in the router, so it reaches
+ * every connected host without delay, whatever the conditions. Thread-safe.
  */
 public final class VirtualNetwork {
   private static final String ROUTER_ADDRESS = "10.77.0.1";
@@ -47,7 +47,7 @@ public final class VirtualNetwork {
     }
     this.directory = directory;
     writeKernelParameter("ip_forward", "1");
-    // A delayed packet reenters on its source's TUN device, not on the route back to that source.
+    // A delayed packet reenters on the TUN device, not on the route back to its source.
     writeKernelParameter("conf/all/rp_filter", "0");
     writeKernelParameter("conf/default/rp_filter", "0");
     writeKernelParameter("conf/all/accept_local", "1");
@@ -60,6 +60,8 @@ public final class VirtualNetwork {
         """
             .formatted(ROUTER_ADDRESS));
     delayLine = new DelayLine(directory);
+    runIpCommands(
+        "link set %s mtu %s txqueuelen %s up\n".formatted(DelayLine.DEVICE, MTU, TUN_QUEUE_LENGTH));
   }
 
   /** Adds a connected host with direct links to all others. */
@@ -70,11 +72,7 @@ public final class VirtualNetwork {
     }
     Host host = new Host(name, hosts.size() + 1, directory.resolve(name + ".netns"));
     Commands.runCommand("touch", host.namespaceFile().toString());
-    delayLine.addSource(host, getTunDevice(host));
-    runIpCommands(
-        "link set %s mtu %s txqueuelen %s up\nrule add iif %s table %s\n"
-            .formatted(
-                getTunDevice(host), MTU, TUN_QUEUE_LENGTH, getVethDevice(host), host.index()));
+    runIpCommands("rule add iif " + getVethDevice(host) + " table " + host.index() + "\n");
     connectHost(host);
     hosts.add(host);
     return host;
@@ -156,11 +154,7 @@ public final class VirtualNetwork {
       return "route replace blackhole " + route + "\n";
     }
     delayLine.setLink(source, destination, condition);
-    return "route replace " + route + " dev " + getTunDevice(source) + "\n";
-  }
-
-  private static String getTunDevice(Host host) {
-    return "tun" + host.index();
+    return "route replace " + route + " dev " + DelayLine.DEVICE + "\n";
   }
 
   private static String getVethDevice(Host host) {

@@ -31,12 +31,13 @@ import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
 
 /** One run of a workload, from an empty sandbox to the report. */
 final class WorkloadRun {
   private static final int OBJECT_STORE_PORT = 9000;
-  private static final Duration STARTUP_TIMEOUT = Duration.ofSeconds(120);
+  private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(2);
 
   /** Startup may also take this long for each byte of WAL that a zone preallocates. */
   private static final long WAL_FORMAT_NANOS_PER_BYTE = 50;
@@ -99,6 +100,9 @@ final class WorkloadRun {
       return passed;
     } catch (IOException e) {
       throw new EnvironmentException("the run could not write a file", e);
+    } catch (InterruptedException | TimeoutException e) {
+      printLogTailsUnless(passed);
+      throw new EnvironmentException("the client processes did not respond", e);
     } catch (RuntimeException e) {
       printLogTailsUnless(passed);
       throw e;
@@ -174,7 +178,8 @@ final class WorkloadRun {
     waitDuringStartup("the object store", () -> store.getHost().isListening(OBJECT_STORE_PORT));
   }
 
-  private void startWorkers(LoadSession load, String bootstrapAddresses) {
+  private void startWorkers(LoadSession load, String bootstrapAddresses)
+      throws InterruptedException, TimeoutException {
     log.printProgress("starting " + load.getWorkers().size() + " client processes");
     for (WorkerPlan worker : load.getWorkers()) {
       List<String> arguments = load.getWorkerArguments(worker, bootstrapAddresses);
@@ -185,7 +190,8 @@ final class WorkloadRun {
     load.waitUntilReady(STARTUP_TIMEOUT);
   }
 
-  private Report runTraffic(LoadSession load, ClusterAdmin admin, ClusterState initialState) {
+  private Report runTraffic(LoadSession load, ClusterAdmin admin, ClusterState initialState)
+      throws InterruptedException {
     SelectorResolver resolver =
         new SelectorResolver(
             servers,

@@ -44,7 +44,7 @@ public final class WorkloadRunCommand implements Callable<Integer> {
   @Override
   public Integer call() {
     checkOptions();
-    Workload workload = WorkloadParser.parseFile(options.workloadFile);
+    Workload workload = readWorkload();
     SystemUnderTest system = SystemUnderTest.createSystem(options.systemName);
     String runDirectory = System.getProperty(RUN_DIRECTORY_PROPERTY);
     if (runDirectory == null) {
@@ -53,6 +53,14 @@ public final class WorkloadRunCommand implements Callable<Integer> {
     }
     Sandbox.exitWithCaller();
     return new WorkloadRun(options, workload, system, Path.of(runDirectory)).execute() ? 0 : 1;
+  }
+
+  private Workload readWorkload() {
+    try {
+      return WorkloadParser.parseFile(options.workloadFile);
+    } catch (IOException e) {
+      throw new EnvironmentException("cannot read the workload file", e);
+    }
   }
 
   private void checkOptions() {

@@ -1,11 +1,14 @@
 // Delays and drops IPv4 packets in user space, for kernels without netem.
 //
-// Each source host has one TUN device and one thread. The thread reads a packet, holds it until
-// its deadline, and writes it back to the same device, from which the kernel forwards it. A packet
-// is never delivered early. The last byte of an address is the index of its host.
+// Usage: delay_line DEVICE THREAD_COUNT SPIN_NANOS
 //
-// Commands arrive on standard input, one per line. End of input ends the process.
-//   add INDEX DEVICE                          creates the TUN device for the source host INDEX
+// It creates the TUN device DEVICE with one queue per thread; the kernel keeps a connection on one
+// queue. A thread reads a packet, holds it until its deadline, and writes it back, after which the
+// kernel forwards it. A packet is never delivered early. A thread busy-polls from SPIN_NANOS before
+// a deadline until SPIN_NANOS after its last packet, and otherwise sleeps.
+//
+// Commands arrive on standard input, one per line. End of input ends the process. SOURCE and
+// DESTINATION are the last byte of an address.
 //   link SOURCE DESTINATION DELAY_NANOS LOSS  sets one direction; LOSS is a probability
 //   sync                                      prints the number of packets dropped by full queues
 #define _GNU_SOURCE
@@ -19,6 +22,7 @@
 #include <poll.h>
 #include <pthread.h>
 #include <stdatomic.h>
+#include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -31,10 +35,10 @@
 enum {
   MAX_HOST_COUNT = 256,
   MAX_FRAME_BYTES = sizeof(struct virtio_net_hdr) + 65536,
+  SOURCE_INDEX_OFFSET = sizeof(struct virtio_net_hdr) + 15,
   DESTINATION_INDEX_OFFSET = sizeof(struct virtio_net_hdr) + 19,
   MAX_QUEUED_PACKETS = 1 << 18,
   MAX_QUEUED_BYTES = 512 << 20,
-  MAX_READS_PER_POLL = 64,
   NANOS_PER_SECOND = 1000000000,
   THREAD_NICE_VALUE = -15,
 };
@@ -50,16 +54,17 @@ struct packet {
   unsigned char *frame;
 };
 
-struct source {
+struct queue {
   int tun_fd;
-  struct link links[MAX_HOST_COUNT];
   unsigned short random_state[3];
+  int64_t arrival_nanos;  // Of the last packet.
   size_t queued_bytes;
   size_t packet_count;
   struct packet heap[MAX_QUEUED_PACKETS];  // Binary min-heap ordered by deadline_nanos.
 };
 
-static struct source *sources[MAX_HOST_COUNT];
+static struct link links[MAX_HOST_COUNT][MAX_HOST_COUNT];
+static int64_t spin_nanos;
 static _Atomic uint64_t overflow_count;
 
 static int64_t get_time_nanos(void) {
@@ -68,23 +73,23 @@ static int64_t get_time_nanos(void) {
   return (int64_t)time.tv_sec * NANOS_PER_SECOND + time.tv_nsec;
 }
 
-static void push_packet(struct source *source, struct packet packet) {
-  size_t index = source->packet_count++;
-  while (index > 0 && source->heap[(index - 1) / 2].deadline_nanos > packet.deadline_nanos) {
-    source->heap[index] = source->heap[(index - 1) / 2];
+static void push_packet(struct queue *queue, struct packet packet) {
+  size_t index = queue->packet_count++;
+  while (index > 0 && queue->heap[(index - 1) / 2].deadline_nanos > packet.deadline_nanos) {
+    queue->heap[index] = queue->heap[(index - 1) / 2];
     index = (index - 1) / 2;
   }
-  source->heap[index] = packet;
-  source->queued_bytes += packet.length;
+  queue->heap[index] = packet;
+  queue->queued_bytes += packet.length;
 }
 
-static struct packet pop_packet(struct source *source) {
-  struct packet *heap = source->heap;
+static struct packet pop_packet(struct queue *queue) {
+  struct packet *heap = queue->heap;
   struct packet first = heap[0];
-  struct packet last = heap[--source->packet_count];
+  struct packet last = heap[--queue->packet_count];
   size_t index = 0;
-  for (size_t child = 1; child < source->packet_count; child = 2 * index + 1) {
-    if (child + 1 < source->packet_count &&
+  for (size_t child = 1; child < queue->packet_count; child = 2 * index + 1) {
+    if (child + 1 < queue->packet_count &&
         heap[child + 1].deadline_nanos < heap[child].deadline_nanos) {
       child++;
     }
@@ -93,92 +98,92 @@ static struct packet pop_packet(struct source *source) {
     index = child;
   }
   heap[index] = last;
-  source->queued_bytes -= first.length;
+  queue->queued_bytes -= first.length;
   return first;
 }
 
-static void read_packets(struct source *source) {
+// Returns whether the device had a packet.
+static bool read_packet(struct queue *queue) {
   unsigned char frame[MAX_FRAME_BYTES];
-  int64_t arrival_nanos = 0;
-  for (int read_count = 0; read_count < MAX_READS_PER_POLL; read_count++) {
-    ssize_t length = read(source->tun_fd, frame, sizeof frame);
-    if (length < 0 && errno == EAGAIN) return;
-    if (length < 0) err(1, "read from the TUN device failed");
-    if (length <= DESTINATION_INDEX_OFFSET) continue;
-    // Distinct arrival times keep the packets of one link in order in the heap.
-    int64_t now_nanos = get_time_nanos();
-    arrival_nanos = now_nanos > arrival_nanos ? now_nanos : arrival_nanos + 1;
-    struct link *link = &source->links[frame[DESTINATION_INDEX_OFFSET]];
-    if (erand48(source->random_state) < link->loss) continue;
-    if (source->packet_count == MAX_QUEUED_PACKETS || source->queued_bytes > MAX_QUEUED_BYTES) {
-      overflow_count++;
-      continue;
-    }
-    struct packet packet = {arrival_nanos + link->delay_nanos, length, malloc(length)};
-    if (!packet.frame) err(1, "malloc failed: length=%zd", length);
-    memcpy(packet.frame, frame, length);
-    push_packet(source, packet);
+  ssize_t length = read(queue->tun_fd, frame, sizeof frame);
+  if (length < 0 && errno == EAGAIN) return false;
+  if (length < 0) err(1, "read from the TUN device failed");
+  if (length <= DESTINATION_INDEX_OFFSET) return true;
+  // Distinct arrival times keep the packets of one link in order in the heap.
+  int64_t now_nanos = get_time_nanos();
+  queue->arrival_nanos = now_nanos > queue->arrival_nanos ? now_nanos : queue->arrival_nanos + 1;
+  struct link *link = &links[frame[SOURCE_INDEX_OFFSET]][frame[DESTINATION_INDEX_OFFSET]];
+  if (erand48(queue->random_state) < link->loss) return true;
+  if (queue->packet_count == MAX_QUEUED_PACKETS || queue->queued_bytes > MAX_QUEUED_BYTES) {
+    overflow_count++;
+    return true;
   }
+  struct packet packet = {queue->arrival_nanos + link->delay_nanos, length, malloc(length)};
+  if (!packet.frame) err(1, "malloc failed: length=%zd", length);
+  memcpy(packet.frame, frame, length);
+  push_packet(queue, packet);
+  return true;
 }
 
-// Returns the nanoseconds until the next deadline, or -1 if the queue is empty.
-static int64_t write_due_packets(struct source *source) {
-  while (source->packet_count > 0) {
-    int64_t remaining_nanos = source->heap[0].deadline_nanos - get_time_nanos();
-    if (remaining_nanos > 0) return remaining_nanos;
-    struct packet packet = pop_packet(source);
-    if (write(source->tun_fd, packet.frame, packet.length) < 0) overflow_count++;
-    free(packet.frame);
-  }
-  return -1;
+static void write_first_packet(struct queue *queue) {
+  struct packet packet = pop_packet(queue);
+  if (write(queue->tun_fd, packet.frame, packet.length) < 0) overflow_count++;
+  free(packet.frame);
 }
 
 static void *forward_packets(void *argument) {
-  struct source *source = argument;
+  struct queue *queue = argument;
   prctl(PR_SET_TIMERSLACK, 1);
   // A wire does not compete for CPU. In a user namespace this call fails, which only adds jitter.
   setpriority(PRIO_PROCESS, gettid(), THREAD_NICE_VALUE);
-  struct pollfd readable = {.fd = source->tun_fd, .events = POLLIN};
+  struct pollfd readable = {.fd = queue->tun_fd, .events = POLLIN};
   for (;;) {
-    int64_t timeout_nanos = write_due_packets(source);
-    struct timespec timeout = {timeout_nanos / NANOS_PER_SECOND, timeout_nanos % NANOS_PER_SECOND};
-    if (ppoll(&readable, 1, timeout_nanos < 0 ? NULL : &timeout, NULL) > 0) read_packets(source);
+    bool has_read = read_packet(queue);
+    int64_t now_nanos = get_time_nanos();
+    int64_t remaining_nanos =
+        queue->packet_count > 0 ? queue->heap[0].deadline_nanos - now_nanos : NANOS_PER_SECOND;
+    int64_t sleep_nanos = remaining_nanos - spin_nanos;
+    if (remaining_nanos <= 0) {
+      write_first_packet(queue);
+    } else if (!has_read && sleep_nanos > 0 && now_nanos - queue->arrival_nanos > spin_nanos) {
+      struct timespec timeout = {sleep_nanos / NANOS_PER_SECOND, sleep_nanos % NANOS_PER_SECOND};
+      ppoll(&readable, 1, &timeout, NULL);
+    }
   }
   return NULL;
 }
 
-static void add_source(unsigned char index, const char *device) {
-  struct source *source = calloc(1, sizeof *source);
-  if (!source) err(1, "calloc failed: index=%d", index);
-  source->random_state[2] = index;
-  source->tun_fd = open("/dev/net/tun", O_RDWR | O_NONBLOCK);
-  if (source->tun_fd < 0) err(1, "cannot open /dev/net/tun");
+static void start_queue(const char *device, int index) {
+  struct queue *queue = calloc(1, sizeof *queue);
+  if (!queue) err(1, "calloc failed: index=%d", index);
+  queue->random_state[2] = index + 1;
+  queue->tun_fd = open("/dev/net/tun", O_RDWR | O_NONBLOCK);
+  if (queue->tun_fd < 0) err(1, "cannot open /dev/net/tun");
   // The virtio header lets a packet pass without a computed checksum, as on loopback.
-  struct ifreq request = {.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR};
-  strcpy(request.ifr_name, device);
-  if (ioctl(source->tun_fd, TUNSETIFF, &request) < 0 ||
-      ioctl(source->tun_fd, TUNSETOFFLOAD, TUN_F_CSUM) < 0) {
+  struct ifreq request = {.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | IFF_MULTI_QUEUE};
+  snprintf(request.ifr_name, sizeof request.ifr_name, "%s", device);
+  if (ioctl(queue->tun_fd, TUNSETIFF, &request) < 0 ||
+      ioctl(queue->tun_fd, TUNSETOFFLOAD, TUN_F_CSUM) < 0) {
     err(1, "cannot create the TUN device %s", device);
   }
-  sources[index] = source;
   pthread_t thread;
-  errno = pthread_create(&thread, NULL, forward_packets, source);
+  errno = pthread_create(&thread, NULL, forward_packets, queue);
   if (errno != 0) err(1, "pthread_create failed: index=%d", index);
 }
 
-int main(void) {
+int main(int argument_count, char **arguments) {
+  if (argument_count != 4) errx(1, "usage: delay_line DEVICE THREAD_COUNT SPIN_NANOS");
+  spin_nanos = atoll(arguments[3]);
+  for (int index = 0; index < atoi(arguments[2]); index++) start_queue(arguments[1], index);
   char line[128];
   while (fgets(line, sizeof line, stdin)) {
     unsigned char source, destination;
-    char device[IFNAMSIZ];
     int64_t delay_nanos;
     double loss;
-    if (sscanf(line, "add %hhu %15s", &source, device) == 2) {
-      add_source(source, device);
-    } else if (sscanf(line, "link %hhu %hhu %" SCNd64 " %lf", &source, &destination, &delay_nanos,
-                      &loss) == 4 && sources[source]) {
-      sources[source]->links[destination].delay_nanos = delay_nanos;
-      sources[source]->links[destination].loss = loss;
+    if (sscanf(line, "link %hhu %hhu %" SCNd64 " %lf", &source, &destination, &delay_nanos,
+               &loss) == 4) {
+      links[source][destination].delay_nanos = delay_nanos;
+      links[source][destination].loss = loss;
     } else if (strcmp(line, "sync\n") == 0) {
       printf("%" PRIu64 "\n", overflow_count);
       fflush(stdout);
