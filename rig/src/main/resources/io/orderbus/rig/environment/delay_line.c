@@ -4,8 +4,8 @@
 //
 // It creates the TUN device DEVICE with one queue per thread; the kernel keeps a connection on one
 // queue. A thread reads a packet, holds it until its deadline, and writes it back, after which the
-// kernel forwards it. A packet is never delivered early. A thread busy-polls from SPIN_NANOS before
-// a deadline until SPIN_NANOS after its last packet, and otherwise sleeps.
+// kernel forwards it. A packet is never delivered early. A thread busy-polls for the last
+// SPIN_NANOS before a deadline, and otherwise sleeps.
 //
 // Commands arrive on standard input, one per line. End of input ends the process. SOURCE and
 // DESTINATION are the last byte of an address.
@@ -145,7 +145,7 @@ static void *forward_packets(void *argument) {
     int64_t sleep_nanos = remaining_nanos - spin_nanos;
     if (remaining_nanos <= 0) {
       write_first_packet(queue);
-    } else if (!has_read && sleep_nanos > 0 && now_nanos - queue->arrival_nanos > spin_nanos) {
+    } else if (!has_read && sleep_nanos > 0) {
       struct timespec timeout = {sleep_nanos / NANOS_PER_SECOND, sleep_nanos % NANOS_PER_SECOND};
       ppoll(&readable, 1, &timeout, NULL);
     }
