@@ -1,0 +1,183 @@
+package io.orderbus.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.Producer;
+import io.orderbus.systemtests.Launcher.Execution;
+import io.orderbus.systemtests.Launcher.Result;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestInfo;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The commands that use a cluster. Each test has its own stream in one shared cluster. */
+class StreamCommandsIT {
+  @TempDir static Path directory;
+  private static LocalCluster cluster;
+  private static OrderbusClient client;
+
+  private String stream;
+
+  @BeforeAll
+  static void startCluster() throws IOException {
+    cluster = LocalCluster.start(directory);
+    client = cluster.createClientBuilder().build();
+  }
+
+  @AfterAll
+  static void stopCluster() throws IOException {
+    client.close();
+    cluster.close();
+  }
+
+  @BeforeEach
+  void createStream(TestInfo test) {
+    stream = test.getTestMethod().orElseThrow().getName();
+    client.getAdmin().createStream(stream);
+  }
+
+  @Test
+  void createsListsAndDescribesStreams() throws IOException {
+    cluster.runCommand("stream", "create", "orders").assertSuccess();
+    Result duplicate = cluster.runCommand("stream", "create", "orders");
+    assertThat(duplicate.exitCode()).isEqualTo(3);
+    assertThat(duplicate.stderr()).contains("already exists");
+
+    String bootstrap = Files.readString(directory.resolve("bootstrap")).strip();
+    assertThat(Launcher.runCommand("stream", "list", "--bootstrap", bootstrap).stdout())
+        .startsWith("NAME ")
+        .containsPattern("(?m)^orders +[0-9]+ ");
+    assertThat(cluster.runCommand("stream", "describe", "orders", "--json").stdout())
+        .contains("\"name\":\"orders\"", "\"state\":\"open\"", "\"end_offset\":0");
+  }
+
+  @Test
+  void namesAnUnknownStream() {
+    for (String command :
+        new String[] {"stream describe absent", "consume absent", "produce absent --producer p"}) {
+      Result result = cluster.runCommand(command.split(" "));
+      assertThat(result.exitCode()).as(command).isEqualTo(3);
+      assertThat(result.stderr()).contains("absent", "does not exist").hasLineCount(1);
+    }
+  }
+
+  @Test
+  void preservesTheBytesOfEachLine() throws IOException {
+    String largestRecord = "x".repeat(Producer.MAX_RECORD_BYTES);
+    produceLines("first\r\n\n\377\0 a\rb\n" + largestRecord + "\r\nlast").assertSuccess();
+
+    assertThat(cluster.runCommand("consume", stream).stdout())
+        .isEqualTo("first\n\n\377\0 a\rb\n" + largestRecord + "\nlast\n");
+    assertThat(cluster.runCommand("consume", stream, "--from=2", "--count=1", "--json").stdout())
+        .matches("\\{\"offset\":2,\"timestamp_us\":[0-9]+,\"payload_base64\":\"/wAgYQ1i\"}\n");
+  }
+
+  @Test
+  void transfersALargeInputInOrder() throws IOException {
+    String input =
+        IntStream.range(0, 500_000)
+            .mapToObj(i -> "order " + i + "\n")
+            .collect(Collectors.joining());
+    assertThat(produceLines(input).assertSuccess().stderr()).contains("lines 1 to 500000");
+
+    String output = cluster.runCommand("consume", stream, "--from=0", "--count=500000").stdout();
+    assertThat(output.equals(input)).as("output equals input").isTrue();
+  }
+
+  @Test
+  void commitsOnlyTheLinesBeforeAnOversizedOne() throws IOException {
+    Result result = produceLines("a\nb\n" + "x".repeat(Producer.MAX_RECORD_BYTES + 1) + "\nc\n");
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).contains("line 3 exceeds", "committed: lines 1 to 2");
+    assertThat(cluster.runCommand("consume", stream).stdout()).isEqualTo("a\nb\n");
+  }
+
+  @Test
+  void waitsForRecordsUpToTheIdleTimeout() throws IOException {
+    Execution consumer = cluster.startCommand("consume", stream, "--count=2");
+    produceLines("a\nb\nc\n").assertSuccess();
+    assertThat(consumer.waitForResult().assertSuccess().stdout()).isEqualTo("a\nb\n");
+
+    Result idle =
+        cluster.runCommand("consume", stream, "--from=3", "--follow", "--idle-timeout=1s");
+    assertThat(idle.exitCode()).isEqualTo(5);
+    assertThat(idle.stderr()).contains("offset 3");
+  }
+
+  @Test
+  void reportsTheFirstLineRejectedAfterFencing() throws IOException {
+    Execution fenced = startProducerWithOneCommittedLine("--timeout=10s");
+    produceLines("successor\n").assertSuccess();
+    fenced.writeInput("late\n");
+
+    Result result = fenced.waitForResult();
+    assertThat(result.exitCode()).isEqualTo(3);
+    assertThat(result.stderr()).contains("line 2 was rejected: FENCED", "lines 1 to 1");
+    assertThat(cluster.runCommand("consume", stream).stdout()).isEqualTo("first\nsuccessor\n");
+  }
+
+  @Test
+  void reportsOutcomesThatMatchTheLogAfterLosingTheQuorum() throws IOException {
+    Execution producer = startProducerWithOneCommittedLine("--timeout=5s");
+    Result result;
+    cluster.pauseNodes("storage-a", "storage-b");
+    try {
+      producer.writeInput("second\n");
+      result = producer.waitForResult();
+    } finally {
+      cluster.resumeNodes("storage-a", "storage-b");
+    }
+    cluster.restartStoppedNodes();
+
+    assertThat(result.stderr()).contains("committed: lines 1 to 1");
+    Matcher query =
+        Pattern.compile("unknown: lines 2 to 2; query: ./orderbus (.*)").matcher(result.stderr());
+    // The line is rejected outright if the client learned of the fault before it was read.
+    boolean isUnknown = query.find();
+    assertThat(result.exitCode()).as(result.stderr()).isEqualTo(isUnknown ? 4 : 3);
+    int outcomeExitCode = isUnknown ? Launcher.runCommand(query.group(1).split(" ")).exitCode() : 3;
+    assertThat(outcomeExitCode).isIn(0, 3);
+    assertThat(cluster.runCommand("consume", stream).stdout())
+        .isEqualTo(outcomeExitCode == 0 ? "first\nsecond\n" : "first\n");
+  }
+
+  @Test
+  void reportsCommittedAndRejectedOutcomes() {
+    String epochOption;
+    try (Producer producer = client.openProducer(stream, "p")) {
+      producer.appendRecordAsync(new byte[1]).join();
+      epochOption = "--epoch=" + producer.getInitialPosition().producerEpoch();
+    }
+
+    assertThat(cluster.runCommand("outcome", stream, "--producer=p", epochOption, "--sequence=1"))
+        .isEqualTo(new Result(0, "committed at offset 0\n", ""));
+    assertThat(cluster.runCommand("outcome", stream, "--producer=p", epochOption, "--sequence=2"))
+        .isEqualTo(new Result(3, "rejected\n", ""));
+  }
+
+  private Result produceLines(String input) throws IOException {
+    Execution producer = cluster.startCommand("produce", stream, "--producer=p");
+    producer.writeInput(input);
+    return producer.waitForResult();
+  }
+
+  private Execution startProducerWithOneCommittedLine(String timeoutOption) throws IOException {
+    Execution producer = cluster.startCommand("produce", stream, "--producer=p", timeoutOption);
+    producer.writeInput("first\n");
+    await().atMost(Duration.ofSeconds(60)).until(() -> client.getEndOffset(stream) == 1);
+    return producer;
+  }
+}
