@@ -2,7 +2,7 @@ package io.orderbus.broker.owner;
 
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
-import io.orderbus.broker.target.Target;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.SegmentStatus;

@@ -4,7 +4,7 @@ import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
-import io.orderbus.broker.target.Target;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -49,7 +49,10 @@ final class ChainWriter {
   private @Nullable SegmentWriter next;
   private Phase phase = Phase.COPYING;
 
-  /** The log's last index when the roll started. */
+  /**
+   * The log's last index when the roll started. Safety requires the new segment to reach it before
+   * it is proposed: an earlier owner may have acknowledged entries above this one's commit index.
+   */
   private long copyEndIndex;
 
   private long rollStartNanos;

@@ -3,7 +3,7 @@ package io.orderbus.broker.owner;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
-import io.orderbus.broker.target.Target;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;

@@ -3,7 +3,7 @@ package io.orderbus.broker.owner;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
-import io.orderbus.broker.target.Target;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;

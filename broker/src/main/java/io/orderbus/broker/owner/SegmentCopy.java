@@ -2,7 +2,7 @@ package io.orderbus.broker.owner;
 
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.broker.target.Target;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;

@@ -2,7 +2,7 @@ package io.orderbus.broker.owner;
 
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.broker.target.Target;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;

@@ -1,7 +1,7 @@
 package io.orderbus.broker.read;
 
 import io.netty.buffer.ByteBuf;
-import io.orderbus.broker.target.Target;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;

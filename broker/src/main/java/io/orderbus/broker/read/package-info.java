@@ -1,6 +1,6 @@
 /**
  * Reads and searches of a stream's committed log, across the tail cache, the storage targets and
- * the object store. Runs on the event loop. Depends on {@code log}, {@code target} and {@code
+ * the object store. Runs on the event loop. Depends on {@code log}, {@code targets} and {@code
  * archive}.
  */
 @NullMarked

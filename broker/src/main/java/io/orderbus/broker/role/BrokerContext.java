@@ -3,7 +3,7 @@ package io.orderbus.broker.role;
 import io.orderbus.broker.archive.Archive;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.read.BackgroundQueue;
-import io.orderbus.broker.target.TargetPool;
+import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.metadata.ClusterMetadata;

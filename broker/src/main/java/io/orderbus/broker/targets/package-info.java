@@ -3,6 +3,6 @@
  * event loop. Depends on no other broker package.
  */
 @NullMarked
-package io.orderbus.broker.target;
+package io.orderbus.broker.targets;
 
 import org.jspecify.annotations.NullMarked;

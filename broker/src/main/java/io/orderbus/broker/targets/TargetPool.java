@@ -1,4 +1,4 @@
-package io.orderbus.broker.target;
+package io.orderbus.broker.targets;
 
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;

@@ -1,4 +1,4 @@
-package io.orderbus.broker.target;
+package io.orderbus.broker.targets;
 
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.ProbeTarget;

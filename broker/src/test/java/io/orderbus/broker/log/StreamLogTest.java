@@ -1,0 +1,89 @@
+package io.orderbus.broker.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.Result.ProducerInfo;
+import org.junit.jupiter.api.Test;
+
+class StreamLogTest {
+  private final TailCache cache = new TailCache(10_000);
+  private final TestLog source = new TestLog(cache);
+  private final StreamLog log = source.log;
+  private final long epoch = source.openProducer("gateway");
+
+  @Test
+  void appliesOnlyCommittedEntries() {
+    source.appendBatch(epoch, 1, 2);
+    source.appendBatch(epoch, 3, 5);
+    log.commit(log.getLastIndex() - 1);
+    log.discardUncommitted();
+
+    assertThat(source.committedBatchOffsets).containsExactly(0L);
+    assertThat(log.getProducers().findOpen(epoch).getLastSequence()).isEqualTo(2);
+    assertThat(log.getEndOffset()).isEqualTo(2);
+    assertThat(cache.getUncommittedBytes()).isZero();
+  }
+
+  @Test
+  void continuesSequenceAndCursorInNewEpoch() {
+    source.appendBatch(epoch, 1, 2);
+    source.appendBatch(epoch, 3, 5);
+    source.commitAll();
+
+    long newEpoch = source.openProducer("gateway");
+
+    assertThat(log.getProducers().findOpen(epoch)).isNull();
+    assertThat(log.getProducers().findOpen(newEpoch).toInfo())
+        .isEqualTo(new ProducerInfo(newEpoch, true, 7, true, 3));
+  }
+
+  @Test
+  void terminatesOnCommittedSequenceGap() {
+    source.appendBatch(epoch, 2, 1);
+
+    assertThatThrownBy(source::commitAll).isInstanceOf(InvariantViolationError.class);
+  }
+
+  @Test
+  void restoresProducerTableFromCheckpoint() {
+    source.appendBatch(epoch, 1, 4);
+    source.commitAll();
+    TestLog copy = new TestLog(cache);
+
+    copy.log.installCheckpoint(log.createCheckpoint());
+    copy.appendBatch(epoch, 5, 1);
+    copy.commitAll();
+
+    assertThat(copy.committedBatchOffsets).containsExactly(4L);
+    assertThat(copy.log.findEntry(LogPosition.atOffset(3))).isNull();
+    assertThat(copy.log.findEntry(LogPosition.atOffset(4)).getIndex()).isEqualTo(3);
+  }
+
+  @Test
+  void evictsFromLargestLogAndKeepsUncommittedEntries() {
+    TestLog quiet = new TestLog(cache);
+    quiet.openProducer("quiet");
+    for (int sequence = 1; sequence <= 1000; sequence++) {
+      source.appendBatch(epoch, sequence, 1);
+    }
+
+    log.commit(500);
+
+    assertThat(log.findEntry(400)).isNull();
+    assertThat(log.findEntry(500)).isNotNull();
+    assertThat(log.findEntry(1001)).isNotNull();
+    assertThat(quiet.log.findEntry(1)).isNotNull();
+  }
+
+  @Test
+  void releasesAllBuffersOnClose() {
+    source.appendBatch(epoch, 1, 1);
+
+    log.close();
+
+    assertThat(source.allocator.metric().usedHeapMemory()).isZero();
+  }
+}
