@@ -120,6 +120,22 @@ class ProducerRecoveryTest extends SimulatedClientTestBase {
   }
 
   @Test
+  void haltsProducerWithoutCursorOnRequest() {
+    Producer producer = openProducer();
+    producer.enableHalting();
+    transmitIntoOutage(() -> appendRecords(producer, 0, 1));
+    runForMillis(1500);
+    stream.releaseBatches(0);
+    resumeBrokers();
+    runForMillis(200);
+    appendRecords(producer, 1, 2);
+    runForMillis(10);
+
+    assertThat(listener.results)
+        .containsExactly("0 unknown", "0 rejected EPOCH_ENDED", "1 rejected EARLIER_WRITE_FAILED");
+  }
+
+  @Test
   void reopensAfterOutcomeQueryEndsItsEpoch() {
     Producer producer = openProducer();
     stream.holdBatches();

@@ -29,7 +29,7 @@ final class ProducerGate {
   private final AtomicReference<@Nullable ProducerPosition> resumePosition =
       new AtomicReference<>();
   private volatile Producer.State state = Producer.State.OPEN;
-  private volatile boolean usesCursor;
+  private volatile boolean haltingEnabled;
 
   // Confined to the event loop.
   private int minValidGeneration;
@@ -58,14 +58,14 @@ final class ProducerGate {
 
   /** Returns the generation for a new write. */
   int getGeneration(boolean hasCursor) {
-    if (hasCursor && !usesCursor) {
-      usesCursor = true;
+    if (hasCursor && !haltingEnabled) {
+      haltingEnabled = true;
     }
     return generation.get();
   }
 
   void enableHalting() {
-    usesCursor = true;
+    haltingEnabled = true;
   }
 
   Optional<ProducerPosition> tryResume() {
@@ -106,10 +106,11 @@ final class ProducerGate {
 
   /** Invalidates every write that was appended before this call. */
   void invalidateWrites() {
-    // The increment precedes the read of usesCursor, so no write with a cursor can be invalidated
+    // The increment precedes the read of haltingEnabled, so no write with a cursor can be
+    // invalidated
     // without a halt.
     minValidGeneration = generation.incrementAndGet();
-    if (usesCursor) {
+    if (haltingEnabled) {
       minValidGeneration++;
       resumeOfferPending = true;
     }
