@@ -86,7 +86,9 @@ final class RaftScheduler implements RaftNodeExecutor {
     store.runWhenSynced(
         () -> {
           long syncNanos = eventLoop.getTimeNanos() - electionStartNanos;
-          eventLoop.schedule(timeoutNanos + 2 * syncNanos, task);
+          // After a split vote, one candidate must retry at least one sync before the other.
+          double syncCount = eventLoop.getRandom().nextDouble(2, 8);
+          eventLoop.schedule(timeoutNanos + (long) (syncCount * syncNanos), task);
         });
   }
 

@@ -129,7 +129,8 @@ public final class OwnershipPlanner {
         ownerIsCandidate
             ? outage.getGracePeriodNanos(CANDIDATE_GRACE_PERIOD * failureTimeoutNanos)
             : NON_CANDIDATE_GRACE_PERIOD * failureTimeoutNanos;
-    if (outage.advanceTimer(stream.epoch(), nowNanos) >= gracePeriodNanos) {
+    // The clock advances in ticks, so at equality up to one tick of the period is still left.
+    if (outage.advanceTimer(stream.epoch(), nowNanos) > gracePeriodNanos) {
       outage.recordFailure(owner.getNodeId());
       stability.recordFailure(owner.getNodeId());
       replaceOwner(round, stream, candidates, owner.getNodeId() + " cannot commit");
