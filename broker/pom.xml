@@ -27,6 +27,11 @@
       <artifactId>apache5-client</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-transport</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
       <groupId>com.code-intelligence</groupId>
       <artifactId>jazzer-junit</artifactId>
       <scope>test</scope>

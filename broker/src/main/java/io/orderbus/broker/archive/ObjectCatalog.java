@@ -1,7 +1,9 @@
 package io.orderbus.broker.archive;
 
 import io.orderbus.protocol.log.LogPosition;
-import java.util.HashSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
@@ -23,8 +25,8 @@ final class ObjectCatalog {
   private final ObjectStore store;
   private final NavigableMap<String, Listed> objectsByKey = new TreeMap<>();
 
-  /** The last key of each truncated page that has not been continued. */
-  private final Set<String> pageEndKeys = new HashSet<>();
+  /** The last key of each truncated page that has not been continued, by its middle key. */
+  private final Map<String, String> pageEndKeys = new HashMap<>();
 
   ObjectCatalog(String clusterId, ObjectStore store) {
     this.clusterId = clusterId;
@@ -65,11 +67,11 @@ final class ObjectCatalog {
         onFailure);
   }
 
-  /** Loads the next page if {@code object} ended a truncated one. Makes one attempt. */
+  /** Loads the next page if {@code object} is the middle of a truncated one. Makes one attempt. */
   void prefetchPageAfter(Listed object) {
-    String key = object.summary().key();
-    if (pageEndKeys.remove(key)) {
-      loadPage(object.key().streamId(), key, _ -> {}, _ -> {});
+    String pageEndKey = pageEndKeys.remove(object.summary().key());
+    if (pageEndKey != null) {
+      loadPage(object.key().streamId(), pageEndKey, _ -> {}, _ -> {});
     }
   }
 
@@ -91,7 +93,8 @@ final class ObjectCatalog {
       }
     }
     if (page.isTruncated()) {
-      pageEndKeys.add(page.objects().getLast().key());
+      List<ObjectStore.Summary> objects = page.objects();
+      pageEndKeys.put(objects.get(objects.size() / 2).key(), objects.getLast().key());
     }
   }
 }

@@ -1,0 +1,57 @@
+package io.orderbus.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class MainTest {
+  @Test
+  void everyHelpHasAnExampleThatParses() {
+    checkExample(Main.createCommandLine());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          local                                        | Missing required subcommand
+          strem list                                   | Did you mean: orderbus stream
+          produce orders --local DIR                   | --producer
+          stream list --local DIR                      | holds no local cluster
+          local stop --directory DIR                   | holds no local cluster
+          stream list --local DIR --bootstrap a:1      | not both
+          stream list --bootstrap localhost            | must be HOST:PORT
+          stream list --local DIR --timeout 5          | with the unit ms, s, m or h
+          consume orders --local DIR --count -1        | must not be negative
+          outcome a --producer p --epoch 0 --sequence 1 | must be positive
+          broker --config DIR/absent.yaml              | absent.yaml: file does not exist
+          storage --config DIR                         | Is a directory
+          """)
+  void explainsInvalidInput(String arguments, String expectedMessage, @TempDir Path directory) {
+    StringWriter errors = new StringWriter();
+    int exitCode =
+        Main.createCommandLine()
+            .setErr(new PrintWriter(errors, true))
+            .execute(arguments.replace("DIR", directory.toString()).split(" "));
+
+    assertThat(errors.toString()).contains(expectedMessage).doesNotContain("\tat ");
+    assertThat(exitCode).isEqualTo(2);
+  }
+
+  private static void checkExample(CommandLine command) {
+    String help = command.getUsageMessage().replace("\\\n", "");
+    assertThat(help).contains("Example:");
+    String example = help.split("Example:")[1].split("\\./orderbus ")[1].lines().findFirst().get();
+    assertThat("orderbus " + example).startsWith(command.getCommandSpec().qualifiedName());
+    Main.createCommandLine().parseArgs(example.split(" +"));
+    command.getSubcommands().values().forEach(MainTest::checkExample);
+  }
+}

@@ -1,0 +1,141 @@
+package io.orderbus.cli.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.cli.client.LinePublisher.Report;
+import io.orderbus.cli.client.LinePublisher.UnknownLines;
+import io.orderbus.client.AppendResult;
+import io.orderbus.client.AppendResult.Committed;
+import io.orderbus.client.AppendResult.Outcome;
+import io.orderbus.client.AppendResult.Rejected;
+import io.orderbus.client.AppendResult.Unknown;
+import io.orderbus.client.AppendStatus;
+import io.orderbus.client.Producer;
+import io.orderbus.client.ProducerPosition;
+import io.orderbus.client.RecordBatch;
+import io.orderbus.client.RejectReason;
+import io.orderbus.client.WriteId;
+import java.io.ByteArrayInputStream;
+import java.io.SequenceInputStream;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Each test publishes three batches of two lines. */
+class LinePublisherTest {
+  private static final Rejected BEHIND_FAILURE = new Rejected(RejectReason.EARLIER_WRITE_FAILED);
+
+  @Test
+  void reportsTheFirstRejectedLine() {
+    assertThat(
+            publishBatches(new Committed(10), new Rejected(RejectReason.NO_SPACE), BEHIND_FAILURE))
+        .isEqualTo(new Report(2, 10L, 11L, List.of(), "line 3 was rejected: NO_SPACE", 3));
+  }
+
+  @Test
+  void reportsTheIdsOfUnknownBatches() {
+    Report report = publishBatches(new Committed(10), createUnknown(3, null), BEHIND_FAILURE);
+
+    assertThat(report.committedLines()).isEqualTo(2);
+    assertThat(report.unknown()).containsExactly(new UnknownLines(3, 4, 9, 3));
+    assertThat(report.exitCode()).isEqualTo(4);
+  }
+
+  @Test
+  void usesOutcomesThatResolvedBeforeTheClose() {
+    Unknown rejected = createUnknown(3, new Rejected(RejectReason.EPOCH_ENDED));
+    assertThat(publishBatches(createUnknown(1, new Committed(10)), rejected, BEHIND_FAILURE))
+        .isEqualTo(new Report(2, 10L, 11L, List.of(), "line 3 was rejected: EPOCH_ENDED", 3));
+
+    assertThat(
+            publishBatches(
+                new Committed(10), new Committed(20), createUnknown(5, new Committed(30))))
+        .isEqualTo(new Report(6, 10L, 31L, List.of(), null, 0));
+  }
+
+  private static Unknown createUnknown(long sequence, Outcome outcome) {
+    return new Unknown(
+        new WriteId("orders", "p", 9, sequence),
+        outcome == null ? new CompletableFuture<>() : CompletableFuture.completedFuture(outcome));
+  }
+
+  private static Report publishBatches(AppendResult... results) {
+    List<ByteArrayInputStream> reads =
+        Stream.of(results)
+            .map(_ -> new ByteArrayInputStream("a\nb\n".getBytes(StandardCharsets.US_ASCII)))
+            .toList();
+    return new LinePublisher(new ScriptedProducer(List.of(results)))
+        .publishLines(new LineReader(new SequenceInputStream(Collections.enumeration(reads)), 100));
+  }
+
+  /** Gives its results only when it is closed, so a publisher that does not pipeline hangs. */
+  private static final class ScriptedProducer implements Producer {
+    private final List<AppendResult> results;
+    private final List<CompletableFuture<AppendResult>> futures = new ArrayList<>();
+    private boolean isHaltingEnabled;
+
+    ScriptedProducer(List<AppendResult> results) {
+      this.results = results;
+    }
+
+    @Override
+    public void enableHalting() {
+      isHaltingEnabled = true;
+    }
+
+    @Override
+    public CompletableFuture<AppendResult> appendBatchAsync(RecordBatch batch) {
+      assertThat(isHaltingEnabled).isTrue();
+      futures.add(new CompletableFuture<>());
+      return futures.getLast();
+    }
+
+    @Override
+    public void close() {
+      for (int i = 0; i < results.size(); i++) {
+        futures.get(i).complete(results.get(i));
+      }
+    }
+
+    @Override
+    public ProducerPosition getInitialPosition() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public State getState() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public AppendStatus tryAppendRecord(ByteBuffer payload, long correlationId) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public AppendStatus tryAppendBatch(RecordBatch batch, long correlationId) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<AppendResult> appendRecordAsync(ByteBuffer payload) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Optional<ProducerPosition> tryResume() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public CompletableFuture<Void> closeAsync() {
+      throw new UnsupportedOperationException();
+    }
+  }
+}
