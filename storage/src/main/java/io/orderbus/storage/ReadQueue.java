@@ -19,12 +19,15 @@ import io.orderbus.storage.index.SegmentIndex;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
 
 /**
- * Serves reads one at a time on a thread of its own. A read waits while its connection has a
+ * Serves reads in order of arrival on a few threads. A read waits while its connection has a
  * backlog, so that responses cannot pile up in front of sync notices.
  */
 final class ReadQueue implements AutoCloseable {
@@ -38,21 +41,30 @@ final class ReadQueue implements AutoCloseable {
     }
   }
 
+  /** A thread and its buffers, which serve one read at a time. */
+  private record Worker(IoThread thread, FileWindow window, ByteBuf entries) {}
+
   private static final int MAX_PENDING_READS = 4096;
 
-  private final IoThread thread;
-  private final FileWindow window;
+  private final List<Worker> workers = new ArrayList<>();
+  private final Deque<Worker> idleWorkers = new ArrayDeque<>();
   private final SegmentIndex index;
   private final Runnable onFileUnused;
   private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
-  private final ByteBuf entries = Unpooled.buffer();
-  private boolean reading;
 
   /** {@code onFileUnused} runs when a read ends whose file was trimmed meanwhile. */
   ReadQueue(
-      String name, Disk disk, EventLoop eventLoop, SegmentIndex index, Runnable onFileUnused) {
-    this.thread = disk.startThread(name, eventLoop);
-    this.window = new FileWindow(disk);
+      String name,
+      int threadCount,
+      Disk disk,
+      EventLoop eventLoop,
+      SegmentIndex index,
+      Runnable onFileUnused) {
+    for (int number = 1; number <= threadCount; number++) {
+      IoThread thread = disk.startThread(name + "-" + number, eventLoop);
+      workers.add(new Worker(thread, new FileWindow(disk), Unpooled.buffer()));
+    }
+    idleWorkers.addAll(workers);
     this.index = index;
     this.onFileUnused = onFileUnused;
   }
@@ -63,7 +75,7 @@ final class ReadQueue implements AutoCloseable {
       read.respond(Failure.createUnavailable(MAX_PENDING_READS + " reads are already queued"));
     } else {
       pendingReads.add(read);
-      startNextRead();
+      startReads();
     }
   }
 
@@ -71,8 +83,9 @@ final class ReadQueue implements AutoCloseable {
     pendingReads.removeIf(read -> read.connection().equals(connection));
   }
 
-  void startNextRead() {
-    for (Iterator<PendingRead> reads = pendingReads.iterator(); !reading && reads.hasNext(); ) {
+  void startReads() {
+    for (Iterator<PendingRead> reads = pendingReads.iterator();
+        !idleWorkers.isEmpty() && reads.hasNext(); ) {
       PendingRead read = reads.next();
       if (read.connection().isWritable()) {
         reads.remove();
@@ -84,7 +97,7 @@ final class ReadQueue implements AutoCloseable {
 
   @Override
   public void close() {
-    thread.close();
+    workers.forEach(worker -> worker.thread().close());
   }
 
   private Optional<Extent> findExtent(ReadEntries request) {
@@ -93,39 +106,45 @@ final class ReadQueue implements AutoCloseable {
   }
 
   private void startRead(PendingRead read, Extent extent) {
-    reading = true;
+    Worker worker = idleWorkers.pop();
+    ByteBuf entries = worker.entries();
     DataFile file = extent.getFile();
     file.pin();
     FileAccess access = file.getReadAccess();
     EntrySource source = extent.createSource();
     EntryCollector collector = new EntryCollector(read.request(), entries.clear());
-    thread.execute(
-        () -> {
-          try (FileWindow.Reader reader = window.openReader(access)) {
-            source.readEntries(reader, read.request().position(), collector);
-          }
-        },
-        () -> {
-          collector.getCorruption().ifPresent(e -> index.reportCorruption(extent.getSegment(), e));
-          if (entries.isReadable()) {
-            read.respond(new EntriesRead(entries));
-          } else {
-            read.respondNotFound();
-          }
-          finishRead(file);
-        },
-        e -> {
-          read.respond(Failure.createUnavailable("cannot read %s: %s".formatted(access.path(), e)));
-          finishRead(file);
-        });
+    worker
+        .thread()
+        .execute(
+            () -> {
+              try (FileWindow.Reader reader = worker.window().openReader(access)) {
+                source.readEntries(reader, read.request().position(), collector);
+              }
+            },
+            () -> {
+              collector
+                  .getCorruption()
+                  .ifPresent(e -> index.reportCorruption(extent.getSegment(), e));
+              if (entries.isReadable()) {
+                read.respond(new EntriesRead(entries));
+              } else {
+                read.respondNotFound();
+              }
+              finishRead(worker, file);
+            },
+            e -> {
+              read.respond(
+                  Failure.createUnavailable("cannot read %s: %s".formatted(access.path(), e)));
+              finishRead(worker, file);
+            });
   }
 
-  private void finishRead(DataFile file) {
-    reading = false;
+  private void finishRead(Worker worker, DataFile file) {
+    idleWorkers.push(worker);
     file.unpin();
     if (!file.hasExtents()) {
       onFileUnused.run();
     }
-    startNextRead();
+    startReads();
   }
 }

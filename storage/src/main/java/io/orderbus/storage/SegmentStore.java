@@ -25,6 +25,8 @@ import org.slf4j.LoggerFactory;
 /** Opens, recovers and connects the parts that hold a target's entries. */
 final class SegmentStore implements Closeable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentStore.class);
+  private static final int URGENT_READ_THREADS = 4;
+  private static final int BACKGROUND_READ_THREADS = 2;
 
   /** In the order in which they are closed. */
   private final Deque<AutoCloseable> resources;
@@ -68,9 +70,18 @@ final class SegmentStore implements Closeable {
     SpillBudget budget = new SpillBudget(config.spillLimitBytes(), geometry);
     register(new Spiller(disk, eventLoop, catalog, index, pool, spill, budget));
     urgentReads =
-        register(new ReadQueue("read-urgent", disk, eventLoop, index, this::reclaimFiles));
+        register(
+            new ReadQueue(
+                "read-urgent", URGENT_READ_THREADS, disk, eventLoop, index, this::reclaimFiles));
     backgroundReads =
-        register(new ReadQueue("read-background", disk, eventLoop, index, this::reclaimFiles));
+        register(
+            new ReadQueue(
+                "read-background",
+                BACKGROUND_READ_THREADS,
+                disk,
+                eventLoop,
+                index,
+                this::reclaimFiles));
     reclaimFiles();
     LOG.info(
         "Opened {} in {} ms: run={}, spillFileCount={}",

@@ -32,6 +32,7 @@ final class TargetService implements ConnectionHandler {
 
   private final SegmentStore store;
   private final long bootId;
+  private boolean hadSpace = true;
 
   TargetService(SegmentStore store, long bootId) {
     this.store = store;
@@ -74,8 +75,8 @@ final class TargetService implements ConnectionHandler {
 
   @Override
   public void handleWritable(Connection connection) {
-    store.getReadQueue(true).startNextRead();
-    store.getReadQueue(false).startNextRead();
+    store.getReadQueue(true).startReads();
+    store.getReadQueue(false).startReads();
   }
 
   @Override
@@ -149,7 +150,14 @@ final class TargetService implements ConnectionHandler {
   }
 
   private Result getTargetStatus() {
-    return new TargetStatus(store.getDiskId(), bootId, store.hasSpace());
+    boolean hasSpace = store.hasSpace();
+    if (hadSpace && !hasSpace) {
+      LOG.warn("Only the WAL's reserve is free: spill is full, failing or too slow");
+    } else if (hasSpace && !hadSpace) {
+      LOG.info("The WAL has space again");
+    }
+    hadSpace = hasSpace;
+    return new TargetStatus(store.getDiskId(), bootId, hasSpace);
   }
 
   private Result getSegmentStatus(StoredStream stream, long segmentId) {

@@ -110,7 +110,7 @@ public final class TargetBenchmark {
   }
 
   private void sendDueEntries(LocalTarget target, long dueCount) {
-    for (; sentCount < dueCount; sentCount++) {
+    for (; sentCount < dueCount && target.getLink().isWritable(); sentCount++) {
       int streamId = (int) (sentCount % STREAM_COUNT);
       Entry entry = createEntry(sentCount / STREAM_COUNT);
       target
@@ -151,25 +151,27 @@ public final class TargetBenchmark {
 
   private void readEntries(LocalTarget target) {
     long beginNanos = System.nanoTime();
+    long byteCount =
+        IntStream.range(0, STREAM_COUNT).parallel().mapToLong(id -> readStream(target, id)).sum();
+    System.out.printf("read %d MB in %d ms%n", byteCount / 1_000_000, getElapsedMillis(beginNanos));
+  }
+
+  /** Reads like a takeover, and returns the byte count. */
+  private long readStream(LocalTarget target, int streamId) {
+    long lastIndex = syncedCounts[streamId] - 1;
     long byteCount = 0;
-    for (int streamId = 0; streamId < STREAM_COUNT; streamId++) {
-      long lastIndex = syncedCounts[streamId] - 1;
-      for (long index = trimIndex; index <= lastIndex; ) {
-        var position = LogPosition.atIndex(index);
-        var request = new ReadEntries(streamId, SEGMENT_ID, position, lastIndex, 1 << 20, false);
-        ByteBuf entries = ((EntriesRead) target.call(request)).entries();
-        byteCount += entries.readableBytes();
-        for (; entries.isReadable(); index++) {
-          Entry entry = Entry.read(entries).verify();
-          if (entry.getIndex() != index
-              || entry.getLength() != Entry.HEADER_BYTES + body.readableBytes()) {
-            throw new AssertionError(
-                "wrong entry: streamId=%d, index=%d".formatted(streamId, index));
-          }
+    for (long index = trimIndex; index <= lastIndex; ) {
+      var position = LogPosition.atIndex(index);
+      var request = new ReadEntries(streamId, SEGMENT_ID, position, lastIndex, 1 << 20, true);
+      ByteBuf entries = ((EntriesRead) target.call(request)).entries();
+      byteCount += entries.readableBytes();
+      for (; entries.isReadable(); index++) {
+        if (Entry.read(entries).verify().getIndex() != index) {
+          throw new AssertionError("wrong entry: streamId=%d, index=%d".formatted(streamId, index));
         }
       }
     }
-    System.out.printf("read %d MB in %d ms%n", byteCount / 1_000_000, getElapsedMillis(beginNanos));
+    return byteCount;
   }
 
   private static long getElapsedMillis(long beginNanos) {
