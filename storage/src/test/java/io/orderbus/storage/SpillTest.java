@@ -3,11 +3,14 @@ package io.orderbus.storage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.EntriesRead;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -126,6 +129,25 @@ class SpillTest {
 
     assertThat(target.getTotalBytes("spill-")).isLessThanOrEqualTo(SPILL_LIMIT_BYTES);
     assertThat(target.findMissingIndexes(control, 0, 19)).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {100, 2000})
+  void keepsTrimmedWalOrSpillFileUntilItsReadEnds(int lastIndex) {
+    TargetFixture target = TargetFixture.createStarted();
+    target.storeEntries(segment, 0, lastIndex);
+    target.runForMillis(200);
+    target.disk.setLatency(2_000_000_000, 2_000_000_000);
+    CompletableFuture<Result> read =
+        target.callAsync(segment.createRead(LogPosition.atIndex(5), 5, 1));
+    target.runForMillis(1);
+    target.disk.setLatency(100_000, 100_000);
+    target.publishStream(1, lastIndex, segment);
+    target.storeEntries(segment, lastIndex + 1, lastIndex + 2000);
+    assertThat(read).isNotDone();
+
+    target.waitUntil(read::isDone);
+    assertThat(read.join()).isEqualTo(new EntriesRead(segment.createEntry(5).bytes()));
   }
 
   @Test
