@@ -41,7 +41,7 @@ public final class OffsetSearch implements Cancellable {
     this.highOffset = epoch.endOffset() - (epoch.lastSequence() - sequence);
   }
 
-  /** Starts the search. The callback may run within this call. */
+  /** Starts the search. Each probe is a background step, so many searches cannot block appends. */
   public void start() {
     if (lowOffset >= highOffset) {
       throw new InvariantViolationError(
@@ -56,7 +56,7 @@ public final class OffsetSearch implements Cancellable {
     probeOffset = reader.clampToTier(offset, highOffset);
     LogCursor opened = reader.openCursor(LogPosition.atOffset(probeOffset), this::visit);
     cursor = opened;
-    opened.resume();
+    opened.resumeLater();
   }
 
   @Override

@@ -66,7 +66,7 @@ class LogSearchTest {
     List<Long> offsets = new ArrayList<>();
     for (int sequence = 1; sequence <= expectedOffsets.size(); sequence++) {
       new OffsetSearch(reader, summary, sequence, offsets::add).start();
-      simulator.runFor(Duration.ofMillis(10));
+      simulator.runFor(Duration.ofSeconds(1));
     }
 
     assertThat(offsets).isNotEmpty().isEqualTo(expectedOffsets);
