@@ -41,11 +41,6 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
-    <dependency>
-      <groupId>io.orderbus</groupId>
-      <artifactId>orderbus-transport</artifactId>
-      <type>test-jar</type>
-    </dependency>
   </dependencies>
 
   <build>
