@@ -38,6 +38,9 @@ public final class WorkloadRunCommand implements Callable<Integer> {
   /** Set only inside the sandbox, to the directory that is deleted after the run. */
   private static final String RUN_DIRECTORY_PROPERTY = "orderbus.rig.runDirectory";
 
+  /** On so few cores, the optimizing compilers of a dozen JVMs starve the run itself. */
+  private static final int MAX_CORES_WITHOUT_OPTIMIZING_COMPILER = 4;
+
   @Spec CommandSpec spec;
   @Mixin RunOptions options;
 
@@ -109,9 +112,12 @@ public final class WorkloadRunCommand implements Callable<Integer> {
         new ArrayList<>(ManagementFactory.getRuntimeMXBean().getInputArguments());
     jvmOptions.add("-D" + RUN_DIRECTORY_PROPERTY + "=" + runDirectory);
     List<String> arguments = spec.root().commandLine().getParseResult().originalArgs();
-    return Sandbox.run(
-        JavaCommand.buildCommand(jvmOptions, RigMain.class, arguments),
-        runDirectory,
-        Redirect.INHERIT);
+    List<String> command = new ArrayList<>();
+    if (Runtime.getRuntime().availableProcessors() <= MAX_CORES_WITHOUT_OPTIMIZING_COMPILER) {
+      String inherited = System.getenv().getOrDefault("JAVA_TOOL_OPTIONS", "");
+      command.addAll(List.of("env", "JAVA_TOOL_OPTIONS=-XX:TieredStopAtLevel=1 " + inherited));
+    }
+    command.addAll(JavaCommand.buildCommand(jvmOptions, RigMain.class, arguments));
+    return Sandbox.run(command, runDirectory, Redirect.INHERIT);
   }
 }
