@@ -28,7 +28,7 @@ final class ObjectCache {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectCache.class);
   private static final int INITIAL_PREFETCH_COUNT = 2;
   private static final int PREFETCH_GROWTH_FACTOR = 4;
-  private static final int MAX_PREFETCH_COUNT = 96;
+  private static final int MAX_PREFETCH_COUNT = 256;
 
   /** The least that an object counts for, which bounds the number of objects. */
   private static final long MIN_CHARGED_BYTES = 64 << 10;

@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 /** A bounded cache of listings, so that a sequential reader needs one for many objects. */
 final class ObjectCatalog {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectCatalog.class);
-  private static final int PAGE_KEY_COUNT = 256;
+  private static final int PAGE_KEY_COUNT = 512;
   private static final int MAX_KEY_COUNT = 32_768;
 
   /** An object that a listing showed. */

@@ -8,10 +8,6 @@ import java.io.InputStream;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
-import java.util.concurrent.ExecutorService;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -39,7 +35,7 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int UPLOAD_THREAD_COUNT = 48;
-  private static final int READ_THREAD_COUNT = 128;
+  private static final int READ_THREAD_COUNT = 288;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration BASE_REQUEST_TIMEOUT = Duration.ofSeconds(4);
@@ -48,14 +44,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final long MIN_TRANSFER_BYTES_PER_MILLISECOND = 2_000;
 
   private final String bucket;
-  private final EventLoop loop;
   private final S3Client client;
-  private final ExecutorService uploadThreads = createThreads("s3-upload-", UPLOAD_THREAD_COUNT);
-  private final ExecutorService readThreads = createThreads("s3-read-", READ_THREAD_COUNT);
+  private final RequestPool uploads;
+  private final RequestPool reads;
 
   public S3ObjectStore(S3Config config, EventLoop loop) {
     this.bucket = config.bucket();
-    this.loop = loop;
+    this.uploads = new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, loop::execute);
+    this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, loop::execute);
     this.client = createClient(config);
   }
 
@@ -65,8 +61,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       Supplier<ByteBuf> encoder,
       Runnable onStored,
       Consumer<RuntimeException> onFailure) {
-    submitRequest(
-        uploadThreads, () -> putObject(key, encoder.get()), _ -> onStored.run(), onFailure);
+    uploads.submitRequest(() -> putObject(key, encoder.get()), _ -> onStored.run(), onFailure);
   }
 
   @Override
@@ -75,7 +70,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       Function<byte[], T> decoder,
       Consumer<T> onDecoded,
       Consumer<RuntimeException> onFailure) {
-    submitRequest(readThreads, () -> decoder.apply(getObject(object)), onDecoded, onFailure);
+    reads.submitRequest(() -> decoder.apply(getObject(object)), onDecoded, onFailure);
   }
 
   @Override
@@ -85,15 +80,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       int maxKeyCount,
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
-    submitRequest(
-        readThreads, () -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
+    reads.submitRequest(() -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
   }
 
   /** Aborts all requests. Call it after the event loop has stopped using this store. */
   @Override
   public void close() {
-    uploadThreads.shutdownNow();
-    readThreads.shutdownNow();
+    uploads.close();
+    reads.close();
     client.close();
   }
 
@@ -155,26 +149,6 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return new Page(List.of(), false);
   }
 
-  private <T> void submitRequest(
-      ExecutorService threads,
-      Supplier<T> request,
-      Consumer<T> onSuccess,
-      Consumer<RuntimeException> onFailure) {
-    threads.execute(
-        () -> {
-          Runnable callback;
-          try {
-            T result = request.get();
-            callback = () -> onSuccess.accept(result);
-          } catch (RuntimeException e) {
-            callback = () -> onFailure.accept(e);
-          }
-          if (!threads.isShutdown()) {
-            loop.execute(callback);
-          }
-        });
-  }
-
   private static AwsRequestOverrideConfiguration createTimeout(long transferBytes) {
     return AwsRequestOverrideConfiguration.builder()
         .apiCallTimeout(
@@ -206,19 +180,5 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       builder.endpointOverride(config.endpoint()).forcePathStyle(true);
     }
     return builder.build();
-  }
-
-  private static ExecutorService createThreads(String namePrefix, int threadCount) {
-    // Virtual threads, because starting a platform thread would stall the calling event loop.
-    ThreadPoolExecutor threads =
-        new ThreadPoolExecutor(
-            threadCount,
-            threadCount,
-            IDLE_TIMEOUT.toSeconds(),
-            TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(),
-            Thread.ofVirtual().name(namePrefix, 0).factory());
-    threads.allowCoreThreadTimeOut(true);
-    return threads;
   }
 }

@@ -165,7 +165,7 @@ class ArchiveTest {
     SequentialReader reader = new SequentialReader(STREAM_ID, 1, 1 + objectCount * 8);
     assertThat(simulator.runUntil(reader::isDone, Duration.ofMinutes(5))).isTrue();
     assertThat(store.getGetCount()).isEqualTo(objectCount);
-    assertThat(store.getListCount()).isEqualTo(3);
+    assertThat(store.getListCount()).isEqualTo(2);
     assertThat(store.getMaxDownloadingBytes()).isBetween(32L << 20, Archive.CACHE_BYTES);
   }
 
