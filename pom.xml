@@ -104,6 +104,13 @@
       </dependency>
       <dependency>
         <groupId>io.orderbus</groupId>
+        <artifactId>orderbus-broker</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.orderbus</groupId>
         <artifactId>orderbus-storage</artifactId>
         <version>${project.version}</version>
       </dependency>

@@ -31,6 +31,21 @@
       <artifactId>orderbus-controller</artifactId>
     </dependency>
     <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-transport</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-node</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-broker</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
       <groupId>ch.qos.logback</groupId>
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>

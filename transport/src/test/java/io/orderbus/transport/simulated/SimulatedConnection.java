@@ -15,6 +15,7 @@ import io.orderbus.transport.simulated.SimulatedNetwork.Endpoint;
 import io.orderbus.transport.simulated.SimulatedNetwork.Listener;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BiPredicate;
 
 /** One end of a connection. Messages go through the production codec. */
 final class SimulatedConnection implements Connection {
@@ -69,6 +70,7 @@ final class SimulatedConnection implements Connection {
     if (state != State.OPEN) {
       return;
     }
+    network.notifyObservers(local.host(), remoteHost, message);
     ByteBuf frame = Unpooled.buffer();
     Message.CODEC.encode(message, frame);
     int length = frame.readableBytes();
@@ -97,6 +99,10 @@ final class SimulatedConnection implements Connection {
         sendToPeer(() -> remote.reportClose(reason, /* timedOut= */ false));
       }
     }
+  }
+
+  boolean matchesRoute(BiPredicate<String, String> routes) {
+    return routes.test(local.host(), remoteHost);
   }
 
   SimulatedEventLoop getEventLoop() {

@@ -11,18 +11,20 @@ import java.util.random.RandomGenerator;
 
 /** The event loop of one run of a process. */
 public final class SimulatedEventLoop implements EventLoop {
-  private static final ByteBufAllocator ALLOCATOR =
-      new UnpooledByteBufAllocator(/* preferDirect= */ false, /* disableLeakDetector= */ true);
 
   /** The time between two iterations, so that a task that resubmits itself lets time pass. */
   private static final long ITERATION_NANOS = 5_000;
 
+  private final UnpooledByteBufAllocator allocator =
+      new UnpooledByteBufAllocator(/* preferDirect= */ false, /* disableLeakDetector= */ true);
   private final Simulator simulator;
   private final RandomGenerator random;
   private final Consumer<Throwable> fatalErrorHandler;
   private final Queue<Runnable> readyTasks = new ArrayDeque<>();
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private boolean iterationScheduled;
+  private long wallClockOffsetMicros;
+  private boolean running;
   private boolean paused;
   private boolean stopped;
 
@@ -46,6 +48,21 @@ public final class SimulatedEventLoop implements EventLoop {
     deferredTasks.clear();
   }
 
+  /** Makes the wall clock jump by {@code deltaMicros}. */
+  public void shiftWallClock(long deltaMicros) {
+    wallClockOffsetMicros += deltaMicros;
+  }
+
+  /** Returns the capacity of the buffers from {@link #getAllocator} that are not released. */
+  public long getAllocatedBytes() {
+    return allocator.metric().usedHeapMemory() + allocator.metric().usedDirectMemory();
+  }
+
+  /** Returns whether the caller runs in a task of this loop. */
+  public boolean isRunningTask() {
+    return running;
+  }
+
   public boolean isStopped() {
     return stopped;
   }
@@ -57,7 +74,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public long getWallTimeMicros() {
-    return simulator.getTimeNanos() / 1000;
+    return simulator.getTimeNanos() / 1000 + wallClockOffsetMicros;
   }
 
   @Override
@@ -67,7 +84,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public ByteBufAllocator getAllocator() {
-    return ALLOCATOR;
+    return allocator;
   }
 
   @Override
@@ -105,6 +122,7 @@ public final class SimulatedEventLoop implements EventLoop {
   }
 
   private void runIteration() {
+    running = true;
     try {
       for (int count = readyTasks.size(); count > 0 && !paused && !stopped; count--) {
         readyTasks.remove().run();
@@ -116,6 +134,7 @@ public final class SimulatedEventLoop implements EventLoop {
       stop();
       fatalErrorHandler.accept(e);
     }
+    running = false;
     iterationScheduled = false;
     scheduleIteration();
   }

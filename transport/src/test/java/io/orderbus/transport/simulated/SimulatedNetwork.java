@@ -1,6 +1,7 @@
 package io.orderbus.transport.simulated;
 
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
@@ -9,12 +10,14 @@ import io.orderbus.transport.Network;
 import java.io.UncheckedIOException;
 import java.net.BindException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.ToLongBiFunction;
 
 /** The network between hosts, which are named by {@link Address#host}. */
@@ -25,12 +28,20 @@ public final class SimulatedNetwork {
 
   record Listener(Endpoint endpoint, ConnectionHandler handler) {}
 
+  /** Sees each message when it is sent. The message's buffers are valid only during the call. */
+  @FunctionalInterface
+  public interface MessageObserver {
+    void handleSend(String sourceHost, String destinationHost, Message message);
+  }
+
   private record Route(String sourceHost, String destinationHost) {}
 
   private final Simulator simulator;
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final Set<Route> cutRoutes = new HashSet<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
+  private final List<BiPredicate<String, String>> cuts = new ArrayList<>();
+  private final List<MessageObserver> observers = new ArrayList<>();
   private ToLongBiFunction<String, String> delayFunction;
 
   public SimulatedNetwork(Simulator simulator) {
@@ -75,7 +86,27 @@ public final class SimulatedNetwork {
     cutRoutes.remove(new Route(sourceHost, destinationHost));
   }
 
+  /** Cuts every route whose source and destination host match, until the result is cancelled. */
+  public Cancellable cutRoutes(BiPredicate<String, String> routes) {
+    cuts.add(routes);
+    return () -> cuts.remove(routes);
+  }
+
+  /** Resets each connection whose local and remote host match. */
+  public void resetConnections(BiPredicate<String, String> routes) {
+    for (SimulatedConnection connection : List.copyOf(connections)) {
+      if (connection.matchesRoute(routes)) {
+        connection.reset("connection reset", /* timedOut= */ false);
+      }
+    }
+  }
+
+  public void addObserver(MessageObserver observer) {
+    observers.add(observer);
+  }
+
   public void healAllRoutes() {
+    cuts.clear();
     cutRoutes.clear();
   }
 
@@ -106,7 +137,16 @@ public final class SimulatedNetwork {
   }
 
   boolean isCut(String sourceHost, String destinationHost) {
+    for (BiPredicate<String, String> cut : cuts) {
+      if (cut.test(sourceHost, destinationHost)) {
+        return true;
+      }
+    }
     return !cutRoutes.isEmpty() && cutRoutes.contains(new Route(sourceHost, destinationHost));
+  }
+
+  void notifyObservers(String sourceHost, String destinationHost, Message message) {
+    observers.forEach(observer -> observer.handleSend(sourceHost, destinationHost, message));
   }
 
   void addConnection(SimulatedConnection connection) {

@@ -1,7 +1,6 @@
 package io.orderbus.transport.simulated;
 
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.SplittableRandom;
@@ -9,11 +8,16 @@ import java.util.function.BooleanSupplier;
 
 /** Simulated time, and the events of all processes in it. Events take no time. */
 public final class Simulator {
-  private record Event(long timeNanos, long sequence, Runnable task) {}
+  private record Event(long timeNanos, long sequence, Runnable task) implements Comparable<Event> {
+    @Override
+    public int compareTo(Event other) {
+      return timeNanos != other.timeNanos
+          ? Long.compare(timeNanos, other.timeNanos)
+          : Long.compare(sequence, other.sequence);
+    }
+  }
 
-  private final Queue<Event> events =
-      new PriorityQueue<>(
-          Comparator.comparingLong(Event::timeNanos).thenComparingLong(Event::sequence));
+  private final Queue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private long timeNanos;
   private long nextSequence;

@@ -1,0 +1,106 @@
+package io.orderbus.simulation.cluster;
+
+import io.orderbus.client.AppendResult;
+import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.OrderbusException;
+import io.orderbus.client.internal.ClientConfig;
+import io.orderbus.client.internal.DefaultClient;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.history.StreamHistory;
+import io.orderbus.simulation.history.Write;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+
+/**
+ * An application's machine. Everything that its producers, readers and queries get is recorded in
+ * the stream's history. They end with the process, and a restart does not recreate them.
+ */
+public final class ClientHost extends Host {
+  private OrderbusClient client;
+
+  ClientHost(SimulatedCluster cluster, String name, String zone) {
+    super(cluster, name, zone, Role.CLIENT);
+  }
+
+  /** Returns the client of the current process. Use only its non-blocking methods. */
+  public OrderbusClient getClient() {
+    return client;
+  }
+
+  /** Starts to open a producer, with retries. It appends nothing by itself. */
+  public RecordingProducer openProducer(StreamHistory stream, String producerName) {
+    return new RecordingProducer(this, stream, producerName, /* usesCursor= */ false);
+  }
+
+  /** Like {@link #openProducer}, for a producer whose cursor counts its committed writes. */
+  public RecordingProducer openCursorProducer(StreamHistory stream, String producerName) {
+    return new RecordingProducer(this, stream, producerName, /* usesCursor= */ true);
+  }
+
+  /** Starts to open a reader, with retries. It polls until it is closed. */
+  public RecordingReader openReader(StreamHistory stream, long fromOffset) {
+    return new RecordingReader(this, stream, fromOffset);
+  }
+
+  /** Queries the end offset until an answer arrives. */
+  public CompletableFuture<Long> queryEndOffset(StreamHistory stream) {
+    long minOffset = stream.getKnownEndOffset();
+    return retryRequest(
+        () -> client.getEndOffsetAsync(stream.getStreamName()),
+        endOffset -> stream.recordEndOffset(minOffset, endOffset));
+  }
+
+  /** Queries the outcome of a transmitted write until an answer arrives. */
+  public CompletableFuture<AppendResult.Outcome> queryOutcome(StreamHistory stream, Write write) {
+    return retryRequest(
+        () -> client.getAppendOutcomeAsync(write.getWriteId()),
+        outcome -> stream.recordOutcome(write, outcome));
+  }
+
+  /** Repeats {@code request} while it is unavailable. Any other failure is a violation. */
+  <T> CompletableFuture<T> retryRequest(
+      Supplier<CompletableFuture<T>> request, Consumer<T> onResult) {
+    CompletableFuture<T> future = new CompletableFuture<>();
+    sendRequest(
+        request,
+        result -> {
+          onResult.accept(result);
+          future.complete(result);
+        });
+    return future;
+  }
+
+  @Override
+  void startProcess() {
+    List<Address> bootstrap =
+        cluster.getServers(Role.BROKER).stream().map(ServerHost::getAddress).toList();
+    client =
+        new DefaultClient(
+            ClientConfig.create(bootstrap, getZone()),
+            getEventLoop(),
+            createNetwork(
+                DefaultClient.IDENTITY, Duration.ofNanos(DefaultClient.IDLE_TIMEOUT_NANOS)));
+  }
+
+  private <T> void sendRequest(Supplier<CompletableFuture<T>> request, Consumer<T> onResult) {
+    request
+        .get()
+        .thenAccept(onResult)
+        .exceptionally(
+            error -> {
+              if (error.getCause() instanceof OrderbusException failure
+                  && failure.getCode() == OrderbusException.Code.UNAVAILABLE) {
+                sendRequest(request, onResult);
+              } else {
+                cluster
+                    .getViolations()
+                    .report("a request of %s failed: %s".formatted(this, error), error);
+              }
+              return null;
+            });
+  }
+}

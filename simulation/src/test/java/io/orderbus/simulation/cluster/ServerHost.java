@@ -1,0 +1,153 @@
+package io.orderbus.simulation.cluster;
+
+import io.orderbus.broker.BrokerConfig;
+import io.orderbus.broker.BrokerNode;
+import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.controller.ControllerConfig;
+import io.orderbus.controller.ControllerNode;
+import io.orderbus.node.Node;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.node.disk.SimulatedDisk;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.storage.StorageConfig;
+import io.orderbus.storage.StorageNode;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Network;
+import io.orderbus.transport.simulated.SimulatedEventLoop;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The machine of a broker, storage target or controller. Its disk outlives its processes. */
+public final class ServerHost extends Host {
+  public static final Path DATA_DIRECTORY = Path.of("/data");
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServerHost.class);
+  private static final String CLUSTER_ID = "simulation";
+  private static final int PORT = 7000;
+
+  private final SimulatedDisk disk;
+  private Node node;
+  private InMemoryObjectStore.Client objectStoreClient;
+  private boolean diskErrorExpected;
+  private UncheckedIOException exitCause;
+
+  ServerHost(SimulatedCluster cluster, String name, String zone, Role role) {
+    super(cluster, name, zone, role);
+    disk = new SimulatedDisk(cluster.getRandom().nextLong());
+  }
+
+  public Address getAddress() {
+    return new Address(getName(), PORT);
+  }
+
+  /** Returns the disk. Kill the process before you erase or restore it. */
+  public SimulatedDisk getDisk() {
+    return disk;
+  }
+
+  /** Returns the node of the current or last process. */
+  public Node getNode() {
+    return node;
+  }
+
+  /** Returns how the current process of a broker reaches the object store. */
+  public InMemoryObjectStore.Client getObjectStoreClient() {
+    return objectStoreClient;
+  }
+
+  /** While set, the process may exit with an I/O error. Otherwise any exit is a violation. */
+  public void setDiskErrorExpected(boolean expected) {
+    diskErrorExpected = expected;
+  }
+
+  /** Returns the expected I/O error that ended the last process, if one did. */
+  public Optional<UncheckedIOException> findExitCause() {
+    return Optional.ofNullable(exitCause);
+  }
+
+  /** Stops the process like SIGTERM: it exits once it has drained. */
+  public void drain() {
+    LOG.info("Draining {}", this);
+    SimulatedEventLoop eventLoop = getEventLoop();
+    eventLoop.execute(() -> node.drain(() -> eventLoop.execute(this::kill)));
+  }
+
+  @Override
+  public void kill() {
+    super.kill();
+    disk.killProcess();
+  }
+
+  @Override
+  public void powerOff() {
+    super.powerOff();
+    disk.losePower();
+  }
+
+  @Override
+  void startProcess() {
+    exitCause = null;
+    try {
+      node = startNode();
+    } catch (RuntimeException | InvariantViolationError e) {
+      handleFatalError(e);
+    }
+  }
+
+  @Override
+  void handleFatalError(Throwable error) {
+    if (diskErrorExpected && error instanceof UncheckedIOException diskError) {
+      LOG.info("{} exits: {}", this, error.getMessage());
+      exitCause = diskError;
+    } else {
+      super.handleFatalError(error);
+    }
+    kill();
+  }
+
+  private Node startNode() {
+    Map<String, Address> controllers =
+        cluster.getServers(Role.CONTROLLER).stream()
+            .collect(Collectors.toMap(Host::getName, ServerHost::getAddress));
+    NodeConfig config =
+        new NodeConfig(
+            CLUSTER_ID,
+            getName(),
+            getZone(),
+            getAddress(),
+            getAddress(),
+            controllers,
+            NodeConfig.DEFAULT_FAILURE_TIMEOUT);
+    Network network =
+        createNetwork(new Identity(CLUSTER_ID, getRole(), getName()), config.getIdleTimeout());
+    ClusterConfig sizes = cluster.getConfig();
+    return switch (getRole()) {
+      case BROKER -> {
+        objectStoreClient = cluster.getObjectStore().connect(getEventLoop());
+        yield BrokerNode.start(
+            new BrokerConfig(config, sizes.cacheBytes()),
+            getEventLoop(),
+            network,
+            objectStoreClient);
+      }
+      case STORAGE ->
+          StorageNode.start(
+              StorageConfig.createScaled(
+                  config, DATA_DIRECTORY, sizes.walFileBytes(), sizes.spillLimitBytes()),
+              getEventLoop(),
+              network,
+              disk);
+      case CONTROLLER ->
+          ControllerNode.start(
+              new ControllerConfig(config, DATA_DIRECTORY), getEventLoop(), network, disk);
+      case CLIENT -> throw new IllegalStateException(getName() + " is not a server");
+    };
+  }
+}

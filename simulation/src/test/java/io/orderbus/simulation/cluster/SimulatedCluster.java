@@ -1,0 +1,246 @@
+package io.orderbus.simulation.cluster;
+
+import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.controller.ControllerNode;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.simulation.history.StreamHistory;
+import io.orderbus.simulation.history.SyncObserver;
+import io.orderbus.simulation.history.Violations;
+import io.orderbus.transport.simulated.SimulatedEventLoop;
+import io.orderbus.transport.simulated.SimulatedNetwork;
+import io.orderbus.transport.simulated.Simulator;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SplittableRandom;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+
+/**
+ * Three zones of production controllers, targets and brokers, with an object store and any number
+ * of clients. Hosts are named {@code controller-a}, {@code target-a1}, {@code broker-a1} and {@code
+ * client-a1}. The seed determines everything that happens.
+ *
+ * <p>Time passes only in {@link #runFor} and the methods that wait. They throw {@link
+ * AssertionError} as soon as a client sees a violation, or an exception escapes an event loop.
+ */
+public final class SimulatedCluster {
+  public static final List<String> ZONES = List.of("a", "b", "c");
+
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(1);
+  private static final Duration SETUP_TIMEOUT = Duration.ofSeconds(10);
+
+  private final ClusterConfig config;
+  private final Simulator simulator;
+  private final SimulatedNetwork network;
+  private final NetworkFaults networkFaults;
+  private final Violations violations;
+  private final InMemoryObjectStore objectStore;
+  private final Map<String, Host> hosts = new LinkedHashMap<>();
+  private final Map<String, StreamHistory> streams = new TreeMap<>();
+  private final Map<Integer, StreamHistory> streamsById = new HashMap<>();
+  private final List<RecordingProducer> producers = new ArrayList<>();
+  private final List<RecordingReader> readers = new ArrayList<>();
+  private ClusterMetadata newestMetadata = new ClusterMetadata();
+
+  /** Starts all servers, and waits until they have registered. */
+  public SimulatedCluster(long seed, ClusterConfig config) {
+    this.config = config;
+    simulator = new Simulator(seed);
+    network = new SimulatedNetwork(simulator);
+    networkFaults = new NetworkFaults(this);
+    violations = new Violations(simulator);
+    var storeLoop =
+        new SimulatedEventLoop(simulator, error -> violations.report("a late put failed", error));
+    objectStore = new InMemoryObjectStore(storeLoop, getRandom().split());
+    network.addObserver(new SyncObserver(streamsById::get, name -> getHost(name).getZone()));
+    SimulationLog.attachCluster(this);
+    for (String zone : ZONES) {
+      addHost(new ServerHost(this, "controller-" + zone, zone, Role.CONTROLLER));
+      IntStream.range(0, config.targetsPerZone()).forEach(_ -> addServer(Role.STORAGE, zone));
+      IntStream.range(0, config.brokersPerZone()).forEach(_ -> addServer(Role.BROKER, zone));
+    }
+    getHosts().forEach(Host::start);
+    int nodeCount = hosts.size() - NodeConfig.CONTROLLER_COUNT;
+    waitUntil(
+        "all nodes register", SETUP_TIMEOUT, () -> getMetadata().getNodes().size() == nodeCount);
+  }
+
+  public ClusterConfig getConfig() {
+    return config;
+  }
+
+  public Simulator getSimulator() {
+    return simulator;
+  }
+
+  public long getTimeNanos() {
+    return simulator.getTimeNanos();
+  }
+
+  public SplittableRandom getRandom() {
+    return simulator.getRandom();
+  }
+
+  public SimulatedNetwork getNetwork() {
+    return network;
+  }
+
+  public NetworkFaults getNetworkFaults() {
+    return networkFaults;
+  }
+
+  public InMemoryObjectStore getObjectStore() {
+    return objectStore;
+  }
+
+  public Violations getViolations() {
+    return violations;
+  }
+
+  public Host getHost(String name) {
+    return Objects.requireNonNull(hosts.get(name), name);
+  }
+
+  public ServerHost getServer(String name) {
+    return (ServerHost) getHost(name);
+  }
+
+  public List<Host> getHosts() {
+    return List.copyOf(hosts.values());
+  }
+
+  public List<ServerHost> getServers(Role role) {
+    return hosts.values().stream()
+        .filter(host -> host.getRole() == role)
+        .map(ServerHost.class::cast)
+        .toList();
+  }
+
+  /** Adds a broker or target, which does not run until it is started. */
+  public ServerHost addServer(Role role, String zone) {
+    return addHost(
+        new ServerHost(
+            this, createHostName(role == Role.STORAGE ? "target" : "broker", zone), zone, role));
+  }
+
+  public ClientHost startClient(String zone) {
+    ClientHost client = addHost(new ClientHost(this, createHostName("client", zone), zone));
+    client.start();
+    return client;
+  }
+
+  /** Creates a stream, and waits until its first takeover is complete. */
+  public StreamHistory createStream(String name) {
+    ClientHost admin = startClient(ZONES.getFirst());
+    waitForResult(
+        "stream creation", SETUP_TIMEOUT, admin.getClient().getAdmin().createStreamAsync(name));
+    admin.kill();
+    StreamHistory stream = new StreamHistory(name, simulator, violations);
+    streams.put(name, stream);
+    waitUntil(
+        name + " is served",
+        SETUP_TIMEOUT,
+        () ->
+            getMetadata().findStream(name).filter(StreamMetadata::isTakeoverComplete).isPresent());
+    streamsById.put(getMetadata(stream).streamId(), stream);
+    return stream;
+  }
+
+  public List<StreamHistory> getStreams() {
+    return List.copyOf(streams.values());
+  }
+
+  /** Returns the newest metadata that any controller has been seen to apply. */
+  public ClusterMetadata getMetadata() {
+    for (ServerHost controller : getServers(Role.CONTROLLER)) {
+      if (controller.getNode() instanceof ControllerNode node
+          && node.getMetadata().getVersion() > newestMetadata.getVersion()) {
+        newestMetadata = node.getMetadata();
+      }
+    }
+    return newestMetadata;
+  }
+
+  public StreamMetadata getMetadata(StreamHistory stream) {
+    return getMetadata().findStream(stream.getStreamName()).orElseThrow();
+  }
+
+  public ServerHost getOwner(StreamHistory stream) {
+    return getServer(getMetadata(stream).ownerId());
+  }
+
+  /** Returns a running controller that considers itself the leader. */
+  public Optional<ServerHost> findLeader() {
+    return getServers(Role.CONTROLLER).stream()
+        .filter(host -> host.isRunning() && ((ControllerNode) host.getNode()).isLeader())
+        .findFirst();
+  }
+
+  public void runFor(Duration duration) {
+    runUntil(() -> false, duration);
+  }
+
+  /** Tests {@code condition} once per millisecond. Returns false on a timeout. */
+  public boolean runUntil(BooleanSupplier condition, Duration timeout) {
+    long deadlineNanos = getTimeNanos() + timeout.toNanos();
+    while (true) {
+      violations.throwFirstFailure();
+      if (condition.getAsBoolean()) {
+        return true;
+      }
+      if (getTimeNanos() >= deadlineNanos) {
+        return false;
+      }
+      simulator.runFor(POLL_INTERVAL);
+    }
+  }
+
+  /** Returns how long {@code condition} took to hold. A timeout is a violation. */
+  public Duration waitUntil(String description, Duration timeout, BooleanSupplier condition) {
+    long startNanos = getTimeNanos();
+    violations.check(
+        runUntil(condition, timeout),
+        () -> "timeout after %d ms: %s".formatted(timeout.toMillis(), description));
+    violations.throwFirstFailure();
+    return Duration.ofNanos(getTimeNanos() - startNanos);
+  }
+
+  public <T> T waitForResult(String description, Duration timeout, CompletableFuture<T> future) {
+    waitUntil(description, timeout, future::isDone);
+    return future.join();
+  }
+
+  /** Stops the load, and runs {@link FinalCheck#verifyHistories}. Heal enough faults first. */
+  public void verifyHistories() {
+    new FinalCheck(this, producers, readers).verifyHistories();
+  }
+
+  void addProducer(RecordingProducer producer) {
+    producers.add(producer);
+  }
+
+  void addReader(RecordingReader reader) {
+    readers.add(reader);
+  }
+
+  private <T extends Host> T addHost(T host) {
+    hosts.put(host.getName(), host);
+    return host;
+  }
+
+  private String createHostName(String kind, String zone) {
+    String prefix = kind + "-" + zone;
+    return prefix + (hosts.keySet().stream().filter(name -> name.startsWith(prefix)).count() + 1);
+  }
+}

@@ -1,0 +1,78 @@
+package io.orderbus.simulation.history;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.transport.simulated.SimulatedNetwork;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.function.UnaryOperator;
+
+/** Learns from the messages between owners and targets which zones have synced each write. */
+public final class SyncObserver implements SimulatedNetwork.MessageObserver {
+  private record Replica(String targetId, int streamId, long segmentId) {}
+
+  private final IntFunction<StreamHistory> historiesByStreamId;
+  private final UnaryOperator<String> zonesByHost;
+  private final BatchReader batchReader = new BatchReader();
+
+  /** By entry index: the zone sets of the writes that were sent and are not reported as synced. */
+  private final Map<Replica, NavigableMap<Long, List<Set<String>>>> pendingEntries =
+      new HashMap<>();
+
+  public SyncObserver(
+      IntFunction<StreamHistory> historiesByStreamId, UnaryOperator<String> zonesByHost) {
+    this.historiesByStreamId = historiesByStreamId;
+    this.zonesByHost = zonesByHost;
+  }
+
+  @Override
+  public void handleSend(String sourceHost, String destinationHost, Message message) {
+    if (message instanceof StoreEntry store && store.entry().getType() == EntryType.DATA) {
+      getPendingEntries(new Replica(destinationHost, store.streamId(), store.segmentId()))
+          .put(store.entry().getIndex(), getZoneSets(store));
+    } else if (message instanceof Synced synced) {
+      var entries =
+          getPendingEntries(new Replica(sourceHost, synced.streamId(), synced.segmentId()))
+              .headMap(synced.syncedIndex(), true);
+      String zone = zonesByHost.apply(sourceHost);
+      entries.values().forEach(zoneSets -> zoneSets.forEach(zones -> zones.add(zone)));
+      entries.clear();
+    }
+  }
+
+  private NavigableMap<Long, List<Set<String>>> getPendingEntries(Replica replica) {
+    return pendingEntries.computeIfAbsent(replica, _ -> new TreeMap<>());
+  }
+
+  private List<Set<String>> getZoneSets(StoreEntry store) {
+    List<Write> writes = historiesByStreamId.apply(store.streamId()).getWrites();
+    List<Set<String>> zoneSets = new ArrayList<>();
+    ByteBuf body = store.entry().getBody();
+    long offset = store.entry().getBaseOffset();
+    batchReader.reset(body);
+    while (batchReader.nextBatch()) {
+      for (; batchReader.nextRecord(); offset++) {
+        int index = batchReader.getRecordIndex();
+        if (body.getInt(index + Integer.BYTES) == 0) {
+          zoneSets.add(
+              writes
+                  .get(body.getInt(index))
+                  .syncedZonesByOffset
+                  .computeIfAbsent(offset, _ -> new TreeSet<>()));
+        }
+      }
+    }
+    return zoneSets;
+  }
+}
