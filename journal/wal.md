@@ -60,6 +60,19 @@ The latency includes a loopback round trip and five thread wake-ups, which are s
 also waits for the write in progress, so the floor is about 1.5 writes. The 300 MB/s row is unexplained: the same load with
 spill had a p50 of 1,558 µs two minutes later (see [spill.md](spill.md)), which points to noise.
 
+A second series ran on 14 pinned cores at a load average of 30 to 36, with fio at 205/481 µs (p50/p99) for 4 KiB:
+
+| Load | p50 µs | p99 µs | p99.99 µs |
+|---|---|---|---|
+| 1,000/s of 300 B | 946 | 3,351 | 7,275 |
+| the same on tmpfs | 576 | 3,929 | 7,139 |
+| 300,000/s of 300 B, three runs, the slowest with a pretouched heap | 815 to 1,345 | 1,941 to 11,199 | 11,383 to 20,159 |
+| the same on tmpfs | 411 | 1,488 | 8,791 |
+| 100,000/s of 3,000 B | 2,265 | 12,527 | 20,767 |
+
+Without a device the tail is still milliseconds, and runs differ fivefold, so much of it is scheduling and not the disk. The
+distance to the floor needs a quiet machine. Spinning before the writer thread parks is the first thing to try there.
+
 Start to first answered probe, including the event loops: 0.4 to 0.7 s on an empty directory, and 1.5 s with a full 2 GiB
 WAL and 5.4 GB of entries in all. The scan is linear in the untrimmed WAL. An index on disk would avoid it, but would also leave
 corruption unnoticed until a read.
@@ -80,3 +93,6 @@ with four; one run each.
 Seven were planted, one at a time: no `O_DSYNC`, no sync after the scan, no sync of a spill file, none of its directory,
 deleting a spill file before the manifest omits it, ignoring the successor file's end position, and recycling a file during
 a read. The tests caught the first six. The seventh got a test of its own, which catches it.
+
+The crash property passed 3,000 seeds. Each of the four Jazzer targets ran for 60 s without a finding: 10 and 20 million
+inputs for the WAL, and 95,000 and 173,000 for spill files.
