@@ -26,9 +26,9 @@ public final class DeliveryLog {
   private long openRunStartIndex;
   private long openRunRecordCount;
 
-  DeliveryLog(Path directory, String name) {
-    records = new MappedLongArray(directory.resolve(name + ".records"));
-    runs = new MappedTable(directory.resolve(name + ".runs"), 3);
+  DeliveryLog(Path directory, String name, long expectedRecordCount) {
+    records = new MappedLongArray(directory.resolve(name + ".records"), expectedRecordCount);
+    runs = new MappedTable(directory.resolve(name + ".runs"), 3, expectedRecordCount);
     openRunStartIndex = getRecordCount();
   }
 

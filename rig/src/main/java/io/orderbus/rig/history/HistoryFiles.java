@@ -20,7 +20,8 @@ public final class HistoryFiles {
   }
 
   public OrderLog openOrderLog(StreamPlan stream, ProducerPlan producer) {
-    return new OrderLog(directory, stream.getName() + "." + producer.getName());
+    return new OrderLog(
+        directory, stream.getName() + "." + producer.getName(), producer.maxOrderCount());
   }
 
   /** Returns the logs of all producers of {@code stream}, by producer index. */
@@ -29,11 +30,13 @@ public final class HistoryFiles {
   }
 
   public DeliveryLog openDeliveryLog(StreamPlan stream, ReaderPlan reader) {
-    return new DeliveryLog(directory, stream.getName() + "." + reader.name());
+    return new DeliveryLog(
+        directory, stream.getName() + "." + reader.name(), stream.getMaxRecordCount());
   }
 
   public OutputLog openOutputLog(StreamPlan stream, ReaderPlan matcher) {
-    return new OutputLog(directory, stream.getName() + "." + matcher.name());
+    return new OutputLog(
+        directory, stream.getName() + "." + matcher.name(), stream.getMaxRecordCount());
   }
 
   /** Returns the offset after the last order acknowledged before {@code timeNanos}, or 0. */
@@ -57,6 +60,6 @@ public final class HistoryFiles {
 
   private MappedTable openStartTable(WorkerPlan worker) {
     return startTables.computeIfAbsent(
-        worker, _ -> new MappedTable(directory.resolve(worker.name() + ".starts"), 1));
+        worker, _ -> new MappedTable(directory.resolve(worker.name() + ".starts"), 1, 0));
   }
 }

@@ -12,8 +12,11 @@ import java.nio.file.StandardOpenOption;
 
 /**
  * An unbounded array of longs, initially zero, in a memory-mapped file that threads and processes
- * share. Reads have acquire and writes have release semantics. A mapping that was outgrown stays
- * valid, because it shares its pages with the larger one.
+ * share. Reads have acquire and writes have release semantics.
+ *
+ * <p>Mapping and unmapping take a lock of the whole process, which stalls the load generator. So
+ * the file is sparse and mapped once for its expected length, and a mapping that is outgrown anyway
+ * stays until the array is unreachable.
  */
 public final class MappedLongArray {
   private static final long FORMAT_VERSION = 1;
@@ -21,12 +24,14 @@ public final class MappedLongArray {
   private static final VarHandle ELEMENTS = ValueLayout.JAVA_LONG.arrayElementVarHandle();
 
   private final Path file;
+  private final Arena arena = Arena.ofAuto();
   private volatile MemorySegment mapping = MemorySegment.NULL;
 
   /** Opens {@code file}, and creates it if it does not exist. */
-  public MappedLongArray(Path file) {
+  public MappedLongArray(Path file, long expectedLength) {
     this.file = file;
-    long version = (long) ELEMENTS.compareAndExchange(getMapping(0), 0L, 0L, 0L, FORMAT_VERSION);
+    MemorySegment initialMapping = getMapping(expectedLength);
+    long version = (long) ELEMENTS.compareAndExchange(initialMapping, 0L, 0L, 0L, FORMAT_VERSION);
     if (version != 0 && version != FORMAT_VERSION) {
       throw new IllegalStateException(
           "%s has version=%d, expected %d".formatted(file, version, FORMAT_VERSION));
@@ -58,8 +63,7 @@ public final class MappedLongArray {
     try (FileChannel channel =
         FileChannel.open(
             file, StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE)) {
-      MemorySegment grown =
-          channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes, Arena.ofAuto());
+      MemorySegment grown = channel.map(FileChannel.MapMode.READ_WRITE, 0, sizeBytes, arena);
       mapping = grown;
       return grown;
     } catch (IOException e) {

@@ -10,8 +10,8 @@ final class MappedTable {
   private final MappedLongArray cells;
   private final int columnCount;
 
-  MappedTable(Path file, int columnCount) {
-    this.cells = new MappedLongArray(file);
+  MappedTable(Path file, int columnCount, long expectedRowCount) {
+    this.cells = new MappedLongArray(file, 1 + expectedRowCount * columnCount);
     this.columnCount = columnCount;
   }
 

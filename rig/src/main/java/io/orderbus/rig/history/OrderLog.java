@@ -37,9 +37,9 @@ public final class OrderLog {
   /** A definite answer to an order that already had one. */
   public record RepeatedOutcome(long orderIndex, long outcome) {}
 
-  OrderLog(Path directory, String name) {
-    orders = new MappedTable(directory.resolve(name + ".orders"), 5);
-    repeatedOutcomes = new MappedTable(directory.resolve(name + ".repeated"), 2);
+  OrderLog(Path directory, String name, long expectedOrderCount) {
+    orders = new MappedTable(directory.resolve(name + ".orders"), 5, expectedOrderCount);
+    repeatedOutcomes = new MappedTable(directory.resolve(name + ".repeated"), 2, 0);
   }
 
   /** Records an order before it is handed to the client library, and returns its index. */

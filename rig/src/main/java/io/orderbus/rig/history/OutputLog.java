@@ -9,8 +9,8 @@ import java.nio.file.Path;
 public final class OutputLog {
   private final MappedTable rows;
 
-  OutputLog(Path directory, String name) {
-    rows = new MappedTable(directory.resolve(name + ".outputs"), 4);
+  OutputLog(Path directory, String name, long expectedRowCount) {
+    rows = new MappedTable(directory.resolve(name + ".outputs"), 4, expectedRowCount);
   }
 
   /** Records an acknowledged batch, which starts with the first output of an order. */

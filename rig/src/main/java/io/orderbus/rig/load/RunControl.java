@@ -22,11 +22,12 @@ final class RunControl {
   private final int firstStreamCell;
 
   RunControl(Path historyDirectory, LoadPlan plan) {
-    cells = new MappedLongArray(historyDirectory.resolve("control"));
+
     warmupNanos = plan.workload().warmupNanos();
     firstStreamCell = FIRST_WORKER_CELL + 2 * plan.workers().size();
-    // Gives the file its final size before any worker maps it.
-    cells.get(firstStreamCell + plan.streams().size());
+    cells =
+        new MappedLongArray(
+            historyDirectory.resolve("control"), firstStreamCell + plan.streams().size());
   }
 
   /** Starts the warm-up now, and returns the {@link System#nanoTime} of time 0. */

@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class LoadPlanner {
   private static final String SHARED_WORKER = "clients";
+  private static final double ORDER_COUNT_MARGIN = 1.1;
   private static final double UNLIMITED = Double.POSITIVE_INFINITY;
 
   private final Workload workload;
@@ -84,11 +85,24 @@ final class LoadPlanner {
       for (int gateway = 0; gateway < group.producerCounts().getOrDefault(zone, 0); gateway++) {
         int index = producers.size();
         double rate = ordersPerSecond * shares.get(index);
+        long maxOrderCount = estimateMaxOrderCount(group, rate);
         producers.add(
-            new ProducerPlan(index, gateway, rate, random.nextLong(), getWorker(workerKind, zone)));
+            new ProducerPlan(
+                index,
+                gateway,
+                rate,
+                maxOrderCount,
+                random.nextLong(),
+                getWorker(workerKind, zone)));
       }
     }
     return producers;
+  }
+
+  private long estimateMaxOrderCount(StreamGroup group, double ordersPerSecond) {
+    double seconds = (workload.warmupNanos() + workload.durationNanos()) / 1e9;
+    return (long)
+        (ORDER_COUNT_MARGIN * ordersPerSecond * Collections.max(group.ramp().values()) * seconds);
   }
 
   /** Matchers of one group that share both workers always fail over together. */

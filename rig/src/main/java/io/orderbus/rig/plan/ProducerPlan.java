@@ -6,9 +6,15 @@ package io.orderbus.rig.plan;
  * @param index its position in {@link StreamPlan#producers()}
  * @param gatewayIndex its position among the stream's producers in its zone; a worker's producers
  *     with the same value share a client
+ * @param maxOrderCount an estimate that its schedule is unlikely to exceed
  */
 public record ProducerPlan(
-    int index, int gatewayIndex, double ordersPerSecond, long scheduleSeed, WorkerPlan worker) {
+    int index,
+    int gatewayIndex,
+    double ordersPerSecond,
+    long maxOrderCount,
+    long scheduleSeed,
+    WorkerPlan worker) {
 
   public String getName() {
     return "gateway-" + index;

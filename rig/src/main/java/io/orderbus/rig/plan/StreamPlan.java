@@ -23,6 +23,12 @@ public record StreamPlan(
     return "stream-" + index;
   }
 
+  /** Returns an estimate that the stream's length is unlikely to exceed. */
+  public long getMaxRecordCount() {
+    long orderCount = producers.stream().mapToLong(ProducerPlan::maxOrderCount).sum();
+    return (long) (orderCount * (1 + group.getOutputsPerOrder()));
+  }
+
   /** Returns the matchers and the readers: all that read during the run. */
   public List<ReaderPlan> getLiveReaders() {
     return Stream.concat(matchers.stream(), readers.stream()).toList();
