@@ -1,5 +1,6 @@
 package io.orderbus.rig;
 
+import io.orderbus.rig.demo.DemoCommand;
 import io.orderbus.rig.environment.EnvironmentException;
 import io.orderbus.rig.runner.WorkloadRunCommand;
 import io.orderbus.rig.workload.InvalidWorkloadException;
@@ -11,7 +12,9 @@ import picocli.CommandLine.ParseResult;
 import picocli.CommandLine.ScopeType;
 
 /** The entry point of the {@code orderbus} commands that test a cluster from the outside. */
-@Command(name = "orderbus", subcommands = RigMain.WorkloadCommand.class)
+@Command(
+    name = "orderbus",
+    subcommands = {RigMain.WorkloadCommand.class, DemoCommand.class})
 public final class RigMain {
   @Option(
       names = {"-h", "--help"},

@@ -1,0 +1,52 @@
+package io.orderbus.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class DemoIT {
+  private static final Pattern DIRECTORY = Pattern.compile("object store in (.+)");
+
+  private static void assertCleanedUp(String stdout) {
+    String directory = DIRECTORY.matcher(stdout).results().findFirst().orElseThrow().group(1);
+    assertThat(Path.of(directory)).doesNotExist();
+    assertThat(
+            ProcessHandle.allProcesses().flatMap(process -> process.info().commandLine().stream()))
+        .noneMatch(commandLine -> commandLine.contains(directory));
+  }
+
+  @Test
+  void passesChecksThroughOwnerFailureAndCleansUp() {
+    String stdout = Launcher.runCommand("demo").assertSuccess().stdout();
+    assertThat(stdout).containsPattern("Owner: (broker-.) -> (?!\\1)broker-.").endsWith("PASSED\n");
+    assertCleanedUp(stdout);
+  }
+
+  @Test
+  void cleansUpAfterSigterm() {
+    Launcher.Execution execution = Launcher.startCommand("demo");
+    try {
+      await()
+          .atMost(Duration.ofMinutes(2))
+          .until(() -> Files.readString(execution.stdoutFile()).contains(" 1 s "));
+    } finally {
+      execution.process().destroy();
+    }
+    Launcher.Result result = execution.waitForResult();
+    assertThat(result.exitCode()).isNotZero();
+    assertThat(result.stdout()).contains("Interrupted");
+    assertCleanedUp(result.stdout());
+  }
+
+  @Test
+  void rejectsInvalidRate() {
+    Launcher.Result result = Launcher.runCommand("demo", "--rate", "0");
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr()).contains("--rate=0 must be from");
+  }
+}
