@@ -1,5 +1,6 @@
 package io.orderbus.broker;
 
+import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.node.NodeConfig;
 
 /**
@@ -7,8 +8,12 @@ import io.orderbus.node.NodeConfig;
  *
  * @param cacheBytes the memory for the committed tails of all streams
  */
-public record BrokerConfig(NodeConfig node, long cacheBytes) {
+public record BrokerConfig(NodeConfig node, long cacheBytes, BrokerTuning tuning) {
   public static final long DEFAULT_CACHE_BYTES = 256L << 20;
+
+  public BrokerConfig(NodeConfig node, long cacheBytes) {
+    this(node, cacheBytes, BrokerTuning.DEFAULT);
+  }
 
   public BrokerConfig {
     if (cacheBytes <= 0) {

@@ -51,6 +51,7 @@ public final class BrokerNode implements Node {
     context =
         new BrokerContext(
             node,
+            config.tuning(),
             node.createNodeInfo(Role.BROKER, 0, eventLoop.getRandom()),
             eventLoop,
             metadata,

@@ -45,7 +45,8 @@ final class BrokerStream implements ServedStream {
             eventLoop,
             broker.targets(),
             broker.archive(),
-            broker.backgroundQueue());
+            broker.backgroundQueue(),
+            broker.tuning().fetchBytes());
     context = new StreamContext(broker, () -> metadata, log, reader, clients);
     role = new Follower(context, peers, this::isFollowerNeeded);
   }

@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
  */
 final class ChainRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ChainRepair.class);
-  private static final long AUDIT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long AUDIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final StreamContext stream;
@@ -55,7 +54,7 @@ final class ChainRepair {
       auditNanos = clock.getTimeNanos();
     }
     if (copy == null) {
-      if (clock.hasElapsed(AUDIT_INTERVAL_NANOS, auditNanos)) {
+      if (clock.hasElapsed(stream.broker().tuning().auditInterval().toNanos(), auditNanos)) {
         auditChain();
       }
     } else if (!isInChain(replacedSegmentId)) {

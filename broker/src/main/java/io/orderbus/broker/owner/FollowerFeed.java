@@ -2,6 +2,7 @@ package io.orderbus.broker.owner;
 
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
+import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ReplicationMessage.Commit;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
@@ -12,19 +13,18 @@ import io.orderbus.transport.Connection;
 
 /** Sends a stream's entries, commit index and availability to one follower. */
 final class FollowerFeed {
-  /** A follower that lacks more committed entries than this skips them, to be current at once. */
-  private static final int MAX_LAG_ENTRIES = 4096;
-
   private final Connection connection;
   private final StreamLog log;
   private final int epoch;
+  private final int maxLagEntries;
 
   private long nextIndex;
   private long sentCommitIndex;
 
-  FollowerFeed(Connection connection, StreamLog log, Follow follow) {
+  FollowerFeed(Connection connection, StreamContext stream, Follow follow) {
     this.connection = connection;
-    this.log = log;
+    this.log = stream.log();
+    this.maxLagEntries = stream.broker().tuning().maxLagEntries();
     this.epoch = follow.epoch();
     this.nextIndex = follow.nextIndex();
   }
@@ -42,7 +42,7 @@ final class FollowerFeed {
   void sendEntries() {
     while (nextIndex <= log.getLastIndex() && connection.isWritable()) {
       Entry entry = log.findEntry(nextIndex);
-      if (entry == null || log.getCommitIndex() - nextIndex > MAX_LAG_ENTRIES) {
+      if (entry == null || log.getCommitIndex() - nextIndex > maxLagEntries) {
         sendCheckpoint();
       } else {
         connection.send(new Replicate(log.getStreamId(), epoch, entry));

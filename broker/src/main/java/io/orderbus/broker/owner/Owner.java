@@ -127,7 +127,7 @@ public final class Owner implements StreamRole {
 
   public void addFollower(Connection connection, Follow follow) {
     if (follow.epoch() == epoch) {
-      FollowerFeed feed = new FollowerFeed(connection, stream.log(), follow);
+      FollowerFeed feed = new FollowerFeed(connection, stream, follow);
       feeds.put(connection, feed);
       sendToFollowers();
       feed.sendAvailability(availability);

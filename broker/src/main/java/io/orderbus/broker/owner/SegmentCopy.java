@@ -15,9 +15,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Writes the entries of a closed segment to a new segment, on every member of its ensemble. */
 final class SegmentCopy {
-  /** The most bytes that are sent and not yet synced, so that a copy yields to appends. */
-  private static final int WINDOW_BYTES = 256 << 10;
-
   private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   private final StreamContext stream;
@@ -88,7 +85,8 @@ final class SegmentCopy {
     }
     sentIndex = entry.getIndex();
     unsyncedBytes += entry.getLength();
-    return sentIndex < lastIndex && unsyncedBytes < WINDOW_BYTES;
+    // Few bytes are sent and not yet synced, so that a copy yields to appends.
+    return sentIndex < lastIndex && unsyncedBytes < stream.broker().tuning().fetchBytes();
   }
 
   private long getSyncedIndex() {

@@ -6,6 +6,7 @@ import io.orderbus.broker.log.Producer;
 import io.orderbus.broker.log.ProducerTable;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.log.TailCache;
+import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
 import io.orderbus.protocol.InvariantViolationError;
@@ -19,7 +20,6 @@ import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,17 +29,8 @@ import org.jspecify.annotations.Nullable;
 final class Sequencer {
   private record Waiter(long index, Runnable onCommitted) {}
 
-  private static final int TARGET_ENTRY_BYTES = 256 << 10;
-
-  // Checkpoints bound what a takeover reads, and each one ends an offloaded object.
-  private static final int CHECKPOINT_INTERVAL_BYTES = 4 << 20;
-  private static final long CHECKPOINT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  // Limits on the uncommitted bytes of all streams of the broker. Between the two, each producer
-  // gets the same small share.
-  private static final long SOFT_LIMIT_BYTES = 48 << 20;
-  private static final long HARD_LIMIT_BYTES = 64 << 20;
-  private static final long FAIR_SHARE_BYTES = 64 << 10;
+  // From 3/4 of the limit on uncommitted bytes, each producer gets only this fraction of the limit.
+  private static final int FAIR_SHARE_DIVISOR = 1024;
 
   private static final int MAX_WAITER_COUNT = 4096;
 
@@ -47,6 +38,7 @@ final class Sequencer {
   private final EventLoop eventLoop;
   private final TailCache cache;
   private final TickClock clock;
+  private final BrokerTuning tuning;
   private final Runnable onAppended;
   private final DeferredTask flushTask;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
@@ -73,6 +65,7 @@ final class Sequencer {
     this.eventLoop = stream.broker().eventLoop();
     this.cache = stream.broker().cache();
     this.clock = stream.broker().clock();
+    this.tuning = stream.broker().tuning();
     this.onAppended = onAppended;
     this.flushTask = new DeferredTask(eventLoop, this::flush);
     if (log.getCommitIndex() != log.getLastIndex()) {
@@ -108,7 +101,8 @@ final class Sequencer {
     if (producer == null || batch.getBaseSequence() != producer.getLastSequence() + 1) {
       return true;
     }
-    if (cache.getUncommittedBytes() > SOFT_LIMIT_BYTES && !isWithinFairShare(producer, batch)) {
+    if (cache.getUncommittedBytes() > tuning.uncommittedBytes() / 4 * 3
+        && !isWithinFairShare(producer, batch)) {
       return false;
     }
     if (pendingBatches == null) {
@@ -119,7 +113,7 @@ final class Sequencer {
     producer.applyBatch(batch, endOffset);
     endOffset += batch.getRecordCount();
     pendingRecordCount += batch.getRecordCount();
-    if (pendingBatches.readableBytes() >= TARGET_ENTRY_BYTES) {
+    if (pendingBatches.readableBytes() >= tuning.entryBytes()) {
       sealBatches();
     }
     return true;
@@ -155,7 +149,7 @@ final class Sequencer {
   }
 
   void update() {
-    if (clock.hasElapsed(CHECKPOINT_INTERVAL_NANOS, checkpointNanos)) {
+    if (clock.hasElapsed(tuning.checkpointInterval().toNanos(), checkpointNanos)) {
       sealBatches();
       appendCheckpoint();
     }
@@ -173,8 +167,9 @@ final class Sequencer {
     Producer committed = log.getProducers().findOpen(batch.getProducerEpoch());
     long uncommittedRecords =
         committed == null ? 0 : producer.getLastSequence() - committed.getLastSequence();
-    return cache.getUncommittedBytes() < HARD_LIMIT_BYTES
-        && uncommittedRecords * batch.getLength() / batch.getRecordCount() < FAIR_SHARE_BYTES;
+    return cache.getUncommittedBytes() < tuning.uncommittedBytes()
+        && uncommittedRecords * batch.getLength() / batch.getRecordCount()
+            < tuning.uncommittedBytes() / FAIR_SHARE_DIVISOR;
   }
 
   private void flush() {
@@ -222,7 +217,7 @@ final class Sequencer {
             body);
     log.append(entry);
     bytesSinceCheckpoint += entry.getLength();
-    if (type != EntryType.CHECKPOINT && bytesSinceCheckpoint >= CHECKPOINT_INTERVAL_BYTES) {
+    if (type != EntryType.CHECKPOINT && bytesSinceCheckpoint >= tuning.checkpointBytes()) {
       appendCheckpoint();
     }
     flushTask.request();

@@ -36,7 +36,7 @@ final class TailRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(TailRecovery.class);
   private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-  private static final int READ_BYTES = 2 << 20;
+  private static final int FETCHES_PER_READ = 8;
 
   private final StreamContext stream;
   private final StreamLog log;
@@ -124,7 +124,7 @@ final class TailRecovery {
             segment.segmentId(),
             LogPosition.atIndex(index),
             lastIndex,
-            READ_BYTES,
+            FETCHES_PER_READ * stream.broker().tuning().fetchBytes(),
             true);
     readFromNext(targets.sortForReading(replies.getHolders(index)).iterator(), request);
   }

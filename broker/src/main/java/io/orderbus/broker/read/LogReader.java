@@ -20,7 +20,6 @@ import java.util.function.Supplier;
 
 /** Opens cursors on one stream, and fetches the committed entries that are not in memory. */
 public final class LogReader {
-  private static final int FETCH_BYTES = 256 << 10;
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final StreamLog log;
@@ -29,6 +28,7 @@ public final class LogReader {
   private final TargetPool targets;
   private final Archive archive;
   private final BackgroundQueue backgroundQueue;
+  private final int fetchBytes;
 
   /**
    * Creates the reader of {@code log}.
@@ -42,13 +42,15 @@ public final class LogReader {
       EventLoop eventLoop,
       TargetPool targets,
       Archive archive,
-      BackgroundQueue backgroundQueue) {
+      BackgroundQueue backgroundQueue,
+      int fetchBytes) {
     this.log = log;
     this.metadata = metadata;
     this.eventLoop = eventLoop;
     this.targets = targets;
     this.archive = archive;
     this.backgroundQueue = backgroundQueue;
+    this.fetchBytes = fetchBytes;
   }
 
   /** Returns a paused cursor at {@code position}. */
@@ -96,7 +98,7 @@ public final class LogReader {
     void start() {
       StreamMetadata stream = metadata.get();
       if (position.isWithin(stream.offloadedIndex(), stream.offloadedOffset())) {
-        pending = archive.read(stream.streamId(), position, FETCH_BYTES, this::complete);
+        pending = archive.read(stream.streamId(), position, fetchBytes, this::complete);
         return;
       }
       long lastIndex = log.getCommitIndex();
@@ -105,7 +107,7 @@ public final class LogReader {
           readFromNext(
               targets.sortForReading(segment.ensemble()).iterator(),
               new ReadEntries(
-                  stream.streamId(), segment.segmentId(), position, lastIndex, FETCH_BYTES, false));
+                  stream.streamId(), segment.segmentId(), position, lastIndex, fetchBytes, false));
           return;
         }
         lastIndex = Math.min(lastIndex, segment.startIndex() - 1);

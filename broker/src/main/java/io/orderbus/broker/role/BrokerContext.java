@@ -13,6 +13,7 @@ import io.orderbus.transport.EventLoop;
 /** The services that all streams of a broker share. */
 public record BrokerContext(
     NodeConfig config,
+    BrokerTuning tuning,
     NodeInfo self,
     EventLoop eventLoop,
     ClusterMetadata metadata,

@@ -42,6 +42,7 @@ public final class InMemoryObjectStore {
   private long maxDelayNanos = TimeUnit.MILLISECONDS.toNanos(200);
   private Fault fault = Fault.NONE;
   private double faultProbability;
+  private int faultCount;
   private int getCount;
   private int listCount;
   private long downloadingBytes;
@@ -73,6 +74,11 @@ public final class InMemoryObjectStore {
   /** Returns the live contents by key, which a test may inspect, corrupt or delete. */
   public NavigableMap<String, byte[]> getObjects() {
     return objects;
+  }
+
+  /** Returns how many requests have had a fault. */
+  public int getFaultCount() {
+    return faultCount;
   }
 
   public int getGetCount() {
@@ -193,6 +199,7 @@ public final class InMemoryObjectStore {
         Supplier<T> request,
         Consumer<T> onSuccess,
         Consumer<RuntimeException> onFailure) {
+      faultCount += requestFault == Fault.NONE ? 0 : 1;
       long delayNanos =
           switch (requestFault) {
             case NONE, FAIL -> random.nextLong(minDelayNanos, maxDelayNanos + 1);

@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.log.TestLog;
+import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -35,7 +36,13 @@ class LogSearchTest {
   private final StreamMetadata metadata = new StreamMetadata(1, "s", 1, "", 0, List.of(), 0, 0, 1);
   private final LogReader reader =
       new LogReader(
-          source.log, () -> metadata, eventLoop, null, null, new BackgroundQueue(eventLoop));
+          source.log,
+          () -> metadata,
+          eventLoop,
+          null,
+          null,
+          new BackgroundQueue(eventLoop),
+          BrokerTuning.DEFAULT.fetchBytes());
 
   @ParameterizedTest
   @ValueSource(doubles = {0.002, 0.1, 0.9})

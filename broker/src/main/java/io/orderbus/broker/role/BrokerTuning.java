@@ -1,0 +1,35 @@
+package io.orderbus.broker.role;
+
+import java.time.Duration;
+
+/**
+ * Sizes and intervals that no configuration file sets. A simulation scales them down, so that a
+ * short run reaches the paths behind them.
+ *
+ * @param entryBytes the size at which an entry takes no further batch
+ * @param checkpointBytes the distance between checkpoints. They bound what a takeover reads, and
+ *     each one ends an offloaded object.
+ * @param checkpointInterval the longest time from an entry to the next checkpoint
+ * @param uncommittedBytes the limit on the uncommitted entries of all streams of the broker
+ * @param maxLagEntries a follower that lacks more committed entries skips them
+ * @param fetchBytes the size of a read from a target or an object; a takeover reads 8 times that
+ * @param auditInterval how long the watermark may be stuck before closed segments are audited
+ */
+public record BrokerTuning(
+    int entryBytes,
+    int checkpointBytes,
+    Duration checkpointInterval,
+    long uncommittedBytes,
+    int maxLagEntries,
+    int fetchBytes,
+    Duration auditInterval) {
+  public static final BrokerTuning DEFAULT =
+      new BrokerTuning(
+          256 << 10,
+          4 << 20,
+          Duration.ofSeconds(5),
+          64 << 20,
+          4096,
+          256 << 10,
+          Duration.ofSeconds(10));
+}
