@@ -42,6 +42,7 @@ public final class RecordingProducer {
   /** Measures the time in which the process ran, so that a pause does not count as a delay. */
   private long checkCount;
 
+  private boolean loadStopped;
   private boolean closed;
 
   RecordingProducer(
@@ -107,7 +108,8 @@ public final class RecordingProducer {
 
   /** Appends one write per {@code interval} while the producer is open, until {@link #stopLoad}. */
   public RecordingProducer startLoad(Duration interval, int recordCount, int recordBytes) {
-    stopLoad();
+    loadTimer.cancel();
+    loadStopped = false;
     loadTimer =
         eventLoop.scheduleRepeating(
             interval.toNanos(),
@@ -121,6 +123,12 @@ public final class RecordingProducer {
 
   public void stopLoad() {
     loadTimer.cancel();
+    loadStopped = true;
+  }
+
+  /** Returns whether {@link #stopLoad} was called after the last {@link #startLoad}. */
+  public boolean isLoadStopped() {
+    return loadStopped;
   }
 
   /** Starts to close the producer, or does so when its open completes. */

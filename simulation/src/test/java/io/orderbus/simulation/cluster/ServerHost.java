@@ -132,7 +132,7 @@ public final class ServerHost extends Host {
       case BROKER -> {
         objectStoreClient = cluster.getObjectStore().connect(getEventLoop());
         yield BrokerNode.start(
-            new BrokerConfig(config, sizes.cacheBytes()),
+            new BrokerConfig(config, sizes.cacheBytes(), sizes.tuning()),
             getEventLoop(),
             network,
             objectStoreClient);

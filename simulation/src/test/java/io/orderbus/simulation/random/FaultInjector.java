@@ -1,0 +1,186 @@
+package io.orderbus.simulation.random;
+
+import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.node.disk.SimulatedDisk;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.Host;
+import io.orderbus.simulation.cluster.NetworkFaults;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.simulated.SimulatedEventLoop;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.LongSupplier;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Applies one fault of a given kind. Cancelling the result heals it. */
+final class FaultInjector {
+  private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
+  private static final long MIN_DISK_LATENCY_NANOS = 100_000;
+  private static final long MAX_DISK_LATENCY_NANOS = 700_000;
+
+  private final SimulatedCluster cluster;
+  private final NetworkFaults network;
+  private final Sampler sampler;
+  private final List<Host> hosts;
+  private final DiskDamage diskDamage;
+
+  FaultInjector(SimulatedCluster cluster, Sampler sampler, List<Host> hosts) {
+    this.cluster = cluster;
+    this.network = cluster.getNetworkFaults();
+    this.sampler = sampler;
+    this.hosts = hosts;
+    this.diskDamage = new DiskDamage(cluster, sampler);
+  }
+
+  Cancellable injectFault(FaultKind kind, Host host) {
+    LOG.info("Injecting {} at {}", kind, host);
+    Predicate<Host> zone = other -> other.getZone().equals(host.getZone());
+    return switch (kind) {
+      case KILL -> {
+        host.kill();
+        yield host::start;
+      }
+      case PAUSE -> {
+        host.setPaused(true);
+        yield () -> host.setPaused(false);
+      }
+      case DRAIN -> drainHost(host);
+      case POWER_LOSS -> powerOffHosts(host::equals);
+      case ZONE_POWER_LOSS -> powerOffHosts(zone);
+      case TOTAL_POWER_LOSS -> powerOffHosts(other -> other instanceof ServerHost);
+      case HOST_CUT -> network.isolateHosts(host::equals);
+      case ZONE_CUT -> network.isolateHosts(zone);
+      case LINK_CUT -> cutLinks(host, sampler.drawElement(hosts)::equals);
+      case ROLE_CUT -> cutLinks(host, drawRole());
+      case DELAY -> delayPackets(host);
+      case RESET -> {
+        network.resetConnections(host::equals, drawRole());
+        yield Cancellable.NONE;
+      }
+      case SLOW_DISK -> slowDisk(getHostWithDisk(host).getDisk());
+      case FAILING_DISK -> breakDisk(getHostWithDisk(host), SimulatedDisk::setSyncFailing);
+      case FULL_DISK ->
+          breakDisk(
+              getHostWithDisk(host),
+              (disk, full) ->
+                  disk.setCapacityBytes(full ? disk.getUsedBytes() : Long.MAX_VALUE / 2));
+      case DAMAGED_DISK -> diskDamage.damageDisk();
+      case OBJECT_STORE -> breakObjectStore();
+      case CLOCK_JUMP -> {
+        host.getEventLoop().shiftWallClock(1_000_000L * sampler.drawInt(-3600, 3600));
+        yield Cancellable.NONE;
+      }
+    };
+  }
+
+  /** Starts each process that has exited, after all faults were healed. */
+  void restartHosts() {
+    hosts.forEach(Host::start);
+    diskDamage.replaceUnusableDisks();
+    for (Host host : hosts) {
+      if (host instanceof ServerHost server) {
+        cluster
+            .getViolations()
+            .check(
+                host.isRunning(),
+                () -> "%s does not start: %s".formatted(host, server.findExitCause()));
+        server.setDiskErrorExpected(false);
+      }
+    }
+  }
+
+  private Cancellable drainHost(Host host) {
+    if (!(host instanceof ServerHost server)) {
+      return Cancellable.NONE;
+    }
+    server.drain();
+    SimulatedEventLoop drainingLoop = host.getEventLoop();
+    return () -> {
+      if (!drainingLoop.isStopped()) {
+        host.kill();
+      }
+      host.start();
+    };
+  }
+
+  /** The hosts return in a random order, and some of them later than others. */
+  private Cancellable powerOffHosts(Predicate<Host> selector) {
+    List<Host> selected = hosts.stream().filter(selector).toList();
+    selected.forEach(Host::powerOff);
+    return () ->
+        selected.forEach(
+            host ->
+                cluster
+                    .getSimulator()
+                    .schedule(
+                        sampler.drawNanos(1, FaultSchedule.MAX_START_DELAY_MILLIS), host::start));
+  }
+
+  private Cancellable cutLinks(Host host, Predicate<Host> peers) {
+    int direction = sampler.drawInt(0, 2);
+    LOG.info(
+        "Cutting {} {} {}",
+        host,
+        List.of("->", "<-", "<->").get(direction),
+        hosts.stream().filter(peers).toList());
+    return switch (direction) {
+      case 0 -> network.cutOneWay(host::equals, peers);
+      case 1 -> network.cutOneWay(peers, host::equals);
+      default -> network.cutBothWays(host::equals, peers);
+    };
+  }
+
+  /** Delays all packets a little, or a few of them by a retransmission timeout or more. */
+  private Cancellable delayPackets(Host host) {
+    double probability = sampler.drawElement(List.of(0.02, 0.2, 1.0));
+    long maxNanos = sampler.drawNanos(2, 600);
+    LongSupplier delay =
+        () -> sampler.drawBoolean(probability) ? maxNanos * sampler.drawInt(50, 100) / 100 : 0;
+    Predicate<Host> peers = sampler.drawBoolean(0.5) ? drawRole() : _ -> true;
+    return sampler.drawBoolean(0.5)
+        ? network.addDelay(host::equals, peers, delay)
+        : network.addDelay(peers, host::equals, delay);
+  }
+
+  private Cancellable slowDisk(SimulatedDisk disk) {
+    disk.setLatency(MIN_DISK_LATENCY_NANOS, sampler.drawNanos(5, 1000));
+    return () -> disk.setLatency(MIN_DISK_LATENCY_NANOS, MAX_DISK_LATENCY_NANOS);
+  }
+
+  private Cancellable breakDisk(ServerHost host, BiConsumer<SimulatedDisk, Boolean> setBroken) {
+    LOG.info("Breaking the disk of {}", host);
+    host.setDiskErrorExpected(true);
+    setBroken.accept(host.getDisk(), true);
+    return () -> {
+      setBroken.accept(host.getDisk(), false);
+      host.start();
+    };
+  }
+
+  private Cancellable breakObjectStore() {
+    InMemoryObjectStore store = cluster.getObjectStore();
+    store.setFault(
+        sampler.drawElement(
+            List.of(
+                InMemoryObjectStore.Fault.FAIL,
+                InMemoryObjectStore.Fault.HANG,
+                InMemoryObjectStore.Fault.LATE_PUT)),
+        sampler.drawElement(List.of(0.3, 1.0)));
+    return () -> store.setFault(InMemoryObjectStore.Fault.NONE, 0);
+  }
+
+  private ServerHost getHostWithDisk(Host host) {
+    return host instanceof ServerHost server && host.getRole() != Role.BROKER
+        ? server
+        : sampler.drawElement(cluster.getServers(Role.STORAGE));
+  }
+
+  private Predicate<Host> drawRole() {
+    Role role = sampler.drawElement(List.of(Role.values()));
+    return host -> host.getRole() == role;
+  }
+}

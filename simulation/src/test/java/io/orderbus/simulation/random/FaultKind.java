@@ -1,0 +1,26 @@
+package io.orderbus.simulation.random;
+
+/** What {@link FaultInjector} can do to a host. */
+enum FaultKind {
+  KILL,
+  PAUSE,
+  DRAIN,
+  POWER_LOSS,
+  ZONE_POWER_LOSS,
+  TOTAL_POWER_LOSS,
+  HOST_CUT,
+  ZONE_CUT,
+  /** The host loses one link, in one direction or both. */
+  LINK_CUT,
+  /** The host loses its links to all hosts of one role, in one direction or both. */
+  ROLE_CUT,
+  DELAY,
+  RESET,
+  SLOW_DISK,
+  FAILING_DISK,
+  FULL_DISK,
+  /** The host returns with an empty, old or corrupt disk. */
+  DAMAGED_DISK,
+  OBJECT_STORE,
+  CLOCK_JUMP
+}

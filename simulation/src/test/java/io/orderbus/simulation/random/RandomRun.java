@@ -1,0 +1,188 @@
+package io.orderbus.simulation.random;
+
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.simulation.cluster.ClientHost;
+import io.orderbus.simulation.cluster.Host;
+import io.orderbus.simulation.cluster.RecordingProducer;
+import io.orderbus.simulation.cluster.RecordingReader;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.simulation.history.StreamHistory;
+import io.orderbus.storage.StorageConfig;
+import io.orderbus.transport.Cancellable;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.SplittableRandom;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run: overlapping faults of any severity, recovery, one lasting fault within the promise, and
+ * the final checks. The cluster checks safety throughout; this class checks liveness.
+ */
+final class RandomRun {
+  /**
+   * What a run did.
+   *
+   * @param traceHash covers the time, route and type of every message
+   */
+  record Summary(long traceHash, long simulatedNanos, long recordCount, int epochCount) {}
+
+  private static final Logger LOG = LoggerFactory.getLogger(RandomRun.class);
+  private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(5);
+
+  /** Covers an object store timeout, the retry after it, a checkpoint and the trim. */
+  private static final Duration OFFLOAD_TIMEOUT = Duration.ofSeconds(20);
+
+  private final Sampler sampler;
+  private final SimulatedCluster cluster;
+  private final Workload workload;
+  private final List<Host> hosts;
+  private final FaultInjector injector;
+  private long traceHash;
+
+  private RandomRun(long seed) {
+    sampler = new Sampler(new SplittableRandom(seed).split());
+    cluster = new SimulatedCluster(seed, sampler.drawClusterConfig());
+    LOG.info("seed={}, {}", seed, cluster.getConfig());
+    cluster.getNetwork().addObserver(this::hashMessage);
+    workload = new Workload(cluster, sampler);
+    hosts = cluster.getHosts().stream().filter(Host::isRunning).toList();
+    injector = new FaultInjector(cluster, sampler, hosts);
+  }
+
+  /** Runs {@code seed}. The message of a failure has the command that replays it. */
+  static Summary runSeed(long seed) {
+    try {
+      return new RandomRun(seed).run();
+    } catch (RuntimeException | Error e) {
+      throw new AssertionError(
+          "seed %d failed %s%n  replay: ./scripts/simulate --log INFO %d"
+              .formatted(seed, e.getMessage(), seed),
+          e);
+    }
+  }
+
+  private Summary run() {
+    FaultSchedule faults = new FaultSchedule(cluster, sampler, injector, hosts);
+    cluster.runFor(Duration.ofSeconds(sampler.drawInt(3, 9)));
+    workload.stopProducerChanges();
+    faults.healAllFaults();
+    verifyRecovery();
+    verifyPromisedFault();
+    workload.stopRequests();
+    cluster.verifyHistories();
+    ResourceCheck.verifyResources(cluster, OFFLOAD_TIMEOUT);
+    return new Summary(
+        traceHash,
+        cluster.getTimeNanos(),
+        cluster.getStreams().stream().mapToLong(StreamHistory::getKnownEndOffset).sum(),
+        cluster.getMetadata().getStreams().stream().mapToInt(StreamMetadata::epoch).sum());
+  }
+
+  /** Requires that all producers resume, and that every stream can survive a fault again. */
+  private void verifyRecovery() {
+    // A full target, or a producer whose acknowledgements are offloaded, waits for the object
+    // store.
+    Duration timeout =
+        cluster.getObjectStore().getFaultCount() > 0 || hasSpillLimit()
+            ? OFFLOAD_TIMEOUT
+            : RESUME_TIMEOUT;
+    waitForAcks("after the heal", timeout, _ -> true);
+    cluster.runFor(Duration.ofSeconds(1));
+    waitForAcks("before the promised fault", timeout, _ -> true);
+  }
+
+  /** Applies one fault that the guarantees cover, and requires progress while it lasts. */
+  private void verifyPromisedFault() {
+    FaultKind kind =
+        sampler.drawElement(
+            List.of(
+                FaultKind.KILL,
+                FaultKind.PAUSE,
+                FaultKind.DRAIN,
+                FaultKind.POWER_LOSS,
+                FaultKind.HOST_CUT,
+                FaultKind.ZONE_CUT,
+                FaultKind.ZONE_CUT,
+                FaultKind.ZONE_POWER_LOSS,
+                hasSpillLimit() ? FaultKind.KILL : FaultKind.OBJECT_STORE));
+    Host host =
+        sampler.drawBoolean(0.5)
+            ? cluster.getOwner(sampler.drawElement(cluster.getStreams()))
+            : sampler.drawElement(hosts.stream().filter(ServerHost.class::isInstance).toList());
+    boolean isZoneFault = kind == FaultKind.ZONE_CUT || kind == FaultKind.ZONE_POWER_LOSS;
+    Predicate<Host> majority = client -> !isZoneFault || !client.getZone().equals(host.getZone());
+    String description = "during %s at %s".formatted(kind, host);
+
+    long startNanos = cluster.getTimeNanos();
+    Cancellable fault = injector.injectFault(kind, host);
+    // An acknowledgement counts only once the failure detectors have had time to react.
+    Duration detectionTime = Duration.ofNanos(sampler.drawNanos(500, 2000));
+    cluster.runFor(detectionTime);
+    waitForAcks(description, RESUME_TIMEOUT.minus(detectionTime), majority);
+    for (RecordingProducer producer : workload.getProducers()) {
+      cluster
+          .getViolations()
+          .check(
+              majority.test(producer.getHost()) || !producer.hasAckSince(startNanos),
+              () -> "%s got an acknowledgement %s".formatted(producer, description));
+    }
+    verifyTailRead(
+        description, sampler.drawElement(workload.getClients().stream().filter(majority).toList()));
+    fault.cancel();
+    cluster.runFor(Duration.ofMillis(FaultSchedule.MAX_START_DELAY_MILLIS));
+    waitForAcks(
+        "after the promised fault", hasSpillLimit() ? OFFLOAD_TIMEOUT : RESUME_TIMEOUT, _ -> true);
+  }
+
+  private void verifyTailRead(String description, ClientHost client) {
+    StreamHistory stream = sampler.drawElement(cluster.getStreams());
+    long offset = stream.getKnownEndOffset();
+    cluster.waitForResult(
+        "end offset " + description, RESUME_TIMEOUT, client.queryEndOffset(stream));
+    RecordingReader reader = client.openReader(stream, offset);
+    // A scaled cache can evict the tail at once, which makes the read a cold one.
+    if (cluster.getObjectStore().getFaultCount() == 0) {
+      cluster.waitUntil(
+          reader + " " + description,
+          RESUME_TIMEOUT,
+          () -> reader.getNextOffset() >= Math.min(offset + 1, stream.getKnownEndOffset()));
+    }
+  }
+
+  private void waitForAcks(String description, Duration timeout, Predicate<Host> clients) {
+    long startNanos = cluster.getTimeNanos();
+    Supplier<List<RecordingProducer>> findStalled =
+        () ->
+            workload.getProducers().stream()
+                .filter(
+                    producer ->
+                        clients.test(producer.getHost()) && !producer.hasAckSince(startNanos))
+                .toList();
+    boolean resumed = cluster.runUntil(() -> findStalled.get().isEmpty(), timeout);
+    cluster
+        .getViolations()
+        .check(
+            resumed,
+            () ->
+                "no acknowledgement within %d ms %s: %s"
+                    .formatted(timeout.toMillis(), description, findStalled.get()));
+    cluster.getViolations().throwFirstFailure();
+  }
+
+  private boolean hasSpillLimit() {
+    return cluster.getConfig().spillLimitBytes() != StorageConfig.NO_SPILL_LIMIT;
+  }
+
+  private void hashMessage(String sourceHost, String destinationHost, Message message) {
+    traceHash =
+        31 * traceHash
+            + Objects.hash(
+                cluster.getTimeNanos(), sourceHost, destinationHost, message.getClass().getName());
+  }
+}
