@@ -43,7 +43,6 @@ final class Offloader {
   private final ChangeProposer proposer;
   private final Permits permits;
   private final ByteBufAllocator allocator;
-  private final LogCursor cursor;
   private final Runnable onPermitAcquired = this::startObject;
 
   /** The objects after {@code storedEnd} in log order, without the one being built. */
@@ -52,6 +51,13 @@ final class Offloader {
   /** The object being built, in pooled chunks: one large buffer would stall on page faults. */
   private final List<ByteBuf> chunks = new ArrayList<>();
 
+  /**
+   * A log that started at a checkpoint or a header does not know the checkpoints before it. So the
+   * entries up to this index are searched for one, even if the log names none.
+   */
+  private long searchEndIndex;
+
+  private LogCursor cursor;
   private boolean building;
   private LogPosition objectStart;
   private LogPosition storedEnd;
@@ -65,6 +71,7 @@ final class Offloader {
     StreamMetadata metadata = stream.getMetadata();
     storedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
     objectStart = storedEnd;
+    searchEndIndex = stream.log().getCommitIndex();
     cursor = stream.reader().openCursor(objectStart, this::addEntry);
   }
 
@@ -90,9 +97,14 @@ final class Offloader {
   private void requestObject() {
     if (!building
         && uploads.size() < MAX_UPLOAD_COUNT
-        && stream.log().getCheckpointIndex() >= objectStart.index()) {
+        && getLastCandidateIndex() >= objectStart.index()) {
       permits.acquire(onPermitAcquired);
     }
+  }
+
+  /** Returns the index of the last committed entry that can be a checkpoint. */
+  private long getLastCandidateIndex() {
+    return Math.max(stream.log().getCheckpointIndex(), searchEndIndex);
   }
 
   private void startObject() {
@@ -106,11 +118,25 @@ final class Offloader {
       chunks.add(allocator.buffer(Math.max(length, CHUNK_BYTES)));
     }
     chunks.getLast().writeBytes(entry.bytes(), entry.bytes().readerIndex(), length);
-    if (entry.getType() != EntryType.CHECKPOINT) {
+    if (entry.getType() == EntryType.CHECKPOINT) {
+      uploadObject(entry.getNextPosition());
+    } else if (entry.getIndex() >= getLastCandidateIndex()) {
+      discardObject();
+    } else {
       return true;
     }
-    uploadObject(entry.getNextPosition());
     return false;
+  }
+
+  /** Gives up an object that no committed checkpoint ends yet, so that it holds no permit. */
+  private void discardObject() {
+    chunks.forEach(ByteBuf::release);
+    chunks.clear();
+    building = false;
+    searchEndIndex = 0;
+    cursor.cancel();
+    cursor = stream.reader().openCursor(objectStart, this::addEntry);
+    permits.release(1);
   }
 
   private void uploadObject(LogPosition end) {

@@ -23,8 +23,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Owner implements StreamRole {
   /** The parts that exist once the takeover is complete. */
-  private record Serving(
-      Sequencer sequencer, CommandExecutor commands, Offloader offloader, ChainRepair repair) {}
+  private record Serving(Sequencer sequencer, CommandExecutor commands, ChainRepair repair) {}
 
   private final StreamContext stream;
   private final int epoch;
@@ -33,6 +32,7 @@ public final class Owner implements StreamRole {
   private final Map<Connection, FollowerFeed> feeds = new LinkedHashMap<>();
 
   private @Nullable TailRecovery recovery;
+  private @Nullable Offloader offloader;
   private @Nullable Serving serving;
   private Availability availability = Availability.UNAVAILABLE;
 
@@ -85,19 +85,20 @@ public final class Owner implements StreamRole {
       recovery.update();
       return;
     }
+    // Offload does not wait for the rest of the takeover, which may need the space that it frees.
+    if (offloader == null) {
+      offloader = new Offloader(stream, proposer);
+    }
+    offloader.update();
     chain.update();
     if (serving == null && chain.isTakeoverComplete()) {
       Sequencer sequencer = new Sequencer(stream, this::sendEntries);
       serving =
           new Serving(
-              sequencer,
-              new CommandExecutor(stream, sequencer),
-              new Offloader(stream, proposer),
-              new ChainRepair(stream, proposer));
+              sequencer, new CommandExecutor(stream, sequencer), new ChainRepair(stream, proposer));
     }
     if (serving != null) {
       serving.sequencer.update();
-      serving.offloader.update();
       serving.repair.update();
       publishCommit();
     }
@@ -147,8 +148,10 @@ public final class Owner implements StreamRole {
     if (serving != null) {
       serving.sequencer.close();
       serving.commands.close();
-      serving.offloader.close();
       serving.repair.cancel();
+    }
+    if (offloader != null) {
+      offloader.close();
     }
     chain.close();
     stream.log().discardUncommitted();
