@@ -12,7 +12,7 @@ import java.time.Duration;
 /** Requires that an idle cluster offloads and trims everything, and releases its buffers. */
 final class ResourceCheck {
   /** The send buffers of a broker's connections, and the headers of its open segments. */
-  private static final long MAX_IDLE_BROKER_BYTES = 16 << 10;
+  private static final long MAX_IDLE_BROKER_BYTES = 8 << 10;
 
   /** The last checkpoint of each stream is never trimmed. */
   private static final long MAX_IDLE_SPILL_FILES_PER_STREAM = 2;

@@ -1,7 +1,6 @@
 package io.orderbus.transport.simulated;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.UnpooledByteBufAllocator;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -15,8 +14,7 @@ public final class SimulatedEventLoop implements EventLoop {
   /** The time between two iterations, so that a task that resubmits itself lets time pass. */
   private static final long ITERATION_NANOS = 5_000;
 
-  private final UnpooledByteBufAllocator allocator =
-      new UnpooledByteBufAllocator(/* preferDirect= */ false, /* disableLeakDetector= */ true);
+  private final CountingAllocator allocator = new CountingAllocator();
   private final Simulator simulator;
   private final RandomGenerator random;
   private final Consumer<Throwable> fatalErrorHandler;
@@ -53,9 +51,11 @@ public final class SimulatedEventLoop implements EventLoop {
     wallClockOffsetMicros += deltaMicros;
   }
 
-  /** Returns the capacity of the buffers from {@link #getAllocator} that are not released. */
+  /**
+   * Returns the initial capacity of the buffers from {@link #getAllocator} that are not released.
+   */
   public long getAllocatedBytes() {
-    return allocator.metric().usedHeapMemory() + allocator.metric().usedDirectMemory();
+    return allocator.getAllocatedBytes();
   }
 
   /** Returns whether the caller runs in a task of this loop. */

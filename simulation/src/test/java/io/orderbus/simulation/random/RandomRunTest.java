@@ -1,0 +1,34 @@
+package io.orderbus.simulation.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+final class RandomRunTest {
+  private static final int SEED_COUNT = 100;
+
+  @Test
+  void keepsGuaranteesUnderRandomFaults() {
+    assertThat(LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(RandomRun::runSeed))
+        .hasSize(SEED_COUNT)
+        .allMatch(summary -> summary.recordCount() > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {107, 154, 206, 227})
+  void passesSeedsThatOnceFailed(long seed) {
+    assertThat(RandomRun.runSeed(seed).recordCount()).isPositive();
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3, 4, 5})
+  void producesSameTraceFromSameSeed(long seed) {
+    RandomRun.Summary summary = RandomRun.runSeed(seed);
+
+    assertThat(RandomRun.runSeed(-seed).traceHash()).isNotEqualTo(summary.traceHash());
+    assertThat(RandomRun.runSeed(seed)).isEqualTo(summary);
+  }
+}
