@@ -1,6 +1,7 @@
 package io.orderbus.broker.follower;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.orderbus.protocol.Address;
@@ -21,7 +22,7 @@ final class Peer implements Link.Listener {
 
   private final Link link;
   private final DeferredTask flushTask;
-  private final ByteBuf pendingBatches;
+  private ByteBuf pendingBatches;
   private final IntObjectMap<Follower> followersByStreamId = new IntObjectHashMap<>();
 
   Peer(EventLoop eventLoop, Network network, Address address) {
@@ -60,6 +61,8 @@ final class Peer implements Link.Listener {
     flush();
     link.close();
     pendingBatches.release();
+    // flushTask may still run, and the pool gives the released object to another owner.
+    pendingBatches = Unpooled.EMPTY_BUFFER;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.orderbus.broker.session;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
@@ -30,7 +31,7 @@ public final class ClientConnection {
   private final Connection connection;
   private final IntFunction<ServedStream> streams;
   private final DeferredTask flushTask;
-  private final ByteBuf pendingAcks;
+  private ByteBuf pendingAcks;
   private final BatchReader batchReader = new BatchReader();
 
   /** By stream id, then by producer epoch: a lookup per batch must not allocate a key. */
@@ -73,7 +74,9 @@ public final class ClientConnection {
   public void handleClose() {
     sessions.values().forEach(byEpoch -> byEpoch.values().forEach(ProducerSession::close));
     subscriptions.values().forEach(Subscription::close);
-    pendingAcks.clear().release();
+    pendingAcks.release();
+    // flushTask may still run, and the pool gives the released object to another owner.
+    pendingAcks = Unpooled.EMPTY_BUFFER;
   }
 
   void sendAck(BatchReader batch, long baseOffset) {

@@ -1,6 +1,7 @@
 package io.orderbus.client.internal;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
@@ -30,7 +31,7 @@ final class BrokerLink {
   private final SessionTable sessions;
   private final Link link;
   private final long creationNanos;
-  private final ByteBuf batches;
+  private ByteBuf batches;
   private final DeferredTask flushTask;
   private final Set<DeferredTask> blockedTasks = new LinkedHashSet<>();
   private boolean everConnected;
@@ -93,6 +94,8 @@ final class BrokerLink {
     flushBatches();
     link.close();
     batches.release();
+    // flushTask may still run, and the pool gives the released object to another owner.
+    batches = Unpooled.EMPTY_BUFFER;
   }
 
   private void flushBatches() {
