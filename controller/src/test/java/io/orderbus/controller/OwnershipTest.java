@@ -211,6 +211,38 @@ class OwnershipTest {
   }
 
   @Test
+  void keepsHoldDownThroughMomentWithoutHealthyBroker() {
+    startCluster();
+    cluster.killProcess("broker-a1");
+    cluster.runMillis(1000);
+    List<String> survivorIds = BROKER_IDS.subList(1, 6);
+    survivorIds.forEach(
+        id -> cluster.getNode(id).unreachableTargetIds.addAll(List.of("target-b", "target-c")));
+    cluster.runMillis(200);
+    survivorIds.forEach(id -> cluster.getNode(id).unreachableTargetIds.clear());
+    cluster.runMillis(200);
+
+    cluster.startNode("broker-a1");
+    cluster.runMillis(29_000);
+
+    assertThat(countStreamsByOwner()).doesNotContainKey("broker-a1");
+  }
+
+  @Test
+  void spreadsStreamsAtOnceAfterRestartOfAllBrokers() {
+    startCluster();
+    BROKER_IDS.forEach(cluster::killProcess);
+
+    for (String brokerId : BROKER_IDS) {
+      cluster.runMillis(500);
+      cluster.startNode(brokerId);
+    }
+    cluster.runMillis(500);
+
+    assertThat(countStreamsByOwner().values()).hasSize(6).containsOnly(8L);
+  }
+
+  @Test
   void doublesHoldDownOfFlappingZone() {
     startCluster();
     String zone = TestCluster.getZone(cluster.waitForLeader());

@@ -2,16 +2,19 @@ package io.orderbus.controller.ownership;
 
 import io.orderbus.node.NodeConfig;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Which brokers have been healthy for their hold-down period. Every controller tracks this, so it
  * survives a change of leader.
  *
  * <p>When no broker is healthy, the cluster is starting. Brokers that join soon afterwards have no
- * hold-down, so that the first one to start does not keep all streams.
+ * hold-down, so that the first one to start does not keep all streams. If a run that was healthy
+ * earlier recovers, it was an outage and no start, and the hold-downs apply again.
  */
 final class BrokerStability {
   static final long MIN_HOLD_DOWN_NANOS = Duration.ofSeconds(30).toNanos();
@@ -25,46 +28,49 @@ final class BrokerStability {
   /** A failure after this long beyond the hold-down is no relapse. */
   private static final long MAX_RELAPSE_INTERVAL_NANOS = Duration.ofMinutes(5).toNanos();
 
-  private static final long UNHEALTHY_BOOT_ID = 0;
-
-  /** {@code bootId} has been healthy since {@code sinceNanos}. */
-  private record History(long bootId, long sinceNanos, long holdDownNanos) {}
+  /**
+   * {@code bootId} is the last run that was healthy, and has its state since {@code sinceNanos}.
+   */
+  private record History(long bootId, boolean healthy, long sinceNanos, long holdDownNanos) {}
 
   private final Map<String, History> historiesById = new TreeMap<>();
+  private final Set<Long> bootIdsBeforeStartup = new TreeSet<>();
   private long nowNanos;
   private long startupTimeNanos = -STARTUP_PERIOD_NANOS;
 
   void update(ClusterHealth health, long timeNanos) {
     nowNanos = timeNanos;
-    List<NodeHealth> healthyBrokers = health.getHealthyBrokers();
-    if (healthyBrokers.isEmpty() && health.getReportCount() == NodeConfig.CONTROLLER_COUNT) {
-      startupTimeNanos = nowNanos;
-      historiesById.clear();
-    }
     Map<String, Long> healthyBootIds = new TreeMap<>();
-    healthyBrokers.forEach(
-        broker -> healthyBootIds.put(broker.getNodeId(), broker.info().bootId()));
+    health
+        .getHealthyBrokers()
+        .forEach(broker -> healthyBootIds.put(broker.getNodeId(), broker.info().bootId()));
+    if (healthyBootIds.isEmpty() && health.getReportCount() == NodeConfig.CONTROLLER_COUNT) {
+      startupTimeNanos = nowNanos;
+      bootIdsBeforeStartup.clear();
+      historiesById.values().forEach(history -> bootIdsBeforeStartup.add(history.bootId()));
+    } else if (healthyBootIds.values().stream().anyMatch(bootIdsBeforeStartup::contains)) {
+      startupTimeNanos = -STARTUP_PERIOD_NANOS;
+    }
     historiesById.replaceAll(
-        (brokerId, history) -> {
-          long bootId = healthyBootIds.getOrDefault(brokerId, UNHEALTHY_BOOT_ID);
-          return bootId == history.bootId() ? history : restartHoldDown(history, bootId);
-        });
-    long initialHoldDownNanos = isStarting() ? 0 : MIN_HOLD_DOWN_NANOS;
+        (brokerId, history) ->
+            history.healthy() && !healthyBootIds.containsKey(brokerId)
+                ? restartHoldDown(history, history.bootId(), /* healthy= */ false)
+                : history);
     healthyBootIds.forEach(
         (brokerId, bootId) ->
-            historiesById.putIfAbsent(
-                brokerId, new History(bootId, nowNanos, initialHoldDownNanos)));
+            historiesById.compute(brokerId, (_, history) -> recordHealthyRun(history, bootId)));
   }
 
   /** Records that a broker lost a stream because it could not commit, although it looks healthy. */
   void recordFailure(String brokerId) {
     historiesById.computeIfPresent(
-        brokerId, (_, history) -> restartHoldDown(history, history.bootId()));
+        brokerId, (_, history) -> restartHoldDown(history, history.bootId(), history.healthy()));
   }
 
   boolean isStable(NodeHealth broker) {
     History history = historiesById.get(broker.getNodeId());
     return history != null
+        && history.healthy()
         && history.bootId() == broker.info().bootId()
         && nowNanos - history.sinceNanos() >= history.holdDownNanos();
   }
@@ -77,8 +83,18 @@ final class BrokerStability {
     return nowNanos - startupTimeNanos;
   }
 
-  private History restartHoldDown(History history, long bootId) {
-    long healthyNanos = history.bootId() == UNHEALTHY_BOOT_ID ? 0 : nowNanos - history.sinceNanos();
+  private History recordHealthyRun(@Nullable History history, long bootId) {
+    if (history == null || (isStarting() && bootIdsBeforeStartup.contains(history.bootId()))) {
+      return new History(
+          bootId, /* healthy= */ true, nowNanos, isStarting() ? 0 : MIN_HOLD_DOWN_NANOS);
+    }
+    return history.healthy() && history.bootId() == bootId
+        ? history
+        : restartHoldDown(history, bootId, /* healthy= */ true);
+  }
+
+  private History restartHoldDown(History history, long bootId, boolean healthy) {
+    long healthyNanos = history.healthy() ? nowNanos - history.sinceNanos() : 0;
     long holdDownNanos = history.holdDownNanos();
     if (healthyNanos > holdDownNanos + MAX_RELAPSE_INTERVAL_NANOS) {
       holdDownNanos = 0;
@@ -86,6 +102,9 @@ final class BrokerStability {
       holdDownNanos *= 2;
     }
     return new History(
-        bootId, nowNanos, Math.clamp(holdDownNanos, MIN_HOLD_DOWN_NANOS, MAX_HOLD_DOWN_NANOS));
+        bootId,
+        healthy,
+        nowNanos,
+        Math.clamp(holdDownNanos, MIN_HOLD_DOWN_NANOS, MAX_HOLD_DOWN_NANOS));
   }
 }
