@@ -1,29 +1,10 @@
 package io.orderbus.rig.bus;
 
-import io.orderbus.rig.workload.Zone;
-import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /** One client of the system under test. Thread-safe. The caller retries a failed future. */
 public interface BusClient extends AutoCloseable {
-  /** The values of {@code --system}. */
-  List<String> SYSTEM_NAMES = List.of("orderbus");
-
-  /** Throws {@link IllegalArgumentException} unless there is an adapter for {@code systemName}. */
-  static void checkSystemName(String systemName) {
-    if (!SYSTEM_NAMES.contains(systemName)) {
-      throw new IllegalArgumentException(
-          "unknown system \"%s\"; expected one of %s".formatted(systemName, SYSTEM_NAMES));
-    }
-  }
-
-  /** Creates a client in {@code zone}, which connects in the background. */
-  static BusClient connect(String systemName, String bootstrap, Zone zone) {
-    checkSystemName(systemName);
-    return new OrderbusAdapter(bootstrap, zone);
-  }
-
   /** Opens a named producer, which fences its previous instance. */
   CompletableFuture<BusProducer> openProducer(
       String streamName, String producerName, AnswerListener listener);

@@ -17,12 +17,14 @@ final class SystemCalls {
   static final int SIGSTOP = 19;
 
   private static final int O_RDONLY = 0;
+  private static final int CLONE_NEWNET = 0x40000000;
   private static final long EXT4_IOC_SHUTDOWN = 0x8004587DL;
   private static final int EXT4_GOING_FLAGS_NOLOGFLUSH = 2;
 
   private static final MethodHandle KILL = findFunction("kill", JAVA_INT, JAVA_INT);
   private static final MethodHandle OPEN = findFunction("open", ADDRESS, JAVA_INT);
   private static final MethodHandle IOCTL = findFunction("ioctl", JAVA_INT, JAVA_LONG, ADDRESS);
+  private static final MethodHandle SETNS = findFunction("setns", JAVA_INT, JAVA_INT);
   private static final MethodHandle CLOSE = findFunction("close", JAVA_INT);
 
   private SystemCalls() {}
@@ -47,6 +49,18 @@ final class SystemCalls {
       callFunction(CLOSE, descriptor);
       if (result != 0) {
         throw new EnvironmentException("EXT4_IOC_SHUTDOWN failed: mountPoint=" + mountPoint);
+      }
+    }
+  }
+
+  /** Moves the calling thread to the network namespace at {@code namespaceFile}. */
+  static void enterNetworkNamespace(Path namespaceFile) {
+    try (Arena arena = Arena.ofConfined()) {
+      int descriptor = callFunction(OPEN, arena.allocateFrom(namespaceFile.toString()), O_RDONLY);
+      int result = callFunction(SETNS, descriptor, CLONE_NEWNET);
+      callFunction(CLOSE, descriptor);
+      if (result != 0) {
+        throw new EnvironmentException("setns failed: namespaceFile=" + namespaceFile);
       }
     }
   }

@@ -1,6 +1,6 @@
 package io.orderbus.rig.load;
 
-import io.orderbus.rig.bus.BusClient;
+import io.orderbus.rig.bus.BusConnector;
 import io.orderbus.rig.history.DeliveryLog;
 import io.orderbus.rig.history.HistoryFiles;
 import io.orderbus.rig.history.RunHistory;
@@ -73,7 +73,7 @@ public final class LoadSession implements AutoCloseable {
   public static LoadSession create(
       Path workloadFile, double rateFactor, String systemName, Path historyDirectory)
       throws IOException {
-    BusClient.checkSystemName(systemName);
+    BusConnector.findConnector(systemName);
     LoadPlan plan = LoadPlan.create(WorkloadParser.parseFile(workloadFile), rateFactor);
     Files.copy(workloadFile, Files.createDirectories(historyDirectory).resolve(WORKLOAD_FILE_NAME));
     return new LoadSession(

@@ -1,6 +1,6 @@
 package io.orderbus.rig.load;
 
-import io.orderbus.rig.bus.BusClient;
+import io.orderbus.rig.bus.BusConnector;
 import io.orderbus.rig.plan.LoadPlan;
 import io.orderbus.rig.plan.WorkerPlan;
 import io.orderbus.rig.workload.WorkloadParser;
@@ -41,7 +41,7 @@ public final class WorkerMain implements Callable<Integer> {
             plan,
             worker,
             historyDirectory,
-            () -> BusClient.connect(systemName, bootstrap, worker.zone()))
+            () -> BusConnector.findConnector(systemName).connect(bootstrap, worker.zone()))
         .run();
     return 0;
   }

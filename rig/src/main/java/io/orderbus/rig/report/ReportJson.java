@@ -62,6 +62,8 @@ final class ReportJson {
     root.put("duration_s", toSeconds(wholeRun.window().toNanos()));
     putFigures(root, wholeRun);
     root.put("server_cpu_cores", observations.serverCpuCores());
+    List<FloorSample> floorSamples = observations.floorSamples();
+    root.set("floor", floorSamples.isEmpty() ? NODES.nullNode() : toJson(Floor.of(floorSamples)));
     root.putArray("windows").addAll(windows.stream().map(this::toJson).toList());
     root.putArray("faults").addAll(history.timeline().faults().stream().map(this::toJson).toList());
     root.putArray("ownership")
@@ -120,6 +122,15 @@ final class ReportJson {
     }
     return node.put("samples", latencies.getSampleCount())
         .put("infinite_samples", latencies.getInfiniteCount());
+  }
+
+  private JsonNode toJson(Floor floor) {
+    ObjectNode node = NODES.objectNode();
+    ObjectNode roundTrips = node.putObject("round_trip_us");
+    floor.roundTripsByPair().forEach((pair, latencies) -> roundTrips.set(pair, toJson(latencies)));
+    node.set("synced_write_us", toJson(floor.syncedWrite()));
+    node.put("median_pair", floor.medianPair());
+    return node.set("total_us", toJson(floor.total()));
   }
 
   private JsonNode toJson(Violation violation) {

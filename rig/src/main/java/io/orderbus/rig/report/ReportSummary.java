@@ -42,6 +42,9 @@ final class ReportSummary {
         addLine(key.replace('_', ' '), String.join(", ", values));
       }
     }
+    if (report.hasNonNull("floor")) {
+      addFloor(report.get("floor"));
+    }
     for (String key : List.of("max_stall", "max_refusal_time", "max_outcome_time")) {
       if (report.hasNonNull(key + "_ms")) {
         addLine(key.replace('_', ' '), formatMillis(report.get(key + "_ms"), 1));
@@ -54,6 +57,19 @@ final class ReportSummary {
       double cores = report.get("server_cpu_cores").doubleValue();
       addLine("server CPU", String.format(Locale.ROOT, "%.2f cores", cores));
     }
+  }
+
+  private void addFloor(JsonNode floor) {
+    String pair = floor.get("median_pair").asString();
+    addLine(
+        "floor",
+        "p50 %s, p99 %s (p50 of round trip %s %s, of synced write %s)"
+            .formatted(
+                formatMillis(floor.at("/total_us/p50"), 1e-3),
+                formatMillis(floor.at("/total_us/p99"), 1e-3),
+                pair,
+                formatMillis(floor.at("/round_trip_us/" + pair + "/p50"), 1e-3),
+                formatMillis(floor.at("/synced_write_us/p50"), 1e-3)));
   }
 
   private void addVerdicts(JsonNode report) {

@@ -26,7 +26,7 @@ final class RunOptions {
   @Option(
       names = "--system",
       paramLabel = "NAME",
-      description = "The system under test. Default: ${DEFAULT-VALUE}.")
+      description = "The system under test: orderbus, aeron or kafka. Default: ${DEFAULT-VALUE}.")
   String systemName = "orderbus";
 
   @Option(

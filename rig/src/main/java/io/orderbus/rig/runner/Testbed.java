@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +32,7 @@ final class Testbed {
   private final RunLog log;
   private final VirtualNetwork network;
   private final Map<String, FaultableProcess> processesByName = new LinkedHashMap<>();
+  private final Map<Host, Zone> probeZones = new HashMap<>();
   private final List<ActiveFault> networkFaults = new ArrayList<>();
 
   Testbed(Topology topology, Path runDirectory, Path logDirectory, RunLog log) {
@@ -73,6 +75,13 @@ final class Testbed {
             });
     processesByName.put(name, new FaultableProcess(machine, zone, requirements, log));
     return machine;
+  }
+
+  /** Adds a host without a process, which has the delays of {@code zone} and meets no fault. */
+  Host addProbeHost(Zone zone) {
+    Host host = network.addHost("probe-" + zone);
+    probeZones.put(host, zone);
+    return host;
   }
 
   VirtualNetwork getNetwork() {
@@ -119,8 +128,8 @@ final class Testbed {
   }
 
   private LinkCondition getLinkCondition(Host source, Host destination) {
-    Zone sourceZone = getProcess(source.name()).getZone();
-    Zone destinationZone = getProcess(destination.name()).getZone();
+    Zone sourceZone = getZone(source);
+    Zone destinationZone = getZone(destination);
     long roundTripNanos =
         sourceZone == null || destinationZone == null
             ? 0
@@ -129,6 +138,10 @@ final class Testbed {
         .map(fault -> fault.getLinkCondition(source.name(), destination.name()))
         .reduce(
             new LinkCondition(Duration.ofNanos(roundTripNanos / 2), 0), LinkCondition::combineWith);
+  }
+
+  private @Nullable Zone getZone(Host host) {
+    return probeZones.containsKey(host) ? probeZones.get(host) : getProcess(host.name()).getZone();
   }
 
   private CompletableFuture<Void> applyToTargets(

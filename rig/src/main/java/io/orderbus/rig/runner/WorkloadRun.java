@@ -12,6 +12,7 @@ import io.orderbus.rig.history.RunHistory;
 import io.orderbus.rig.load.LoadSession;
 import io.orderbus.rig.objectstore.ObjectStoreServer;
 import io.orderbus.rig.plan.WorkerPlan;
+import io.orderbus.rig.report.FloorSample;
 import io.orderbus.rig.report.Report;
 import io.orderbus.rig.report.ServerObservations;
 import io.orderbus.rig.system.ClusterState;
@@ -86,12 +87,13 @@ final class WorkloadRun {
             options.rateFactor,
             options.systemName,
             Files.createDirectory(memoryDirectory.resolve("history")))) {
+      FloorSampler floorSampler = new FloorSampler(testbed, runDirectory);
       Deployment deployment = buildTopology(load);
       Report report;
       try (ClusterAdmin admin = system.connectAdmin(deployment)) {
         ClusterState state = startCluster(deployment, admin, load.getStreamNames());
-        startWorkers(load, system.getBootstrapAddresses(deployment));
-        report = runTraffic(load, admin, state);
+        startWorkers(load, deployment);
+        report = runTraffic(load, admin, state, floorSampler);
       }
       report.writeFiles(options.reportFile);
       passed = report.hasPassed();
@@ -139,6 +141,7 @@ final class WorkloadRun {
     return new Deployment(
         deployed,
         logDirectory,
+        memoryDirectory,
         URI.create("http://" + store.getHost().getAddress() + ":" + OBJECT_STORE_PORT),
         ObjectStoreServer.BUCKET_NAME,
         workload.getWalCapacityBytes(options.rateFactor));
@@ -178,19 +181,23 @@ final class WorkloadRun {
     waitDuringStartup("the object store", () -> store.getHost().isListening(OBJECT_STORE_PORT));
   }
 
-  private void startWorkers(LoadSession load, String bootstrapAddresses)
+  private void startWorkers(LoadSession load, Deployment deployment)
       throws InterruptedException, TimeoutException {
     log.printProgress("starting " + load.getWorkers().size() + " client processes");
+    String bootstrapAddresses = system.getBootstrapAddresses(deployment);
+    List<String> jvmOptions = new ArrayList<>(WORKER_JVM_OPTIONS);
+    jvmOptions.addAll(system.getClientJvmOptions(deployment));
     for (WorkerPlan worker : load.getWorkers()) {
       List<String> arguments = load.getWorkerArguments(worker, bootstrapAddresses);
       testbed
           .getMachine(worker.name())
-          .startProcess(JavaCommand.buildCommand(WORKER_JVM_OPTIONS, arguments));
+          .startProcess(JavaCommand.buildCommand(jvmOptions, arguments));
     }
     load.waitUntilReady(STARTUP_TIMEOUT);
   }
 
-  private Report runTraffic(LoadSession load, ClusterAdmin admin, ClusterState initialState)
+  private Report runTraffic(
+      LoadSession load, ClusterAdmin admin, ClusterState initialState, FloorSampler floorSampler)
       throws InterruptedException {
     SelectorResolver resolver =
         new SelectorResolver(
@@ -210,6 +217,8 @@ final class WorkloadRun {
         monitor.measureCores(monitor::getServerCpuTime, workload.durationNanos());
     CompletableFuture<Double> delayLineCores =
         monitor.measureCores(network::getDelayLineCpuTime, workload.durationNanos());
+    CompletableFuture<List<FloorSample>> floorSamples =
+        floorSampler.startSampling(timeZeroNanos, workload.durationNanos());
     new FaultScheduler(
             workload,
             testbed,
@@ -230,7 +239,11 @@ final class WorkloadRun {
     log.printProgress("checking the history");
     return Report.create(
         history,
-        new ServerObservations(monitor.getOwnershipSamples(), serverCores.join(), log.getErrors()));
+        new ServerObservations(
+            monitor.getOwnershipSamples(),
+            serverCores.join(),
+            floorSamples.join(),
+            log.getErrors()));
   }
 
   private static Optional<ClusterState> getHealthyState(ClusterAdmin admin, int streamCount) {

@@ -48,7 +48,7 @@ public final class WorkloadRunCommand implements Callable<Integer> {
   public Integer call() {
     checkOptions();
     Workload workload = readWorkload();
-    SystemUnderTest system = SystemUnderTest.createSystem(options.systemName);
+    SystemUnderTest system = createSystem(workload);
     String runDirectory = System.getProperty(RUN_DIRECTORY_PROPERTY);
     if (runDirectory == null) {
       checkMachine(workload, system);
@@ -66,15 +66,20 @@ public final class WorkloadRunCommand implements Callable<Integer> {
     }
   }
 
+  private SystemUnderTest createSystem(Workload workload) {
+    try {
+      SystemUnderTest system = SystemUnderTest.createSystem(options.systemName);
+      system.checkWorkload(workload);
+      return system;
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), "--system: " + e.getMessage());
+    }
+  }
+
   private void checkOptions() {
     if (!Double.isFinite(options.rateFactor) || options.rateFactor <= 0) {
       throw new ParameterException(
           spec.commandLine(), "--rate-factor must be above 0, but is " + options.rateFactor);
-    }
-    if (!SystemUnderTest.NAMES.contains(options.systemName)) {
-      throw new ParameterException(
-          spec.commandLine(),
-          "--system must be one of " + SystemUnderTest.NAMES + ", but is " + options.systemName);
     }
     if (Files.isDirectory(options.reportFile)) {
       throw new ParameterException(

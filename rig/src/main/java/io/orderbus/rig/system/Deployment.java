@@ -7,12 +7,14 @@ import java.util.List;
 /**
  * What the rig provides to the servers of one run.
  *
+ * @param memoryDirectory a tmpfs that is freed after the run
  * @param objectStoreEndpoint takes path-style requests with any credentials
  * @param walCapacityBytes the most that the WALs of one zone may hold together
  */
 public record Deployment(
     List<Server> servers,
     Path configurationDirectory,
+    Path memoryDirectory,
     URI objectStoreEndpoint,
     String bucketName,
     long walCapacityBytes) {

@@ -15,10 +15,15 @@ import java.util.Map;
 import tools.jackson.dataformat.yaml.YAMLMapper;
 
 /** Runs orderbus through its launcher and its documented configuration, with default settings. */
-final class OrderbusSystem implements SystemUnderTest {
+public final class OrderbusSystem implements SystemUnderTest {
   private static final int PORT = 7000;
   private static final long MEBIBYTE = 1 << 20;
   private static final long MIN_WAL_MEBIBYTES = 64;
+
+  @Override
+  public String getName() {
+    return "orderbus";
+  }
 
   @Override
   public List<ServerPlan> planServers(Topology topology) {

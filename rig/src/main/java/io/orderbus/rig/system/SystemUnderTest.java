@@ -1,20 +1,36 @@
 package io.orderbus.rig.system;
 
 import io.orderbus.rig.workload.Topology;
+import io.orderbus.rig.workload.Workload;
 import java.util.List;
 import java.util.Optional;
+import java.util.ServiceLoader;
 
-/** The server side of one implementation of the bus. Implementations have no state. */
+/**
+ * The server side of one implementation of the bus. Implementations have no state, and are found by
+ * {@link ServiceLoader}.
+ */
 public interface SystemUnderTest {
-  /** The values of {@code --system}. */
-  List<String> NAMES = List.of("orderbus");
-
-  /** Returns the system called {@code name}, which must be one of {@link #NAMES}. */
+  /**
+   * Throws {@link IllegalArgumentException} unless the class path has a system called {@code name}.
+   */
   static SystemUnderTest createSystem(String name) {
-    return switch (name) {
-      case "orderbus" -> new OrderbusSystem();
-      default -> throw new IllegalArgumentException("name=" + name + " is not one of " + NAMES);
-    };
+    return ServiceLoader.load(SystemUnderTest.class).stream()
+        .map(ServiceLoader.Provider::get)
+        .filter(system -> system.getName().equals(name))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException("unknown system \"" + name + "\""));
+  }
+
+  /** Returns the value of {@code --system}. */
+  String getName();
+
+  /** Throws {@link IllegalArgumentException} if the system cannot run {@code workload}. */
+  default void checkWorkload(Workload workload) {}
+
+  /** Returns the JVM options that the client library needs. */
+  default List<String> getClientJvmOptions(Deployment deployment) {
+    return List.of();
   }
 
   /** Returns the processes that {@code topology} needs, coordinators included. */

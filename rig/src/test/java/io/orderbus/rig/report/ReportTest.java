@@ -9,6 +9,7 @@ import io.orderbus.rig.workload.Zone;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,22 @@ class ReportTest {
     run =
         new SyntheticRun(
             directory, "{duration: 1s, streams: [{rate: 1}], expected: [{max_stall: 10ms}]}");
+  }
+
+  @Test
+  void addsEachSyncedWriteToTheRoundTripOfTheMedianPair() {
+    commitOrder(3);
+    List<FloorSample> samples =
+        List.of(
+            new FloorSample(Map.of("a-b", 900_000L, "a-c", 300_000L, "b-c", 500_000L), 400_000),
+            new FloorSample(Map.of("a-b", 900_000L, "a-c", 300_000L, "b-c", 700_000L), 100_000));
+
+    Report report =
+        Report.create(
+            run.getHistory(), new ServerObservations(List.of(), null, samples, List.of()));
+
+    assertThat(report.toJson().at("/floor/round_trip_us/a-c/p50").intValue()).isEqualTo(300);
+    assertThat(report.formatSummary()).contains("p50 0.80 ms, p99 0.90 ms (p50 of round trip b-c");
   }
 
   @Test

@@ -1,0 +1,16 @@
+package io.orderbus.rig.bus;
+
+import io.orderbus.rig.workload.Zone;
+
+/** Creates orderbus clients. */
+public final class OrderbusConnector implements BusConnector {
+  @Override
+  public String getSystemName() {
+    return "orderbus";
+  }
+
+  @Override
+  public BusClient connect(String bootstrap, Zone zone) {
+    return new OrderbusAdapter(bootstrap, zone);
+  }
+}
