@@ -12,7 +12,7 @@ import java.time.Duration;
  * @param checkpointInterval the longest time from an entry to the next checkpoint
  * @param uncommittedBytes the limit on the uncommitted entries of all streams of the broker
  * @param maxLagEntries a follower that lacks more committed entries skips them
- * @param fetchBytes the size of a read from a target or an object; a takeover reads 8 times that
+ * @param fetchBytes the size of a read from a target or an object
  * @param auditInterval how long the watermark may be stuck before closed segments are audited
  */
 public record BrokerTuning(
