@@ -17,6 +17,8 @@ public final class NodeLauncher {
   private static final String DETACH_SCRIPT =
       "set -m; log_file=$1; shift; nohup \"$@\" </dev/null >>\"$log_file\" 2>&1 & echo $!";
 
+  private static final int MIN_CORES_FOR_C2 = 5;
+
   private NodeLauncher() {}
 
   /** Starts {@code node}, which must not be running, and does not wait for it. */
@@ -30,6 +32,15 @@ public final class NodeLauncher {
             .directory(node.directory().toFile())
             .redirectError(ProcessBuilder.Redirect.appendTo(node.getLogFile().toFile()));
     shell.environment().put("ORDERBUS_SKIP_BUILD", "1");
+    if (Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_C2) {
+      // The optimizing compilers of ten JVMs would starve their event loops.
+      shell
+          .environment()
+          .merge(
+              "ORDERBUS_JAVA_OPTS",
+              "-XX:TieredStopAtLevel=1",
+              (userFlags, flag) -> flag + " " + userFlags);
+    }
     String pid;
     try (var output = shell.start().getInputStream()) {
       pid = new String(output.readAllBytes(), StandardCharsets.US_ASCII).strip();

@@ -32,8 +32,8 @@ public final class DemoCommand implements Callable<Integer> {
   @Option(
       names = "--rate",
       paramLabel = "N",
-      description = "Requests per second. Default: 1000 per core, and at most 30000.")
-  int requestRate = Math.min(30_000, 1000 * Runtime.getRuntime().availableProcessors());
+      description = "Requests per second. Default: 500 per core, and at most 30000.")
+  int requestRate = Math.min(30_000, 500 * Runtime.getRuntime().availableProcessors());
 
   @Override
   public Integer call() throws IOException, ExecutionException {

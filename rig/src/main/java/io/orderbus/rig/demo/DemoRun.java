@@ -120,7 +120,7 @@ final class DemoRun implements AutoCloseable {
       throws InterruptedException {
     for (int second = firstSecond; second <= lastSecond; second++) {
       TimeUnit.NANOSECONDS.sleep(startNanos + TimeUnit.SECONDS.toNanos(second) - System.nanoTime());
-      output.println(metrics.takeRow(second));
+      output.println(metrics.takeRow(System.nanoTime() - startNanos));
     }
   }
 
