@@ -68,6 +68,7 @@ final class StreamRegistry {
         stream.getContext().log().close();
       } else {
         stream.getRole().update();
+        stream.getClients().updateSubscriptions();
       }
     }
   }

@@ -35,6 +35,7 @@ public final class LogCursor implements Cancellable {
   /** Whether a fetch or a queued step will continue this cursor. */
   private boolean waiting;
 
+  private boolean fetching;
   private boolean cancelled;
 
   LogCursor(
@@ -70,6 +71,11 @@ public final class LogCursor implements Cancellable {
     }
   }
 
+  /** Returns whether the cursor waits for a target or the object store. */
+  public boolean isFetching() {
+    return fetching;
+  }
+
   @Override
   public void cancel() {
     cancelled = true;
@@ -89,6 +95,7 @@ public final class LogCursor implements Cancellable {
           fetchedEntries.isReadable() ? Entry.read(fetchedEntries) : log.findEntry(position);
       if (entry == null) {
         waiting = true;
+        fetching = true;
         fetch = reader.fetch(position, this::handleFetched);
         return;
       }
@@ -106,6 +113,7 @@ public final class LogCursor implements Cancellable {
   }
 
   private void handleFetched(ByteBuf entries) {
+    fetching = false;
     fetchedEntries = entries;
     backgroundQueue.add(this::runStep);
   }

@@ -150,8 +150,8 @@ public final class ClientConnection {
     ServedStream stream = streams.apply(subscribe.streamId());
     Subscription subscription = new Subscription(connection, stream, subscribe);
     subscriptions.put(subscribe.subscriptionId(), subscription);
-    subscription.sendStatus();
     subscription.deliver();
+    subscription.updateStatus();
     stream.getRole().update();
   }
 

@@ -40,7 +40,12 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   public void handleAvailabilityChange(Availability newAvailability) {
     availability = newAvailability;
     updateSessions();
-    subscriptions.forEach(Subscription::sendStatus);
+    updateSubscriptions();
+  }
+
+  /** Reports to each reader whether this broker can deliver to it. */
+  public void updateSubscriptions() {
+    subscriptions.forEach(Subscription::updateStatus);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.orderbus.broker.session;
 
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.role.Availability;
+import io.orderbus.broker.role.TickClock;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
@@ -9,17 +10,31 @@ import io.orderbus.protocol.message.ClientMessage.Deliver;
 import io.orderbus.protocol.message.ClientMessage.Subscribe;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionStatus;
 import io.orderbus.transport.Connection;
+import java.util.concurrent.TimeUnit;
 
 /** Delivers one stream's committed data entries to one reader, as far as its credit allows. */
 final class Subscription {
+  /** A fetch that takes longer makes the subscription unavailable. */
+  private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Connection connection;
+  private final TickClock clock;
   private final StreamClients clients;
   private final int subscriptionId;
   private final LogCursor cursor;
   private long creditBytes;
+  private boolean available;
+
+  /**
+   * When the current fetch is overdue. The first one is overdue at once, so that a reader does not
+   * return to this broker before it has read something.
+   */
+  private long fetchDeadlineNanos;
 
   Subscription(Connection connection, ServedStream stream, Subscribe subscribe) {
     this.connection = connection;
+    this.clock = stream.getContext().broker().clock();
+    this.fetchDeadlineNanos = clock.getTimeNanos();
     this.clients = stream.getClients();
     this.subscriptionId = subscribe.subscriptionId();
     this.creditBytes = subscribe.creditBytes();
@@ -42,10 +57,13 @@ final class Subscription {
     }
   }
 
-  void sendStatus() {
-    connection.send(
-        new SubscriptionStatus(
-            subscriptionId, clients.getAvailability() != Availability.UNAVAILABLE));
+  /** Tells the reader if the availability has changed. A subscription starts as unavailable. */
+  void updateStatus() {
+    boolean isStalled = cursor.isFetching() && clock.getTimeNanos() >= fetchDeadlineNanos;
+    if (available != (clients.getAvailability() != Availability.UNAVAILABLE && !isStalled)) {
+      available = !available;
+      connection.send(new SubscriptionStatus(subscriptionId, available));
+    }
   }
 
   void close() {
@@ -54,6 +72,7 @@ final class Subscription {
   }
 
   private boolean sendEntry(Entry entry) {
+    fetchDeadlineNanos = clock.getTimeNanos() + FETCH_TIMEOUT_NANOS;
     if (entry.getType() == EntryType.DATA) {
       connection.send(new Deliver(subscriptionId, entry));
       creditBytes -= entry.getLength();

@@ -137,8 +137,9 @@ public sealed interface ClientMessage extends Message {
   record Deliver(int subscriptionId, Entry entry) implements ClientMessage {}
 
   /**
-   * Broker to client: whether the broker receives the stream's new commits. While it does not, it
-   * still delivers what it has, and the client should try another broker.
+   * Broker to client: whether the broker receives the stream's new commits, and can fetch the
+   * subscription's next entry. Until it says so, and while it cannot, it still delivers what it
+   * has, and the client should try another broker.
    */
   @TypeId(21)
   record SubscriptionStatus(int subscriptionId, boolean available) implements ClientMessage {}
