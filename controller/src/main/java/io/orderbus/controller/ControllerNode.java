@@ -34,12 +34,10 @@ import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.util.List;
 
 /** One of the three controllers. */
 public final class ControllerNode implements Node {
   private final NodeConfig config;
-  private final EventLoop eventLoop;
   private final ClusterState state = new ClusterState();
   private final MetadataPublisher publisher = new MetadataPublisher(state.getMetadata());
   private final DeferredTask reconcileTask;
@@ -50,10 +48,10 @@ public final class ControllerNode implements Node {
   private final OwnershipPlanner planner;
   private final Proposer proposer;
   private final AdminRequests adminRequests;
+  private final GracefulStop gracefulStop;
 
   private ControllerNode(NodeConfig config, EventLoop eventLoop, Network network, LogStore store) {
     this.config = config;
-    this.eventLoop = eventLoop;
     network.listen(config.listen(), new Handler());
     long tickIntervalNanos = config.getHeartbeatIntervalNanos();
     reconcileTask = new DeferredTask(eventLoop, this::reconcileState);
@@ -65,6 +63,7 @@ public final class ControllerNode implements Node {
     planner = new OwnershipPlanner(state.getMetadata(), config.failureTimeout());
     proposer = new Proposer(state, consensus, planner, peers, reconcileTask::request);
     adminRequests = new AdminRequests(config, eventLoop, state, consensus, proposer, peers);
+    gracefulStop = new GracefulStop(config.nodeId(), consensus, peers);
     eventLoop.scheduleRepeating(tickIntervalNanos, this::handleTick);
   }
 
@@ -97,22 +96,16 @@ public final class ControllerNode implements Node {
     return consensus.isLeader();
   }
 
-  /** Transfers the leadership, if this controller has it and another is connected. */
+  /** Transfers the leadership, and waits until the other two can commit without this one. */
   @Override
   public void drain(Runnable onDrained) {
-    List<String> peerIds = peers.getConnectedIds();
-    if (peerIds.isEmpty() || consensus.findLeaderId().filter(config.nodeId()::equals).isEmpty()) {
-      // The delay lets this controller's vote for its successor reach the disk and the network.
-      eventLoop.schedule(config.getHeartbeatIntervalNanos(), onDrained);
-      return;
-    }
-    consensus.transferLeadership(peerIds.get(eventLoop.getRandom().nextInt(peerIds.size())));
-    eventLoop.schedule(config.getHeartbeatIntervalNanos(), () -> drain(onDrained));
+    gracefulStop.start(onDrained);
   }
 
   private void handleTick() {
     detector.handleTick();
     adminRequests.retryRequests();
+    gracefulStop.handleTick();
     reportTask.request();
   }
 
@@ -182,6 +175,7 @@ public final class ControllerNode implements Node {
       case PeerMessage.Raft(ConsensusMessage raftMessage) ->
           consensus.handleMessage(peerId, raftMessage);
       case PeerMessage.Proposal(Change change) -> proposer.queueChange(change);
+      case PeerMessage.Status status -> gracefulStop.handleStatus(peerId, status);
       case PeerMessage.Health(HealthReport report) -> {
         detector.handlePeerReport(peerId, report);
         reconcileTask.request();

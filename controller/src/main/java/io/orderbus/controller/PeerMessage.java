@@ -20,4 +20,12 @@ public sealed interface PeerMessage {
   /** Follower to leader: a change that a broker asked for. It is not forwarded again. */
   @TypeId(3)
   record Proposal(Change change) implements PeerMessage {}
+
+  /**
+   * Sent on every tick, for {@link GracefulStop}.
+   *
+   * @param leaderId empty while the sender knows no leader, or takes no part in Raft yet
+   */
+  @TypeId(4)
+  record Status(String leaderId, boolean stopping) implements PeerMessage {}
 }

@@ -218,6 +218,10 @@ class ReplicationTest {
     cluster.powerOff(otherFollowerId);
     AtomicBoolean drained = new AtomicBoolean();
     cluster.getController(leaderId).drain(() -> drained.set(true));
+    cluster.waitUntil(() -> cluster.getLeaderIds().equals(List.of(followerId)));
+    assertThat(drained).as("the quorum still needs the stopping controller").isFalse();
+
+    cluster.startController(otherFollowerId);
     cluster.waitUntil(drained::get);
     assertThat(cluster.getLeaderIds()).containsExactly(followerId);
   }

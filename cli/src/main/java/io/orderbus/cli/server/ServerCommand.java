@@ -24,6 +24,9 @@ abstract class ServerCommand implements Callable<Void> {
   private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
+  /** Long enough for another controller to restart, which a controller's drain waits for. */
+  private static final Duration CONTROLLER_DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -48,7 +51,9 @@ abstract class ServerCommand implements Callable<Void> {
             new Identity(config.clusterId(), role, config.nodeId()),
             config.getIdleTimeout().toNanos());
     Node node = runtime.invokeAndWait(() -> nodeStarter.apply(loop, network));
-    Runtime.getRuntime().addShutdownHook(new Thread(() -> drainAndHalt(loop, node), "shutdown"));
+    Duration drainTimeout = role == Role.CONTROLLER ? CONTROLLER_DRAIN_TIMEOUT : DRAIN_TIMEOUT;
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> drainAndHalt(loop, node, drainTimeout), "shutdown"));
     LOG.info(
         "started: role={}, cluster_id={}, node_id={}, zone={}, listen={}, pid={}",
         role,
@@ -61,12 +66,12 @@ abstract class ServerCommand implements Callable<Void> {
     throw new AssertionError("a thread cannot outlive itself");
   }
 
-  private static void drainAndHalt(EventLoop loop, Node node) {
+  private static void drainAndHalt(EventLoop loop, Node node, Duration timeout) {
     LOG.info("draining");
     CountDownLatch drained = new CountDownLatch(1);
     loop.execute(() -> node.drain(drained::countDown));
     try {
-      boolean isDrained = drained.await(DRAIN_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS);
+      boolean isDrained = drained.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
       LOG.info("stopping: drained={}", isDrained);
     } catch (InterruptedException _) {
       Thread.currentThread().interrupt();
