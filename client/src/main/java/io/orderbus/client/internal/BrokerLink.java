@@ -28,6 +28,9 @@ final class BrokerLink {
   /** A first connection normally opens within this time, so it is waited for. */
   private static final long STARTUP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  private static final long RELAPSE_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(1);
+
+  private final EventLoop eventLoop;
   private final SessionTable sessions;
   private final Link link;
   private final long creationNanos;
@@ -35,10 +38,14 @@ final class BrokerLink {
   private final DeferredTask flushTask;
   private final Set<DeferredTask> blockedTasks = new LinkedHashSet<>();
   private boolean everConnected;
+  private long reconnectNanos;
+  private boolean flapping;
 
   BrokerLink(EventLoop eventLoop, Network network, Address address, SessionTable sessions) {
+    this.eventLoop = eventLoop;
     this.sessions = sessions;
     this.creationNanos = eventLoop.getTimeNanos();
+    this.reconnectNanos = creationNanos - RELAPSE_WINDOW_NANOS;
     this.batches = eventLoop.getAllocator().buffer();
     this.flushTask = new DeferredTask(eventLoop, this::flushBatches);
     this.link = new Link(eventLoop, network, address, new LinkListener());
@@ -55,6 +62,11 @@ final class BrokerLink {
   /** Returns whether the first connection is about to open. */
   boolean isStarting(long nowNanos) {
     return !everConnected && nowNanos - creationNanos < STARTUP_NANOS;
+  }
+
+  /** Returns whether the link has reconnected twice within a minute, the last time included. */
+  boolean isFlapping() {
+    return flapping;
   }
 
   String getDisconnectReason() {
@@ -108,6 +120,11 @@ final class BrokerLink {
   private final class LinkListener implements Link.Listener {
     @Override
     public void handleConnect() {
+      if (everConnected) {
+        long nowNanos = eventLoop.getTimeNanos();
+        flapping = nowNanos - reconnectNanos < RELAPSE_WINDOW_NANOS;
+        reconnectNanos = nowNanos;
+      }
       everConnected = true;
       sessions.handleLinkChange(BrokerLink.this);
     }

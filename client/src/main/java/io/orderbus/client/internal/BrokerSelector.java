@@ -45,6 +45,9 @@ final class BrokerSelector {
   private static final long NEXT_BROKER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long DEMOTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  /** Each return to a flapping broker would cost one idle timeout at its next failure. */
+  private static final long FLAPPING_DEMOTION_NANOS = TimeUnit.SECONDS.toNanos(10);
+
   /** Restarting a waiting session bounds what it replays when it becomes available. */
   private static final long WAITING_SESSION_LIFETIME_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -55,7 +58,7 @@ final class BrokerSelector {
   private final List<BrokerLink> demoted = new ArrayList<>();
   private @Nullable BrokerLink selected;
   private long unavailableSinceNanos;
-  private long lastDemotionNanos;
+  private long demotionEndNanos;
   private boolean running;
 
   BrokerSelector(EventLoop eventLoop, Route route, Sessions owner) {
@@ -97,15 +100,16 @@ final class BrokerSelector {
 
   /** Handles a connect or a disconnect. A session ends with its connection. */
   void handleLinkChange(BrokerLink broker) {
+    if (broker.isConnected() && broker.isFlapping()) {
+      rankLast(broker, FLAPPING_DEMOTION_NANOS);
+    }
     detachSession(broker);
     updateSessions();
   }
 
   /** Ends a session that does not work as it reports, and ranks its broker last for a while. */
   void demoteBroker(BrokerLink broker) {
-    demoted.remove(broker);
-    demoted.add(broker);
-    lastDemotionNanos = eventLoop.getTimeNanos();
+    rankLast(broker, DEMOTION_NANOS);
     detachSession(broker);
     updateSessions();
   }
@@ -136,8 +140,17 @@ final class BrokerSelector {
     route.refreshIfDue(nowNanos, best);
   }
 
+  private void rankLast(BrokerLink broker, long durationNanos) {
+    long endNanos = eventLoop.getTimeNanos() + durationNanos;
+    if (demoted.isEmpty() || endNanos - demotionEndNanos > 0) {
+      demotionEndNanos = endNanos;
+    }
+    demoted.remove(broker);
+    demoted.add(broker);
+  }
+
   private List<BrokerLink> rankBrokers(long nowNanos) {
-    if (nowNanos - lastDemotionNanos > DEMOTION_NANOS) {
+    if (nowNanos - demotionEndNanos > 0) {
       demoted.clear();
     }
     if (demoted.isEmpty()) {
