@@ -179,6 +179,10 @@ public final class Owner implements StreamRole {
   private void setAvailability(Availability newAvailability) {
     if (availability != newAvailability) {
       availability = newAvailability;
+      if (serving != null && newAvailability == Availability.NO_SPACE) {
+        // Only entries up to a checkpoint can be offloaded, and later the reserve may be used up.
+        serving.sequencer.orderCheckpoint();
+      }
       feeds.values().forEach(feed -> feed.sendAvailability(newAvailability));
       stream.listener().handleAvailabilityChange(newAvailability);
     }

@@ -150,9 +150,14 @@ final class Sequencer {
 
   void update() {
     if (clock.hasElapsed(tuning.checkpointInterval().toNanos(), checkpointNanos)) {
-      sealBatches();
-      appendCheckpoint();
+      orderCheckpoint();
     }
+  }
+
+  /** Appends a checkpoint after all that was ordered, unless the last entry is one. */
+  void orderCheckpoint() {
+    sealBatches();
+    appendCheckpoint();
   }
 
   void close() {

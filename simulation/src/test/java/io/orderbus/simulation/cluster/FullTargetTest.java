@@ -1,0 +1,62 @@
+package io.orderbus.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.broker.role.BrokerTuning;
+import io.orderbus.simulation.history.StreamHistory;
+import io.orderbus.simulation.history.Write;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** Writes must resume by themselves after the targets have run out of space. */
+final class FullTargetTest {
+  private static final ClusterConfig CONFIG =
+      ClusterConfig.DEFAULT.withStorage(128 << 10, 64 << 10);
+
+  @Test
+  void offloadsWhileTakeoverWaitsForSpace() {
+    SimulatedCluster cluster = new SimulatedCluster(1, CONFIG);
+    StreamHistory stream = cluster.createStream("orders");
+    cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.FAIL, 1);
+    ClientHost client = cluster.startClient("a");
+    RecordingProducer producer =
+        client.openProducer(stream, "gateway").startLoad(Duration.ofMillis(20), 1, 200);
+    // The barrier of each query uses some of the reserve.
+    client
+        .getEventLoop()
+        .scheduleRepeating(Duration.ofMillis(100).toNanos(), () -> client.queryEndOffset(stream));
+    cluster.waitUntil(
+        "a takeover", Duration.ofSeconds(60), () -> cluster.getMetadata(stream).epoch() > 1);
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(cluster.getMetadata(stream).isTakeoverComplete()).isFalse();
+
+    cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.NONE, 0);
+    long healNanos = cluster.getTimeNanos();
+
+    cluster.waitUntil(
+        "an acknowledgement", Duration.ofSeconds(10), () -> producer.hasAckSince(healNanos));
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void offloadsEntriesThatFillTheTargetsBeforeACheckpointIsDue() {
+    BrokerTuning rareCheckpoints =
+        new BrokerTuning(
+            4 << 10, 4 << 20, Duration.ofHours(1), 1 << 20, 4096, 64 << 10, Duration.ofSeconds(10));
+    SimulatedCluster cluster = new SimulatedCluster(1, CONFIG.withTuning(rareCheckpoints));
+    StreamHistory stream = cluster.createStream("orders");
+    RecordingProducer producer =
+        cluster
+            .startClient("a")
+            .openProducer(stream, "gateway")
+            .startLoad(Duration.ofMillis(20), 1, 200);
+
+    // Each write takes a block, so these are several times the capacity of a target.
+    cluster.waitUntil(
+        "2000 records", Duration.ofSeconds(60), () -> stream.getKnownEndOffset() > 2000);
+
+    cluster.verifyHistories();
+    assertThat(producer.getWrites()).allMatch(Write::isCommitted);
+  }
+}
