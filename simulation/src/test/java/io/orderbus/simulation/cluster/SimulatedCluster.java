@@ -9,6 +9,7 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.SyncObserver;
 import io.orderbus.simulation.history.Violations;
+import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.simulated.SimulatedEventLoop;
 import io.orderbus.transport.simulated.SimulatedNetwork;
 import io.orderbus.transport.simulated.Simulator;
@@ -45,6 +46,7 @@ public final class SimulatedCluster {
   private final SimulatedNetwork network;
   private final NetworkFaults networkFaults;
   private final Violations violations;
+  private final SimulatedEventLoop environmentLoop;
   private final InMemoryObjectStore objectStore;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
   private final Map<String, StreamHistory> streams = new TreeMap<>();
@@ -60,9 +62,10 @@ public final class SimulatedCluster {
     network = new SimulatedNetwork(simulator);
     networkFaults = new NetworkFaults(this);
     violations = new Violations(simulator);
-    var storeLoop =
-        new SimulatedEventLoop(simulator, error -> violations.report("a late put failed", error));
-    objectStore = new InMemoryObjectStore(storeLoop, getRandom().split());
+    environmentLoop =
+        new SimulatedEventLoop(
+            simulator, error -> violations.report("a scheduled task failed", error));
+    objectStore = new InMemoryObjectStore(environmentLoop, getRandom().split());
     network.addObserver(new SyncObserver(streamsById::get, name -> getHost(name).getZone()));
     SimulationLog.attachCluster(this);
     for (String zone : ZONES) {
@@ -185,6 +188,11 @@ public final class SimulatedCluster {
     return getServers(Role.CONTROLLER).stream()
         .filter(host -> host.isRunning() && ((ControllerNode) host.getNode()).isLeader())
         .findFirst();
+  }
+
+  /** Runs {@code task} after {@code delayNanos}, outside of any host. */
+  public Cancellable schedule(long delayNanos, Runnable task) {
+    return environmentLoop.schedule(delayNanos, task);
   }
 
   public void runFor(Duration duration) {

@@ -37,14 +37,16 @@ final class DiskDamage {
     takeSnapshots();
   }
 
-  /** Kills a host and damages its disk. The result starts it again. */
+  /** Damages a disk, mostly after a kill. The result starts the host again. */
   Cancellable damageDisk() {
     Role role = sampler.drawBoolean(0.75) ? Role.STORAGE : Role.CONTROLLER;
     ServerHost host = hostsByRole.get(role);
     SimulatedDisk disk = host.getDisk();
-    host.kill();
     host.setDiskErrorExpected(true);
     int variant = sampler.drawInt(0, 4);
+    if (variant < 4 || disk.listFiles().isEmpty()) {
+      host.kill();
+    }
     if (variant == 0 || disk.listFiles().isEmpty()) {
       LOG.info("Erasing the disk of {}", host);
       disk.erase();
@@ -62,6 +64,10 @@ final class DiskDamage {
     return host::start;
   }
 
+  boolean canDamage(ServerHost host) {
+    return hostsByRole.containsValue(host);
+  }
+
   /** Does what an operator would for a damaged host that refuses to start: replaces its disk. */
   void replaceUnusableDisks() {
     for (ServerHost host : hostsByRole.values()) {
@@ -77,6 +83,6 @@ final class DiskDamage {
   private void takeSnapshots() {
     hostsByRole.forEach(
         (role, host) -> snapshotsByRole.get(role).add(host.getDisk().takeSnapshot()));
-    cluster.getSimulator().schedule(SNAPSHOT_INTERVAL_NANOS, this::takeSnapshots);
+    cluster.schedule(SNAPSHOT_INTERVAL_NANOS, this::takeSnapshots);
   }
 }

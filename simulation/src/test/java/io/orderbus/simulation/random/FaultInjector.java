@@ -9,6 +9,7 @@ import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.simulated.SimulatedEventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.LongSupplier;
@@ -56,6 +57,8 @@ final class FaultInjector {
       case ZONE_CUT -> network.isolateHosts(zone);
       case LINK_CUT -> cutLinks(host, sampler.drawElement(hosts)::equals);
       case ROLE_CUT -> cutLinks(host, drawRole());
+      case RANDOM_CUT -> cutRandomRoutes();
+      case PARTIAL_SEND_AND_KILL -> killAfterPartialSend(host);
       case DELAY -> delayPackets(host);
       case RESET -> {
         network.resetConnections(host::equals, drawRole());
@@ -88,7 +91,7 @@ final class FaultInjector {
             .check(
                 host.isRunning(),
                 () -> "%s does not start: %s".formatted(host, server.findExitCause()));
-        server.setDiskErrorExpected(false);
+        server.setDiskErrorExpected(diskDamage.canDamage(server));
       }
     }
   }
@@ -114,10 +117,8 @@ final class FaultInjector {
     return () ->
         selected.forEach(
             host ->
-                cluster
-                    .getSimulator()
-                    .schedule(
-                        sampler.drawNanos(1, FaultSchedule.MAX_START_DELAY_MILLIS), host::start));
+                cluster.schedule(
+                    sampler.drawNanos(1, FaultSchedule.MAX_START_DELAY_MILLIS), host::start));
   }
 
   private Cancellable cutLinks(Host host, Predicate<Host> peers) {
@@ -132,6 +133,31 @@ final class FaultInjector {
       case 1 -> network.cutOneWay(peers, host::equals);
       default -> network.cutBothWays(host::equals, peers);
     };
+  }
+
+  private Cancellable cutRandomRoutes() {
+    double probability = sampler.drawElement(List.of(0.05, 0.15, 0.3));
+    List<Cancellable> cuts = hosts.stream().map(host -> cutRandomPeers(host, probability)).toList();
+    return () -> cuts.forEach(Cancellable::cancel);
+  }
+
+  private Cancellable cutRandomPeers(Host host, double probability) {
+    List<Host> peers = hosts.stream().filter(_ -> sampler.drawBoolean(probability)).toList();
+    LOG.info("Cutting {} -> {}", host, peers);
+    return network.cutOneWay(host::equals, peers::contains);
+  }
+
+  private Cancellable killAfterPartialSend(Host host) {
+    List<Cancellable> faults = new ArrayList<>(List.of(cutRandomPeers(host, 0.4)));
+    Host target = sampler.drawElement(cluster.getServers(Role.STORAGE));
+    faults.add(
+        cluster.schedule(
+            sampler.drawNanos(1, 100),
+            () -> {
+              faults.add(injectFault(FaultKind.KILL, host));
+              faults.add(injectFault(FaultKind.PAUSE, target));
+            }));
+    return () -> faults.forEach(Cancellable::cancel);
   }
 
   /** Delays all packets a little, or a few of them by a retransmission timeout or more. */

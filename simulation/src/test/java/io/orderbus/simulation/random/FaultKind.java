@@ -14,6 +14,13 @@ enum FaultKind {
   LINK_CUT,
   /** The host loses its links to all hosts of one role, in one direction or both. */
   ROLE_CUT,
+  /** Each route between two hosts is cut or not, at random. */
+  RANDOM_CUT,
+  /**
+   * The host's last messages reach only some hosts, and then it is killed while a target pauses. So
+   * a takeover finds unequal tails, and cannot ask every member.
+   */
+  PARTIAL_SEND_AND_KILL,
   DELAY,
   RESET,
   SLOW_DISK,

@@ -10,6 +10,7 @@ import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,6 +46,9 @@ final class FaultSchedule {
     for (int count = sampler.drawInt(2, 10); count > 0; count--) {
       kinds.add(sampler.drawElement(List.of(FaultKind.values())));
     }
+    if (sampler.drawBoolean(0.4)) {
+      kinds.addAll(Collections.nCopies(kinds.size() / 2, FaultKind.PARTIAL_SEND_AND_KILL));
+    }
     maxActiveCount = sampler.drawInt(2, 6);
     maxDurationMillis = sampler.drawLogUniform(500, 4000);
     meanIntervalNanos = sampler.drawNanos(80, 700);
@@ -73,27 +77,23 @@ final class FaultSchedule {
   }
 
   private void scheduleFault() {
-    cluster
-        .getSimulator()
-        .schedule(
-            meanIntervalNanos * sampler.drawInt(0, 200) / 100,
-            () -> {
-              if (!stopped) {
-                startFault(
-                    sampler.drawBoolean(0.3)
-                        ? cluster.getOwner(sampler.drawElement(cluster.getStreams()))
-                        : sampler.drawElement(hosts));
-                scheduleFault();
-              }
-            });
+    cluster.schedule(
+        meanIntervalNanos * sampler.drawInt(0, 200) / 100,
+        () -> {
+          if (!stopped) {
+            startFault(
+                sampler.drawBoolean(0.3)
+                    ? cluster.getOwner(sampler.drawElement(cluster.getStreams()))
+                    : sampler.drawElement(hosts));
+            scheduleFault();
+          }
+        });
   }
 
   private void handleSend(String sourceHost, String destinationHost, Message message) {
     if (!stopped && isReconfigurationStep(message) && sampler.drawBoolean(triggerProbability)) {
-      Host host = cluster.getHost(sampler.drawBoolean(0.5) ? sourceHost : destinationHost);
-      cluster
-          .getSimulator()
-          .schedule(1000L * sampler.drawLogUniform(10, 5000), () -> startFault(host));
+      Host host = cluster.getHost(sampler.drawBoolean(0.65) ? sourceHost : destinationHost);
+      cluster.schedule(1000L * sampler.drawLogUniform(10, 5000), () -> startFault(host));
     }
   }
 
@@ -105,16 +105,14 @@ final class FaultSchedule {
     Cancellable fault = injector.injectFault(kind, host);
     activeFaults.add(fault);
     int minMillis = sampler.drawBoolean(0.25) ? 1 : 150;
-    cluster
-        .getSimulator()
-        .schedule(
-            sampler.drawNanos(minMillis, maxDurationMillis),
-            () -> {
-              if (activeFaults.remove(fault)) {
-                LOG.info("Healing {} at {}", kind, host);
-                fault.cancel();
-              }
-            });
+    cluster.schedule(
+        sampler.drawNanos(minMillis, maxDurationMillis),
+        () -> {
+          if (activeFaults.remove(fault)) {
+            LOG.info("Healing {} at {}", kind, host);
+            fault.cancel();
+          }
+        });
   }
 
   private static boolean isReconfigurationStep(Message message) {

@@ -12,8 +12,10 @@ import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.storage.StorageConfig;
 import io.orderbus.transport.Cancellable;
 import java.time.Duration;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -30,7 +32,12 @@ final class RandomRun {
    *
    * @param traceHash covers the time, route and type of every message
    */
-  record Summary(long traceHash, long simulatedNanos, long recordCount, int epochCount) {}
+  record Summary(
+      long traceHash,
+      long simulatedNanos,
+      long recordCount,
+      int epochCount,
+      Set<RarePath> rarePaths) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(RandomRun.class);
   private static final Duration RESUME_TIMEOUT = Duration.ofSeconds(5);
@@ -43,13 +50,15 @@ final class RandomRun {
   private final Workload workload;
   private final List<Host> hosts;
   private final FaultInjector injector;
+  private final Set<RarePath> rarePaths = EnumSet.noneOf(RarePath.class);
   private long traceHash;
 
   private RandomRun(long seed) {
     sampler = new Sampler(new SplittableRandom(seed).split());
     cluster = new SimulatedCluster(seed, sampler.drawClusterConfig());
     LOG.info("seed={}, {}", seed, cluster.getConfig());
-    cluster.getNetwork().addObserver(this::hashMessage);
+    cluster.getNetwork().addObserver(this::recordMessage);
+    cluster.getNetwork().setHighWatermarkBytes(sampler.drawLogUniform(1 << 10, 256 << 10));
     workload = new Workload(cluster, sampler);
     hosts = cluster.getHosts().stream().filter(Host::isRunning).toList();
     injector = new FaultInjector(cluster, sampler, hosts);
@@ -81,7 +90,8 @@ final class RandomRun {
         traceHash,
         cluster.getTimeNanos(),
         cluster.getStreams().stream().mapToLong(StreamHistory::getKnownEndOffset).sum(),
-        cluster.getMetadata().getStreams().stream().mapToInt(StreamMetadata::epoch).sum());
+        cluster.getMetadata().getStreams().stream().mapToInt(StreamMetadata::epoch).sum(),
+        rarePaths);
   }
 
   /** Requires that all producers resume, and that every stream can survive a fault again. */
@@ -136,6 +146,7 @@ final class RandomRun {
         description, sampler.drawElement(workload.getClients().stream().filter(majority).toList()));
     fault.cancel();
     cluster.runFor(Duration.ofMillis(FaultSchedule.MAX_START_DELAY_MILLIS));
+    injector.restartHosts();
     waitForAcks(
         "after the promised fault", hasSpillLimit() ? OFFLOAD_TIMEOUT : RESUME_TIMEOUT, _ -> true);
   }
@@ -179,7 +190,8 @@ final class RandomRun {
     return cluster.getConfig().spillLimitBytes() != StorageConfig.NO_SPILL_LIMIT;
   }
 
-  private void hashMessage(String sourceHost, String destinationHost, Message message) {
+  private void recordMessage(String sourceHost, String destinationHost, Message message) {
+    RarePath.findPath(message).ifPresent(rarePaths::add);
     traceHash =
         31 * traceHash
             + Objects.hash(

@@ -2,6 +2,7 @@ package io.orderbus.simulation.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,9 +13,10 @@ final class RandomRunTest {
 
   @Test
   void keepsGuaranteesUnderRandomFaults() {
-    assertThat(LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(RandomRun::runSeed))
-        .hasSize(SEED_COUNT)
-        .allMatch(summary -> summary.recordCount() > 0);
+    List<RandomRun.Summary> summaries =
+        LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(RandomRun::runSeed).toList();
+
+    assertThat(summaries).flatMap(RandomRun.Summary::rarePaths).contains(RarePath.values());
   }
 
   @ParameterizedTest

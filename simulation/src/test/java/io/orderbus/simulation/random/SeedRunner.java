@@ -2,6 +2,8 @@ package io.orderbus.simulation.random;
 
 import ch.qos.logback.classic.spi.ThrowableProxy;
 import ch.qos.logback.classic.spi.ThrowableProxyUtil;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
@@ -15,6 +17,7 @@ public final class SeedRunner {
   private final LongAdder simulatedNanos = new LongAdder();
   private final LongAdder recordCount = new LongAdder();
   private final LongAdder epochCount = new LongAdder();
+  private final Map<RarePath, Long> runCountsByPath = new ConcurrentSkipListMap<>();
   private final long maxFailureCount = Long.getLong("simulation.maxFailures", Long.MAX_VALUE);
 
   private SeedRunner() {}
@@ -52,6 +55,7 @@ public final class SeedRunner {
         simulatedNanos.sum() / 3600e9,
         recordCount.sum(),
         epochCount.sum());
+    System.out.println("Runs that reached each path: " + runCountsByPath);
     return failureCount.sum() == 0;
   }
 
@@ -62,6 +66,7 @@ public final class SeedRunner {
       simulatedNanos.add(summary.simulatedNanos());
       recordCount.add(summary.recordCount());
       epochCount.add(summary.epochCount());
+      summary.rarePaths().forEach(path -> runCountsByPath.merge(path, 1L, Long::sum));
     } catch (AssertionError e) {
       failureCount.increment();
       System.out.println(

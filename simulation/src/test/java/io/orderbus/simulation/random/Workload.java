@@ -64,20 +64,18 @@ final class Workload {
   }
 
   private void scheduleRequest() {
-    cluster
-        .getSimulator()
-        .schedule(
-            meanRequestIntervalNanos * sampler.drawInt(0, 200) / 100,
-            () -> {
-              if (!stopped) {
-                drivers.forEach(ProducerDriver::restoreInstance);
-                ClientHost client = sampler.drawElement(clients);
-                if (client.isRunning()) {
-                  startRequest(client, sampler.drawElement(cluster.getStreams()));
-                }
-                scheduleRequest();
-              }
-            });
+    cluster.schedule(
+        meanRequestIntervalNanos * sampler.drawInt(0, 200) / 100,
+        () -> {
+          if (!stopped) {
+            drivers.forEach(ProducerDriver::restoreInstance);
+            ClientHost client = sampler.drawElement(clients);
+            if (client.isRunning()) {
+              startRequest(client, sampler.drawElement(cluster.getStreams()));
+            }
+            scheduleRequest();
+          }
+        });
   }
 
   private void startRequest(ClientHost client, StreamHistory stream) {

@@ -25,6 +25,13 @@ final class CountingAllocator extends AbstractByteBufAllocator {
   protected ByteBuf newHeapBuffer(int initialCapacity, int maxCapacity) {
     allocatedBytes += initialCapacity;
     return new UnpooledHeapByteBuf(this, initialCapacity, maxCapacity) {
+      // A pool would have given a released buffer, and its indexes, to another user.
+      @Override
+      public boolean isReadable() {
+        ensureAccessible();
+        return super.isReadable();
+      }
+
       @Override
       protected void deallocate() {
         allocatedBytes -= initialCapacity;

@@ -88,7 +88,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return state == State.OPEN && queuedBytes <= HIGH_WATERMARK_BYTES;
+    return state == State.OPEN && queuedBytes <= network.getHighWatermarkBytes();
   }
 
   @Override

@@ -43,6 +43,7 @@ public final class SimulatedNetwork {
   private final List<BiPredicate<String, String>> cuts = new ArrayList<>();
   private final List<MessageObserver> observers = new ArrayList<>();
   private ToLongBiFunction<String, String> delayFunction;
+  private int highWatermarkBytes = Connection.HIGH_WATERMARK_BYTES;
 
   public SimulatedNetwork(Simulator simulator) {
     this.simulator = simulator;
@@ -101,6 +102,11 @@ public final class SimulatedNetwork {
     }
   }
 
+  /** Sets how many bytes in flight make a connection unwritable. */
+  public void setHighWatermarkBytes(int byteCount) {
+    highWatermarkBytes = byteCount;
+  }
+
   public void addObserver(MessageObserver observer) {
     observers.add(observer);
   }
@@ -121,6 +127,10 @@ public final class SimulatedNetwork {
         connection.reset("connection reset", /* timedOut= */ false);
       }
     }
+  }
+
+  int getHighWatermarkBytes() {
+    return highWatermarkBytes;
   }
 
   Simulator getSimulator() {

@@ -1,0 +1,41 @@
+package io.orderbus.simulation.random;
+
+import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
+import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Message.Response;
+import io.orderbus.protocol.message.ReplicationMessage;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.SegmentStatus;
+import io.orderbus.protocol.message.StreamChange;
+import io.orderbus.protocol.message.SuspendReason;
+import io.orderbus.protocol.message.TargetMessage;
+import java.util.Optional;
+
+/** Protocol paths that only some runs reach. Counting them shows what the seeds cover. */
+enum RarePath {
+  FOLLOWER_SKIP,
+  CHAIN_REPAIR,
+  OVERLOAD,
+  NO_SPACE,
+  STORE_REJECTED,
+  CORRUPTION_REPORTED,
+  WRITE_NOT_COMMITTED;
+
+  /** Returns the path of which {@code message} is evidence. */
+  static Optional<RarePath> findPath(Message message) {
+    return Optional.ofNullable(
+        switch (message) {
+          case ReplicationMessage.InstallCheckpoint _ -> FOLLOWER_SKIP;
+          case ProposeChange(_, _, StreamChange.ReplaceSegment _) -> CHAIN_REPAIR;
+          case ProducerSuspended(_, _, var reason) when reason == SuspendReason.OVERLOADED ->
+              OVERLOAD;
+          case ProducerSuspended(_, _, var reason) when reason == SuspendReason.NO_SPACE ->
+              NO_SPACE;
+          case TargetMessage.StoreRejected _ -> STORE_REJECTED;
+          case Response(_, SegmentStatus status) when !status.intact() -> CORRUPTION_REPORTED;
+          case Response(_, Result.WriteNotCommitted _) -> WRITE_NOT_COMMITTED;
+          default -> null;
+        });
+  }
+}
