@@ -1,6 +1,7 @@
 package io.orderbus.storage;
 
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.Command.ReadEntries;
@@ -12,6 +13,7 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.metadata.Segment;
@@ -51,6 +53,8 @@ final class TargetService implements ConnectionHandler {
         RejectReason reason = storeEntry(connection, request);
         if (reason != null) {
           connection.send(new StoreRejected(request.streamId(), request.segmentId(), reason));
+        } else if (!store.hasSpace() && request.entry().getType() == EntryType.DATA) {
+          connection.send(new SpaceLow());
         }
       }
       case Request(long requestId, ProbeTarget _) ->

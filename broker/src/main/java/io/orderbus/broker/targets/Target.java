@@ -5,6 +5,7 @@ import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.TargetStatus;
+import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
@@ -151,6 +152,12 @@ public final class Target {
     }
   }
 
+  private void markFull() {
+    if (status != null) {
+      setStatus(new TargetStatus(status.diskId(), status.bootId(), /* hasSpace= */ false));
+    }
+  }
+
   private void markUnreachable(String cause) {
     if (status != null) {
       reportFailure(cause);
@@ -178,6 +185,7 @@ public final class Target {
       switch (message) {
         case Synced synced -> listener.handleSynced(Target.this, synced);
         case StoreRejected rejected -> listener.handleStoreRejected(Target.this, rejected);
+        case SpaceLow _ -> markFull();
         default -> throw MalformedDataException.createUnexpected(message);
       }
     }

@@ -38,6 +38,13 @@ public sealed interface TargetMessage extends Message {
   record StoreRejected(int streamId, long segmentId, RejectReason reason)
       implements TargetMessage {}
 
+  /**
+   * Target to owner: it got a data entry with only its reserve of space left. Until the next probe
+   * said so, new records could use up the reserve.
+   */
+  @TypeId(43)
+  record SpaceLow() implements TargetMessage {}
+
   /** Why a target did not store an entry. */
   enum RejectReason {
     /** The target knows a higher epoch, or that the segment is obsolete. */
