@@ -156,6 +156,9 @@ final class FaultInjector {
             () -> {
               faults.add(injectFault(FaultKind.KILL, host));
               faults.add(injectFault(FaultKind.PAUSE, target));
+              if (sampler.drawBoolean(0.3)) {
+                diskDamage.damageDisk().cancel();
+              }
             }));
     return () -> faults.forEach(Cancellable::cancel);
   }

@@ -18,7 +18,7 @@ enum FaultKind {
   RANDOM_CUT,
   /**
    * The host's last messages reach only some hosts, and then it is killed while a target pauses. So
-   * a takeover finds unequal tails, and cannot ask every member.
+   * a takeover finds unequal tails, and cannot ask every member. Sometimes a disk is damaged too.
    */
   PARTIAL_SEND_AND_KILL,
   DELAY,
