@@ -9,6 +9,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 
 /** Runs {@code ./orderbus} as a user does. */
@@ -62,6 +63,10 @@ final class Launcher {
   }
 
   static Execution startCommand(String... arguments) {
+    return startCommand(Map.of(), arguments);
+  }
+
+  static Execution startCommand(Map<String, String> environment, String... arguments) {
     List<String> command = new ArrayList<>(List.of(arguments));
     command.addFirst(Path.of(System.getProperty("orderbus.home"), "orderbus").toString());
     try {
@@ -72,6 +77,7 @@ final class Launcher {
               .redirectOutput(stdoutFile.toFile())
               .redirectError(stderrFile.toFile());
       builder.environment().remove("ORDERBUS_BOOTSTRAP");
+      builder.environment().putAll(environment);
       return new Execution(builder.start(), stdoutFile, stderrFile);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
