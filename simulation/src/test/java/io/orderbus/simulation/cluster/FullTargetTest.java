@@ -8,11 +8,12 @@ import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.Write;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Writes must resume by themselves after the targets have run out of space. */
 final class FullTargetTest {
-  private static final ClusterConfig CONFIG =
-      ClusterConfig.DEFAULT.withStorage(128 << 10, 64 << 10);
+  private static final ClusterConfig CONFIG = ClusterConfig.DEFAULT.withStorage(64 << 10, 64 << 10);
 
   @Test
   void offloadsWhileTakeoverWaitsForSpace() {
@@ -39,8 +40,10 @@ final class FullTargetTest {
     cluster.verifyHistories();
   }
 
-  @Test
-  void offloadsEntriesThatFillTheTargetsBeforeACheckpointIsDue() {
+  /** At the shorter interval, the writes between two probes exceed the reserve. */
+  @ParameterizedTest
+  @ValueSource(ints = {20_000, 500})
+  void offloadsEntriesThatFillTheTargetsBeforeACheckpointIsDue(int intervalMicros) {
     BrokerTuning rareCheckpoints =
         new BrokerTuning(
             4 << 10, 4 << 20, Duration.ofHours(1), 1 << 20, 4096, 64 << 10, Duration.ofSeconds(10));
@@ -50,9 +53,9 @@ final class FullTargetTest {
         cluster
             .startClient("a")
             .openProducer(stream, "gateway")
-            .startLoad(Duration.ofMillis(20), 1, 200);
+            .startLoad(Duration.ofNanos(1000L * intervalMicros), 1, 20);
 
-    // Each write takes a block, so these are several times the capacity of a target.
+    // Each sync takes a block, so these are several times the capacity of a target.
     cluster.waitUntil(
         "2000 records", Duration.ofSeconds(60), () -> stream.getKnownEndOffset() > 2000);
 
