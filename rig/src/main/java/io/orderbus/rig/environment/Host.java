@@ -15,7 +15,7 @@ public record Host(String name, int index, Path namespaceFile) {
   private static final int CONNECT_TIMEOUT_MILLIS = 1000;
 
   public String getAddress() {
-    return "10.77.1." + index;
+    return "10.213.1." + index;
   }
 
   /** Returns whether a process on this host accepts TCP connections on {@code port}. */

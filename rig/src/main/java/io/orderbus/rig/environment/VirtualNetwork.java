@@ -19,7 +19,7 @@ import java.util.function.BiFunction;
  * every connected host without delay, whatever the conditions. Thread-safe.
  */
 public final class VirtualNetwork {
-  private static final String ROUTER_ADDRESS = "10.77.0.1";
+  private static final String ROUTER_ADDRESS = "10.213.0.1";
   private static final String ROUTER_MAC_ADDRESS = "02:00:00:00:00:01";
   private static final String HOST_MAC_ADDRESS = "02:00:00:00:00:02";
   private static final int MAX_HOST_COUNT = 250;

@@ -45,7 +45,7 @@ class MachineIT {
           JavaCommand.buildCommand(
               List.of(),
               DiskProbe.class,
-              List.of("10.77.0.1", "" + listener.getLocalPort(), dataDirectory.toString())));
+              List.of("10.213.0.1", "" + listener.getLocalPort(), dataDirectory.toString())));
       connection = listener.accept();
     }
 
