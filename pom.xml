@@ -22,6 +22,7 @@
     <module>cli</module>
     <module>examples</module>
     <module>rig</module>
+    <module>benchmark</module>
     <module>simulation</module>
     <module>system-tests</module>
   </modules>
