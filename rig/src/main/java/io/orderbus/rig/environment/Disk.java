@@ -23,6 +23,7 @@ public final class Disk {
   private final Path mountPoint;
   private final Path imageFile;
   private boolean hasFileSystem;
+  private Duration emulatedSyncLatency = Duration.ZERO;
   private Map<String, String> environmentVariables = Map.of();
   private @Nullable MappedByteBuffer syncDelayNanos;
 
@@ -76,13 +77,22 @@ public final class Disk {
         Map.of("LD_PRELOAD", library.toString(), "SLOW_SYNC_CONTROL_FILE", controlFile.toString());
   }
 
+  /** Adds {@code latency} to every sync, beside the delay of any fault. */
+  public void emulateSyncLatency(Duration latency) {
+    if (syncDelayNanos == null) {
+      enableSyncDelay();
+    }
+    emulatedSyncLatency = latency;
+    setSyncDelay(Duration.ZERO);
+  }
+
   /** Adds {@code delay} to every sync from now on. Requires {@link #enableSyncDelay()}. */
   public void setSyncDelay(Duration delay) {
     MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder())
         .setVolatile(
             Objects.requireNonNull(syncDelayNanos, "enableSyncDelay was not called"),
             0,
-            delay.toNanos());
+            delay.plus(emulatedSyncLatency).toNanos());
   }
 
   Map<String, String> getEnvironmentVariables() {

@@ -36,11 +36,17 @@ public final class FloorProbe {
   private final FileChannel file;
   private final ByteBuffer blocks =
       Arena.global().allocate(BLOCK_COUNT * BLOCK_BYTES, BLOCK_BYTES).asByteBuffer();
+  private final long emulatedSyncNanos;
   private long requestCount;
   private int nextBlockIndex;
 
-  /** Creates {@code probeFile} at its full size, so that a timed write changes no metadata. */
-  public FloorProbe(List<Host> hosts, Path probeFile) throws IOException {
+  /**
+   * Creates {@code probeFile} at its full size, so that a timed write changes no metadata.
+   *
+   * @param emulatedSyncNanos the delay of each write; 0 on a real disk
+   */
+  public FloorProbe(List<Host> hosts, Path probeFile, long emulatedSyncNanos) throws IOException {
+    this.emulatedSyncNanos = emulatedSyncNanos;
     for (Host host : hosts) {
       DatagramSocket echoSocket = openSocket(host, ECHO_PORT);
       Thread.ofPlatform().daemon().name(host.name()).start(() -> echoDatagrams(echoSocket));
@@ -81,6 +87,7 @@ public final class FloorProbe {
     nextBlockIndex = (nextBlockIndex + 1) % BLOCK_COUNT;
     ByteBuffer block = blocks.slice(position, BLOCK_BYTES);
     long startNanos = System.nanoTime();
+    Polling.sleepUntil(startNanos + emulatedSyncNanos);
     file.write(block, position);
     return System.nanoTime() - startNanos;
   }

@@ -59,6 +59,7 @@ final class ReportJson {
     root.putArray("safety_violations").addAll(violations.stream().map(this::toJson).toList());
     errors.forEach(root.putArray("errors")::add);
     root.put("rate_factor", history.plan().rateFactor());
+    root.put("emulated_sync_latency_us", observations.emulatedSyncMicros());
     root.put("duration_s", toSeconds(wholeRun.window().toNanos()));
     putFigures(root, wholeRun);
     root.put("server_cpu_cores", observations.serverCpuCores());

@@ -26,6 +26,12 @@ final class ReportSummary {
                 report.get("workload").asString(),
                 report.get("system").asString(),
                 report.get("rate_factor")));
+    if (report.hasNonNull("emulated_sync_latency_us")) {
+      addLine(
+          "storage",
+          "EMULATED, not durable: memory, with each sync delayed by "
+              + formatMillis(report.get("emulated_sync_latency_us"), 1e-3));
+    }
     addLine("records/s", report.get("records_per_second").asString());
     JsonNode orders = report.get("orders");
     addLine(

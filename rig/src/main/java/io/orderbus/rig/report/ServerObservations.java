@@ -13,20 +13,22 @@ import org.jspecify.annotations.Nullable;
  * @param ownershipSamples may repeat a stream's owner
  * @param serverCpuCores the mean CPU use of all servers together
  * @param floorSamples empty if the floor was not measured
+ * @param emulatedSyncMicros null unless the disks were memory with this delay per sync
  * @param errors failures of the run itself, such as a crashed process; any of them fails the run
  */
 public record ServerObservations(
     List<OwnershipSample> ownershipSamples,
     @Nullable Double serverCpuCores,
     List<FloorSample> floorSamples,
+    @Nullable Long emulatedSyncMicros,
     List<String> errors) {
 
-  /** Creates observations without a floor. */
+  /** Creates observations of a real disk, without a floor. */
   public ServerObservations(
       List<OwnershipSample> ownershipSamples,
       @Nullable Double serverCpuCores,
       List<String> errors) {
-    this(ownershipSamples, serverCpuCores, List.of(), errors);
+    this(ownershipSamples, serverCpuCores, List.of(), null, errors);
   }
 
   /** Returns each stream's first sample and those that name a new owner, in time order. */

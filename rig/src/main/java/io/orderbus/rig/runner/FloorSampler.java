@@ -8,12 +8,14 @@ import io.orderbus.rig.report.FloorSample;
 import io.orderbus.rig.workload.Zone;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Samples the floor during a run, between one probe host per zone that no fault selects. */
 final class FloorSampler {
@@ -24,9 +26,14 @@ final class FloorSampler {
   private final FloorProbe probe;
 
   /** Call it before {@link Testbed#updateLinks()}. {@code directory} is on the servers' disk. */
-  FloorSampler(Testbed testbed, Path directory) throws IOException {
+  FloorSampler(Testbed testbed, Path directory, @Nullable Duration emulatedSyncLatency)
+      throws IOException {
     hosts = Arrays.stream(Zone.values()).map(testbed::addProbeHost).toList();
-    probe = new FloorProbe(hosts, directory.resolve("floor-probe"));
+    probe =
+        new FloorProbe(
+            hosts,
+            directory.resolve("floor-probe"),
+            emulatedSyncLatency == null ? 0 : emulatedSyncLatency.toNanos());
   }
 
   /** Samples on a new thread from now on, and returns the samples from time 0 to the duration. */

@@ -1,6 +1,8 @@
 package io.orderbus.rig.runner;
 
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -45,4 +47,16 @@ final class RunOptions {
       names = "--object-store-in-memory",
       description = "Keeps objects on a tmpfs, so that uploads do not share the WALs' disk.")
   boolean objectStoreInMemory;
+
+  @Option(
+      names = "--emulated-sync-micros",
+      paramLabel = "N",
+      description =
+          "Keeps the servers' disks on a tmpfs, and delays each sync by N microseconds. The report says that it is emulated and not durable.")
+  @Nullable Long emulatedSyncMicros;
+
+  /** Returns null if the servers use a real disk. */
+  @Nullable Duration getEmulatedSyncLatency() {
+    return emulatedSyncMicros == null ? null : Duration.of(emulatedSyncMicros, ChronoUnit.MICROS);
+  }
 }

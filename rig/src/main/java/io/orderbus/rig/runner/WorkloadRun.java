@@ -60,6 +60,7 @@ final class WorkloadRun {
   private final List<ServerPlan> servers;
   private final Path runDirectory;
   private final Path memoryDirectory;
+  private final Path serverDirectory;
   private final Path logDirectory;
   private final RunLog log = new RunLog();
   private final Testbed testbed;
@@ -72,6 +73,7 @@ final class WorkloadRun {
     this.runDirectory = runDirectory;
     servers = system.planServers(workload.topology());
     memoryDirectory = Disk.mountMemoryDirectory(runDirectory.resolve("memory"));
+    serverDirectory = options.emulatedSyncMicros == null ? runDirectory : memoryDirectory;
     logDirectory =
         Objects.requireNonNullElse(options.keepDirectory, runDirectory.resolve("logs"))
             .toAbsolutePath();
@@ -87,7 +89,8 @@ final class WorkloadRun {
             options.rateFactor,
             options.systemName,
             Files.createDirectory(memoryDirectory.resolve("history")))) {
-      FloorSampler floorSampler = new FloorSampler(testbed, runDirectory);
+      FloorSampler floorSampler =
+          new FloorSampler(testbed, serverDirectory, options.getEmulatedSyncLatency());
       Deployment deployment = buildTopology(load);
       Report report;
       try (ClusterAdmin admin = system.connectAdmin(deployment)) {
@@ -120,7 +123,12 @@ final class WorkloadRun {
     for (ServerPlan server : servers) {
       DiskRequirements requirements = DiskRequirements.of(server, workload.faults());
       Machine machine =
-          testbed.addMachine(server.name(), server.zone(), runDirectory, requirements, _ -> false);
+          testbed.addMachine(
+              server.name(), server.zone(), serverDirectory, requirements, _ -> false);
+      Duration syncLatency = options.getEmulatedSyncLatency();
+      if (syncLatency != null && server.usesDisk()) {
+        machine.getDisk().emulateSyncLatency(syncLatency);
+      }
       deployed.add(
           new Deployment.Server(
               server, machine.getHost().getAddress(), machine.getDisk().getDataDirectory()));
@@ -243,6 +251,7 @@ final class WorkloadRun {
             monitor.getOwnershipSamples(),
             serverCores.join(),
             floorSamples.join(),
+            options.emulatedSyncMicros,
             log.getErrors()));
   }
 

@@ -81,6 +81,11 @@ public final class WorkloadRunCommand implements Callable<Integer> {
       throw new ParameterException(
           spec.commandLine(), "--rate-factor must be above 0, but is " + options.rateFactor);
     }
+    if (options.emulatedSyncMicros != null && options.emulatedSyncMicros <= 0) {
+      throw new ParameterException(
+          spec.commandLine(),
+          "--emulated-sync-micros must be above 0, but is " + options.emulatedSyncMicros);
+    }
     if (Files.isDirectory(options.reportFile)) {
       throw new ParameterException(
           spec.commandLine(), "--report must name a file, but is " + options.reportFile);

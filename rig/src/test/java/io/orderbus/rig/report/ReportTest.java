@@ -32,6 +32,19 @@ class ReportTest {
   }
 
   @Test
+  void labelsOnlyEmulatedStorage() {
+    commitOrder(3);
+    Report emulated =
+        Report.create(
+            run.getHistory(), new ServerObservations(List.of(), null, List.of(), 400L, List.of()));
+
+    assertThat(emulated.toJson().get("emulated_sync_latency_us").intValue()).isEqualTo(400);
+    assertThat(emulated.formatSummary()).contains("EMULATED, not durable");
+    assertThat(Report.create(run.getHistory(), NO_OBSERVATIONS).formatSummary())
+        .doesNotContain("EMULATED");
+  }
+
+  @Test
   void addsEachSyncedWriteToTheRoundTripOfTheMedianPair() {
     commitOrder(3);
     List<FloorSample> samples =
@@ -41,7 +54,7 @@ class ReportTest {
 
     Report report =
         Report.create(
-            run.getHistory(), new ServerObservations(List.of(), null, samples, List.of()));
+            run.getHistory(), new ServerObservations(List.of(), null, samples, null, List.of()));
 
     assertThat(report.toJson().at("/floor/round_trip_us/a-c/p50").intValue()).isEqualTo(300);
     assertThat(report.formatSummary()).contains("p50 0.80 ms, p99 0.90 ms (p50 of round trip b-c");
