@@ -2,6 +2,7 @@ package io.orderbus.benchmark.aeron;
 
 import io.aeron.ExclusivePublication;
 import io.aeron.Image;
+import io.aeron.Publication;
 import io.aeron.cluster.codecs.CloseReason;
 import io.aeron.cluster.service.ClientSession;
 import io.aeron.cluster.service.Cluster;
@@ -28,8 +29,10 @@ final class SequencerService implements ClusteredService {
     if (baseOffset != Sequencer.IGNORED && session != null) {
       reply.putBytes(0, buffer, index, Messages.BASE_OFFSET);
       reply.putLong(Messages.BASE_OFFSET, baseOffset);
-      // If the offer fails, the producer times out and sends the batch again.
-      session.offer(reply, 0, reply.capacity());
+      // ADMIN_ACTION is a term rotation. After any other failure the producer times out and resends.
+      while (session.offer(reply, 0, reply.capacity()) == Publication.ADMIN_ACTION) {
+        Thread.onSpinWait();
+      }
     }
   }
 
