@@ -23,6 +23,7 @@
     <module>examples</module>
     <module>rig</module>
     <module>benchmark</module>
+    <module>audit</module>
     <module>simulation</module>
     <module>system-tests</module>
   </modules>

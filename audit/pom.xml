@@ -1,0 +1,55 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0"
+         xmlns:xsi="http://www.w3.org/2001/XMLSchema-instance"
+         xsi:schemaLocation="http://maven.apache.org/POM/4.0.0 https://maven.apache.org/xsd/maven-4.0.0.xsd">
+  <modelVersion>4.0.0</modelVersion>
+
+  <parent>
+    <groupId>io.orderbus</groupId>
+    <artifactId>orderbus-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>orderbus-audit</artifactId>
+  <description>An independent client and checker, run on real processes under random faults.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-client</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-rig</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>tools.jackson.core</groupId>
+      <artifactId>jackson-databind</artifactId>
+    </dependency>
+  </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-enforcer-plugin</artifactId>
+        <configuration>
+          <rules>
+            <bannedDependencies>
+              <includes>
+                <include>io.orderbus:orderbus-protocol</include>
+                <include>io.orderbus:orderbus-transport</include>
+                <include>io.orderbus:orderbus-client</include>
+                <include>io.orderbus:orderbus-examples</include>
+                <include>io.orderbus:orderbus-rig</include>
+              </includes>
+            </bannedDependencies>
+          </rules>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
+</project>
