@@ -55,10 +55,11 @@ final class DiskDamage {
       List<SimulatedDisk.Snapshot> snapshots = snapshotsByRole.get(role);
       disk.restore(snapshots.get(snapshots.size() - sampler.drawLogUniform(1, snapshots.size())));
     } else {
-      for (int count = sampler.drawInt(1, 3); count > 0; count--) {
-        Path file = sampler.drawElement(disk.listFiles());
-        LOG.info("Flipping a bit of {} on {}", file, host);
-        disk.flipRandomBit(file);
+      // Most blocks hold only probes or trimmed entries, so a single flip rarely has an effect.
+      int flipCount = sampler.drawLogUniform(1, 200);
+      LOG.info("Flipping {} bits on {}", flipCount, host);
+      for (int count = 0; count < flipCount; count++) {
+        disk.flipRandomBit(sampler.drawElement(disk.listFiles()));
       }
     }
     return host::start;

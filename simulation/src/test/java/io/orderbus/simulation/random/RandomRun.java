@@ -45,6 +45,16 @@ final class RandomRun {
   /** Covers an object store timeout, the retry after it, a checkpoint and the trim. */
   private static final Duration OFFLOAD_TIMEOUT = Duration.ofSeconds(20);
 
+  /** The faults that affect at most one server, one zone or the object store. */
+  private static final Set<FaultKind> PROMISED_FAULT_KINDS =
+      EnumSet.complementOf(
+          EnumSet.of(
+              FaultKind.TOTAL_POWER_LOSS,
+              FaultKind.RANDOM_CUT,
+              FaultKind.PARTIAL_SEND_AND_KILL,
+              FaultKind.RESET,
+              FaultKind.CLOCK_JUMP));
+
   private final Sampler sampler;
   private final SimulatedCluster cluster;
   private final Workload workload;
@@ -111,16 +121,9 @@ final class RandomRun {
   private void verifyPromisedFault() {
     FaultKind kind =
         sampler.drawElement(
-            List.of(
-                FaultKind.KILL,
-                FaultKind.PAUSE,
-                FaultKind.DRAIN,
-                FaultKind.POWER_LOSS,
-                FaultKind.HOST_CUT,
-                FaultKind.ZONE_CUT,
-                FaultKind.ZONE_CUT,
-                FaultKind.ZONE_POWER_LOSS,
-                hasSpillLimit() ? FaultKind.KILL : FaultKind.OBJECT_STORE));
+            PROMISED_FAULT_KINDS.stream()
+                .filter(candidate -> candidate != FaultKind.OBJECT_STORE || !hasSpillLimit())
+                .toList());
     Host host =
         sampler.drawBoolean(0.5)
             ? cluster.getOwner(sampler.drawElement(cluster.getStreams()))
