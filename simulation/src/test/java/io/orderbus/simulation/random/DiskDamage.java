@@ -5,7 +5,6 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
