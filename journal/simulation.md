@@ -24,7 +24,7 @@ first on the class path. Production code has no switch, and a bug needs no Maven
 
 ## Bugs found
 
-No seed found a safety violation in the unpatched code. All three bugs were permanent stalls with full targets, and each
+No seed found a safety violation in the unpatched code. The first three bugs were permanent stalls with full targets, and each
 showed only once the previous one was fixed. Each has a test in `FullTargetTest` that fails without its fix.
 
 | Cause | Fix | Seeds that stalled before the fix |
@@ -37,6 +37,10 @@ Considered and not built: a second reserve that only takeovers and checkpoints m
 the data entries before it, and repeated takeovers can use up any fixed reserve. What remains: if the entries in flight
 when space runs low exceed the reserve (three WAL files), and no earlier checkpoint frees enough, the stream waits until
 an operator raises `spill_limit` or `wal_size`.
+
+The fourth showed once corruption was effective (seed 731). A target found a corrupt entry in an open segment, and kept
+storing that segment. It could no longer prove the segment's end, so the loss of another zone two seconds later blocked
+the takeover. A target now rejects entries of such a segment, and the owner rolls (`CorruptTargetTest`).
 
 ## What the simulation missed
 

@@ -121,7 +121,8 @@ final class TargetService implements ConnectionHandler {
     if (segment.getRunNumber() != store.getRunNumber()) {
       return RejectReason.WRONG_BOOT_ID;
     }
-    if (segment.isWriteFailed()) {
+    // A corrupt replica cannot prove the segment's end to a takeover, so its owner must roll.
+    if (segment.isWriteFailed() || segment.isCorrupt()) {
       return RejectReason.DISK_FAILED;
     }
     long index = request.entry().getIndex();

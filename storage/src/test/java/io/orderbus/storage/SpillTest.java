@@ -155,12 +155,13 @@ class SpillTest {
     TargetFixture target = TargetFixture.createStarted();
     target.storeEntries(segment, 0, 99);
     target.corruptEntry(segment, 15);
-    target.storeEntries(segment, 100, 2000);
+    // The corrupt segment would reject these entries, which make the WAL spill.
+    target.storeEntries(TestSegment.create(2, 1, 0), 0, 2000);
     assertThat(target.getStatus(segment).intact()).isFalse();
 
     target.restart();
     assertThat(target.getStatus(segment).intact()).isFalse();
-    assertThat(target.findMissingIndexes(segment, 0, 2000)).containsExactly(15L);
+    assertThat(target.findMissingIndexes(segment, 0, 99)).containsExactly(15L);
   }
 
   @Test

@@ -20,7 +20,7 @@ final class RandomRunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {107, 154, 206, 227, 337, 1010, 1711})
+  @ValueSource(longs = {107, 154, 206, 227, 337, 731, 1010, 1711})
   void passesSeedsThatOnceFailed(long seed) {
     assertThat(RandomRun.runSeed(seed).recordCount()).isPositive();
   }
