@@ -1,0 +1,42 @@
+package io.orderbus.simulation.scenario;
+
+import static java.time.Duration.ofSeconds;
+
+import io.orderbus.protocol.message.Message;
+import io.orderbus.simulation.cluster.Host;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.transport.Identity;
+import io.orderbus.transport.Link;
+import io.orderbus.transport.Network;
+import io.orderbus.transport.simulated.SimulatedEventLoop;
+
+/** A connection on which a test sends messages of its own, and ignores all that arrive. */
+final class RawConnection implements Link.Listener {
+  private final Link link;
+
+  /** Connects from the address of {@code source}, in a process of its own, and waits. */
+  RawConnection(SimulatedCluster cluster, Host source, Identity identity, ServerHost server) {
+    var eventLoop =
+        new SimulatedEventLoop(
+            cluster.getSimulator(),
+            error -> cluster.getViolations().report("a raw connection failed", error));
+    Network network =
+        cluster.getNetwork().createNetwork(source.getName(), eventLoop, identity, ofSeconds(1));
+    link = new Link(eventLoop, network, server.getAddress(), this);
+    cluster.waitUntil("a connection to " + server, ofSeconds(1), link::isConnected);
+  }
+
+  void send(Message message) {
+    link.send(message);
+  }
+
+  @Override
+  public void handleConnect() {}
+
+  @Override
+  public void handleMessage(Message message) {}
+
+  @Override
+  public void handleDisconnect(String reason) {}
+}
