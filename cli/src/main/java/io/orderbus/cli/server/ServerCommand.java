@@ -4,6 +4,7 @@ import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Logging;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Identity;
@@ -44,6 +45,8 @@ abstract class ServerCommand implements Callable<Void> {
       throws InterruptedException {
     Logging.enableServerEvents();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
+    // Many message types are first used in a failover, which must not wait for their codecs.
+    Thread.ofPlatform().name("codec-derivation").daemon().start(Message.CODEC::deriveVariants);
     NettyRuntime runtime = NettyRuntime.start(config.nodeId(), ServerCommand::haltOnFailure);
     EventLoop loop = runtime.getEventLoop();
     Network network =

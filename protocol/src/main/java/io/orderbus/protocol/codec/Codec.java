@@ -36,6 +36,14 @@ public final class Codec<T> {
     return new Codec<>(type);
   }
 
+  /**
+   * Derives the encodings of all records of sealed interfaces in this type now. Otherwise the first
+   * use of each derives it, which delays an event loop by milliseconds. Thread-safe.
+   */
+  public void deriveVariants() {
+    Union.deriveVariants(type);
+  }
+
   /** Appends {@code value} to {@code output}. Does not move the indexes of buffers in it. */
   public void encode(T value, ByteBuf output) {
     try {

@@ -42,7 +42,7 @@ record Encoding(MethodHandle writer, MethodHandle reader) {
       return bind("Enum", javaClass.getEnumConstants()).adapt(javaClass);
     }
     if (javaClass.isSealed()) {
-      return bind("Union", new Union(javaClass)).adapt(javaClass);
+      return bind("Union", Union.of(javaClass)).adapt(javaClass);
     }
     if (javaClass.isRecord()) {
       return deriveRecord(javaClass);

@@ -1,6 +1,9 @@
 package io.orderbus.protocol.codec;
 
 import io.orderbus.protocol.MalformedDataException;
+import java.lang.reflect.ParameterizedType;
+import java.lang.reflect.RecordComponent;
+import java.lang.reflect.Type;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
@@ -21,6 +24,10 @@ final class Union {
       this.type = type;
     }
 
+    boolean isDerived() {
+      return encoding != null;
+    }
+
     int getTypeId() {
       return typeId;
     }
@@ -35,10 +42,39 @@ final class Union {
     }
   }
 
+  private static final ClassValue<Union> UNIONS =
+      new ClassValue<>() {
+        @Override
+        protected Union computeValue(Class<?> type) {
+          return new Union(type);
+        }
+      };
+
   private final Map<Class<?>, Variant> variantsByClass = new HashMap<>();
   private final @Nullable Variant[] variantsByTypeId = new Variant[256];
 
-  Union(Class<?> sealedInterface) {
+  /** Returns the one instance for {@code sealedInterface}, which all codecs share. */
+  static Union of(Class<?> sealedInterface) {
+    return UNIONS.get(sealedInterface);
+  }
+
+  /** Derives the encoding of each variant of every union in {@code type}, at any depth. */
+  static void deriveVariants(Type type) {
+    if (type instanceof ParameterizedType list) {
+      deriveVariants(list.getActualTypeArguments()[0]);
+    } else if (type instanceof Class<?> record && record.isRecord()) {
+      for (RecordComponent component : record.getRecordComponents()) {
+        deriveVariants(component.getGenericType());
+      }
+    } else if (type instanceof Class<?> union && union.isInterface() && union.isSealed()) {
+      for (Variant variant : of(union).variantsByClass.values()) {
+        variant.getEncoding();
+        deriveVariants(variant.type);
+      }
+    }
+  }
+
+  private Union(Class<?> sealedInterface) {
     addVariants(sealedInterface);
   }
 
