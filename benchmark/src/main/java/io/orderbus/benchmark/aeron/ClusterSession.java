@@ -90,7 +90,7 @@ final class ClusterSession implements EgressListener {
         new AeronCluster.Context()
             .aeron(runtime.aeron)
             .egressListener(this)
-            .egressChannel(AeronSettings.formatChannel(runtime.localAddress, 0))
+            .egressChannel(AeronSettings.formatChannel(runtime.localAddress, 0) + "|sparse=false")
             .ingressEndpoints(
                 IntStream.range(0, addresses.size())
                     .mapToObj(id -> id + "=" + addresses.get(id) + ":" + AeronSettings.INGRESS_PORT)

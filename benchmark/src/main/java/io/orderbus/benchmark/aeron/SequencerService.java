@@ -29,7 +29,8 @@ final class SequencerService implements ClusteredService {
     if (baseOffset != Sequencer.IGNORED && session != null) {
       reply.putBytes(0, buffer, index, Messages.BASE_OFFSET);
       reply.putLong(Messages.BASE_OFFSET, baseOffset);
-      // ADMIN_ACTION is a term rotation. After any other failure the producer times out and resends.
+      // ADMIN_ACTION is a term rotation. After any other failure the producer times out and
+      // resends.
       while (session.offer(reply, 0, reply.capacity()) == Publication.ADMIN_ACTION) {
         Thread.onSpinWait();
       }

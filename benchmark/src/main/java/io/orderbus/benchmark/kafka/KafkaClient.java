@@ -25,6 +25,10 @@ import org.jspecify.annotations.Nullable;
  * a partition has no control records, so its offsets are gapless. Thread-safe.
  */
 final class KafkaClient implements PeerClient {
+  // One batch must hold all that a producer appends during one acknowledgement latency.
+  private static final int ORDER_BATCH_BYTES = 1 << 20;
+  private static final int MATCHER_BATCH_BYTES = 12 << 20;
+
   private static final Map<String, Object> COMMON_SETTINGS =
       Map.of(
           "request.timeout.ms",
@@ -51,12 +55,10 @@ final class KafkaClient implements PeerClient {
           0,
           "max.in.flight.requests.per.connection",
           1,
-          "batch.size",
-          2 << 20,
           "max.request.size",
-          4 << 20,
+          16 << 20,
           "buffer.memory",
-          256 << 20,
+          1 << 30,
           "delivery.timeout.ms",
           Integer.MAX_VALUE);
 
@@ -67,7 +69,7 @@ final class KafkaClient implements PeerClient {
           "fetch.max.wait.ms",
           100,
           "max.partition.fetch.bytes",
-          8 << 20,
+          32 << 20,
           "max.poll.records",
           50_000);
 
@@ -81,7 +83,9 @@ final class KafkaClient implements PeerClient {
   @Override
   public CompletableFuture<BusProducer> openProducer(
       String streamName, String producerName, AnswerListener listener) {
-    return Threads.callAsync(() -> new TopicProducer(getProducer(), streamName, listener));
+    int batchBytes = producerName.equals("matcher") ? MATCHER_BATCH_BYTES : ORDER_BATCH_BYTES;
+    return Threads.callAsync(
+        () -> new TopicProducer(getProducer(batchBytes), streamName, listener));
   }
 
   @Override
@@ -108,10 +112,12 @@ final class KafkaClient implements PeerClient {
     }
   }
 
-  private synchronized Producer<byte[], byte[]> getProducer() {
+  private synchronized Producer<byte[], byte[]> getProducer(int batchBytes) {
     if (producer == null) {
       ByteArraySerializer serializer = new ByteArraySerializer();
-      producer = new KafkaProducer<>(mergeSettings(PRODUCER_SETTINGS), serializer, serializer);
+      Map<String, Object> settings = mergeSettings(PRODUCER_SETTINGS);
+      settings.put("batch.size", batchBytes);
+      producer = new KafkaProducer<>(settings, serializer, serializer);
     }
     return producer;
   }
