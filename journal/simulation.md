@@ -17,7 +17,8 @@ assertion in a listener would never fail a run.
 **Scale the constants, not the load.** With production values a run would need 4 MiB for a checkpoint and 48 MiB in flight
 for overload. `BrokerTuning` makes them parameters. Of 1,500 runs of about 10 simulated seconds and 2,450 records each,
 1,376 skipped a follower ahead, 317 repaired a segment, 423 were overloaded and 165 ran out of space. Only 12 reported
-corruption: one to three bit flips mostly hit probes and trimmed entries. A corruption now flips up to 200 bits.
+corruption: one to three bit flips mostly hit probes and trimmed entries. A corruption now flips up to 200 bits, and
+44 of 2,500 runs report it.
 
 **Planted bugs are patch files.** `scripts/simulate --patch` compiles the patched files from temporary copies and puts them
 first on the class path. Production code has no switch, and a bug needs no Maven build.
@@ -54,10 +55,11 @@ the takeover. A target now rejects entries of such a segment, and the owner roll
 With independent random faults and simple triggers, 200 seeds found 12 of 14. They missed `no-joint-commit` and
 `restarted-target-trusted`, which need three things within milliseconds: unequal tails, a dead owner and a silent member.
 One compound fault, `PARTIAL_SEND_AND_KILL`, found them at seeds 701 and 25. My guess that more faults of any kind would do
-was not tested beyond 200 seeds. `no-joint-commit` is still rare, so 100 seeds in the build do not replace a long run.
+was not tested beyond 200 seeds. `no-joint-commit` is still rare, and `fence-before-sync` moved from seed
+26 to 609 as the fault mix changed. So 100 seeds in the build do not replace a long run.
 
 ## Cost
 
-1,500 seeds took 748 s of CPU, with JIT compilation, on a machine at three times its core count in load: 0.5 s for each,
+2,500 seeds took 1,106 s of CPU, with JIT compilation, on an oversubscribed machine: 0.44 s for each,
 against a goal of 0.3 s. The profile is flat: the event queue 12%, the codec 15%, the controller's reconciliation 13% and
 the simulated disk 10%. Most of it is heartbeats, keepalives and probes, which cost the same at any load.
