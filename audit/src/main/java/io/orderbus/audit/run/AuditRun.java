@@ -116,7 +116,7 @@ final class AuditRun {
       sleepMillis(random.nextInt(MAX_STAGGER_MILLIS));
     }
     // A short fault heals in the middle of the failover that it causes.
-    if (random.nextInt(4) > 0 && episode.unavailableZones().size() < Cluster.ZONES.size()) {
+    if (random.nextInt(4) > 0 && !episode.isMultipleFailure()) {
       sleepMillis(random.nextInt(MIN_OBSERVATION_MILLIS, MAX_FAULT_MILLIS));
     } else {
       sleepMillis(random.nextInt(2 * MAX_STAGGER_MILLIS));
@@ -131,6 +131,9 @@ final class AuditRun {
       }
       printProgress("heal " + fault);
       fault.healFault(cluster);
+      if (fault instanceof Fault.Cut) {
+        recordPeriod(Condition.UNAVAILABLE, fault.unavailableZones(), startTime);
+      }
       if (fault instanceof ProcessFault processFault) {
         lostDisk |= processFault.disk() != Fault.DiskContents.OWN;
         List<String> clientZones =
@@ -144,7 +147,10 @@ final class AuditRun {
     }
     health.waitUntilHealthy();
     printProgress("recovered");
-    recordPeriod(Condition.UNAVAILABLE, episode.unavailableZones(), startTime);
+    // The zone of a single cut gets only the usual 5 s from the heal.
+    if (episode.isMultipleFailure() || healOrder.stream().noneMatch(Fault.Cut.class::isInstance)) {
+      recordPeriod(Condition.UNAVAILABLE, episode.unavailableZones(), startTime);
+    }
     if (lostDisk) {
       health.waitUntilOffloaded();
     }

@@ -19,7 +19,11 @@ final class FaultGenerator {
    *
    * @param unavailableZones the zones whose clients are promised no progress
    */
-  record Episode(List<Fault> faults, List<String> unavailableZones) {}
+  record Episode(List<Fault> faults, List<String> unavailableZones) {
+    boolean isMultipleFailure() {
+      return unavailableZones.equals(Cluster.ZONES);
+    }
+  }
 
   private enum Kind {
     OWNER,
