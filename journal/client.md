@@ -84,6 +84,6 @@ first second, and 3 to 7 ms from the third. So the likely cause is cold JVMs on 
 
 That run also shows a limit. Backpressure is by bytes, so under sustained overload a producer can reach its deadline
 before or just as its queue fills, and then gets a burst of rejections and unknowns. Admission by expected queueing delay
-would be smoother, but it must not fire while a backlog drains after a failover. It has not been tried.
+would be smoother, but it must not fire while a backlog drains after a failover. [overload.md](overload.md) continues from here.
 
 `RandomFaultTest` passed 1,000 seeds (`-Dorderbus.seedCount=1000`); the build runs 30.

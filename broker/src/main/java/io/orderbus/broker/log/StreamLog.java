@@ -49,6 +49,7 @@ public final class StreamLog {
   private long commitTimestampMicros;
   private long checkpointIndex;
   private long committedBytes;
+  private boolean owned;
 
   public StreamLog(int streamId, TailCache cache, ByteBufAllocator allocator, Listener listener) {
     this.streamId = streamId;
@@ -145,7 +146,7 @@ public final class StreamLog {
                   streamId));
     }
     entries.addLast(entry);
-    cache.addBytes(0, getFootprint(entry));
+    cache.addBytes(0, getOwnedFootprint(entry));
   }
 
   /** Commits the entries up to {@code index}. An index that is committed already has no effect. */
@@ -164,15 +165,24 @@ public final class StreamLog {
       producersChanged |= apply(entry);
       setCommitted(entry);
       committedBytes += getFootprint(entry);
-      cache.addBytes(getFootprint(entry), -getFootprint(entry));
+      cache.addBytes(getFootprint(entry), -getOwnedFootprint(entry));
     }
     listener.handleCommit(producersChanged);
     cache.evictExcess();
   }
 
+  /**
+   * Discards the uncommitted entries, and sets whether later ones count toward the broker's limit.
+   * A follower's do not: other owners could use up the limit, and starve this broker's streams.
+   */
+  public void setOwned(boolean owned) {
+    discardUncommitted();
+    this.owned = owned;
+  }
+
   public void discardUncommitted() {
     while (getLastIndex() > commitIndex) {
-      cache.addBytes(0, -getFootprint(entries.get(getLastIndex())));
+      cache.addBytes(0, -getOwnedFootprint(entries.get(getLastIndex())));
       entries.removeLast();
     }
   }
@@ -219,6 +229,10 @@ public final class StreamLog {
     }
     committedBytes -= evictedBytes;
     cache.addBytes(-evictedBytes, 0);
+  }
+
+  private long getOwnedFootprint(Entry entry) {
+    return owned ? getFootprint(entry) : 0;
   }
 
   /** Returns whether {@code entry} opened or closed a producer. */

@@ -17,6 +17,7 @@ public final class TailCache {
     this.capacityBytes = capacityBytes;
   }
 
+  /** Returns the uncommitted bytes of the streams that this broker owns. */
   public long getUncommittedBytes() {
     return uncommittedBytes;
   }

@@ -3,6 +3,7 @@ package io.orderbus.broker.owner;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
+import io.orderbus.broker.targets.SyncTimeouts;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
@@ -19,7 +20,7 @@ final class MemberWriter {
   private final Target target;
   private final Entry header;
   private final TickClock clock;
-  private final long timeoutNanos;
+  private final SyncTimeouts timeouts;
 
   private int connectionCount;
   private long nextIndex;
@@ -41,7 +42,7 @@ final class MemberWriter {
     this.header = header;
     this.target = stream.broker().targets().getTarget(member.targetId());
     this.clock = stream.broker().clock();
-    this.timeoutNanos = stream.broker().config().getIdleTimeout().toNanos();
+    this.timeouts = SyncTimeouts.of(stream.broker().config());
     this.connectionCount = target.getConnectionCount();
     this.nextIndex = header.getIndex();
     this.syncedIndex = nextIndex - 1;
@@ -68,7 +69,7 @@ final class MemberWriter {
     return !failed
         && target.getLink().isConnected()
         && target.isReachableAs(member)
-        && !clock.hasElapsed(timeoutNanos, progressNanos);
+        && !clock.hasElapsed(timeouts.failedNanos(), progressNanos);
   }
 
   /** Sends the entries that the member lacks, as far as its link takes them. */
@@ -131,7 +132,7 @@ final class MemberWriter {
     }
     if (!failed
         && target.isReachableAs(member)
-        && clock.hasElapsed(timeoutNanos, Math.min(progressNanos, lagStartNanos))) {
+        && clock.hasElapsed(timeouts.slowNanos(), Math.min(progressNanos, lagStartNanos))) {
       target.reportFailure("it is slow to sync");
     }
   }

@@ -39,6 +39,7 @@ public final class Owner implements StreamRole {
   /** Prepares the takeover of the metadata's epoch, which starts at the first {@link #update}. */
   public Owner(StreamContext stream) {
     this.stream = stream;
+    stream.log().setOwned(true);
     this.epoch = stream.getMetadata().epoch();
     this.proposer = new ChangeProposer(stream);
     this.chain = new ChainWriter(stream, proposer);
@@ -154,7 +155,7 @@ public final class Owner implements StreamRole {
       offloader.close();
     }
     chain.close();
-    stream.log().discardUncommitted();
+    stream.log().setOwned(false);
   }
 
   private void handleRecovered() {

@@ -29,8 +29,11 @@ import org.jspecify.annotations.Nullable;
 final class Sequencer {
   private record Waiter(long index, Runnable onCommitted) {}
 
-  // From 3/4 of the limit on uncommitted bytes, each producer gets only this fraction of the limit.
-  private static final int FAIR_SHARE_DIVISOR = 1024;
+  /**
+   * A producer may hold this fraction of the unused part of the limit on uncommitted bytes. So all
+   * producers of an overloaded broker get the same share, however many there are.
+   */
+  private static final int FAIR_SHARE_DIVISOR = 8;
 
   private static final int MAX_WAITER_COUNT = 4096;
 
@@ -101,8 +104,7 @@ final class Sequencer {
     if (producer == null || batch.getBaseSequence() != producer.getLastSequence() + 1) {
       return true;
     }
-    if (cache.getUncommittedBytes() > tuning.uncommittedBytes() / 4 * 3
-        && !isWithinFairShare(producer, batch)) {
+    if (!isWithinFairShare(producer, batch)) {
       return false;
     }
     if (pendingBatches == null) {
@@ -169,12 +171,15 @@ final class Sequencer {
   }
 
   private boolean isWithinFairShare(Producer producer, BatchReader batch) {
+    long unusedBytes = tuning.uncommittedBytes() - cache.getUncommittedBytes();
+    if (cache.getUncommittedBytes() * FAIR_SHARE_DIVISOR < unusedBytes) {
+      return true;
+    }
     Producer committed = log.getProducers().findOpen(batch.getProducerEpoch());
     long uncommittedRecords =
         committed == null ? 0 : producer.getLastSequence() - committed.getLastSequence();
-    return cache.getUncommittedBytes() < tuning.uncommittedBytes()
-        && uncommittedRecords * batch.getLength() / batch.getRecordCount()
-            < tuning.uncommittedBytes() / FAIR_SHARE_DIVISOR;
+    long estimatedBytes = uncommittedRecords * batch.getLength() / batch.getRecordCount();
+    return estimatedBytes * FAIR_SHARE_DIVISOR < unusedBytes;
   }
 
   private void flush() {

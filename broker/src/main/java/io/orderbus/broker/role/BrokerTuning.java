@@ -10,7 +10,7 @@ import java.time.Duration;
  * @param checkpointBytes the distance between checkpoints. They bound what a takeover reads, and
  *     each one ends an offloaded object.
  * @param checkpointInterval the longest time from an entry to the next checkpoint
- * @param uncommittedBytes the limit on the uncommitted entries of all streams of the broker
+ * @param uncommittedBytes the limit on the uncommitted entries of all streams that the broker owns
  * @param maxLagEntries a follower that lacks more committed entries skips them
  * @param fetchBytes the size of a read from a target or an object
  * @param auditInterval how long the watermark may be stuck before closed segments are audited

@@ -25,7 +25,7 @@ public final class Target {
   /** How suitable a target is for a new segment, best first. */
   enum Health {
     HEALTHY,
-    /** Failed recently. */
+    /** Failed or was slow recently. */
     RECOVERING,
     /** Draining, or down to its reserve of space. */
     RESTRICTED,
@@ -40,12 +40,14 @@ public final class Target {
   private final EventLoop eventLoop;
   private final TargetPool.Listener listener;
   private final Runnable onHealthChange;
-  private final long probeTimeoutNanos;
+  private final SyncTimeouts timeouts;
   private final Link link;
 
   private NodeMetadata node;
   private @Nullable TargetStatus status;
   private boolean probing;
+  private long probeStartNanos;
+  private boolean slow;
   private int connectionCount;
   private long holdDownNanos;
   private long holdDownEndNanos;
@@ -54,12 +56,12 @@ public final class Target {
       NodeMetadata node,
       EventLoop eventLoop,
       Network network,
-      long probeTimeoutNanos,
+      SyncTimeouts timeouts,
       TargetPool.Listener listener,
       Runnable onHealthChange) {
     this.node = node;
     this.eventLoop = eventLoop;
-    this.probeTimeoutNanos = probeTimeoutNanos;
+    this.timeouts = timeouts;
     this.listener = listener;
     this.onHealthChange = onHealthChange;
     this.holdDownEndNanos = eventLoop.getTimeNanos() - RELAPSE_WINDOW_NANOS;
@@ -90,6 +92,11 @@ public final class Target {
    */
   public boolean isReachableAs(Member member) {
     return status != null && status.bootId() == member.bootId();
+  }
+
+  /** Returns whether the pending probe is overdue, or the last one was. */
+  boolean isSlow() {
+    return slow;
   }
 
   /** Returns whether the target has reported that only its reserve of space is left. */
@@ -131,11 +138,16 @@ public final class Target {
     this.node = node;
   }
 
+  /** Sends a probe, unless one is pending. An overdue probe leaves the target reachable. */
   void sendProbe() {
+    if (probing && status != null) {
+      checkProbeLatency();
+    }
     // Another process may have taken over the target's address.
     if (!probing && link.isConnected() && link.getPeer().nodeId().equals(getId())) {
       probing = true;
-      link.call(new ProbeTarget(), probeTimeoutNanos, this::handleProbeResult);
+      probeStartNanos = eventLoop.getTimeNanos();
+      link.call(new ProbeTarget(), timeouts.failedNanos(), this::handleProbeResult);
     }
   }
 
@@ -146,6 +158,8 @@ public final class Target {
         // The hold-down period counts from the recovery, however long the failure lasted.
         holdDownEndNanos = eventLoop.getTimeNanos() + holdDownNanos;
       }
+      slow = false;
+      checkProbeLatency();
       setStatus(probed);
     } else {
       markUnreachable("probe failed: " + result);
@@ -155,6 +169,13 @@ public final class Target {
   private void markFull() {
     if (status != null) {
       setStatus(new TargetStatus(status.diskId(), status.bootId(), /* hasSpace= */ false));
+    }
+  }
+
+  private void checkProbeLatency() {
+    if (eventLoop.getTimeNanos() - probeStartNanos >= timeouts.slowNanos()) {
+      slow = true;
+      reportFailure("it is slow to sync a probe");
     }
   }
 

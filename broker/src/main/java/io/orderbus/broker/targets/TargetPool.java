@@ -69,11 +69,15 @@ public final class TargetPool {
     return Objects.requireNonNull(targetsById.get(targetId), targetId);
   }
 
-  /** Returns the targets of {@code members}: reachable ones first, and of those the local one. */
+  /**
+   * Returns the targets of {@code members}: reachable before unreachable, fast before slow, and
+   * local before remote.
+   */
   public List<Target> sortForReading(List<Member> members) {
     return members.stream()
         .sorted(
             Comparator.comparing((Member member) -> !getTarget(member.targetId()).isReachable())
+                .thenComparing(member -> getTarget(member.targetId()).isSlow())
                 .thenComparing(member -> !member.zone().equals(config.zone())))
         .map(member -> getTarget(member.targetId()))
         .toList();
@@ -115,11 +119,10 @@ public final class TargetPool {
     if (target != null) {
       target.getLink().close();
     }
-    long probeTimeoutNanos = config.getIdleTimeout().toNanos();
     targetsById.put(
         node.info().nodeId(),
         new Target(
-            node, eventLoop, network, probeTimeoutNanos, listener, this::handleHealthChange));
+            node, eventLoop, network, SyncTimeouts.of(config), listener, this::handleHealthChange));
   }
 
   private void handleHealthChange() {

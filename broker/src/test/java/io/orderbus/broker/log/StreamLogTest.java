@@ -15,7 +15,23 @@ class StreamLogTest {
   private final long epoch = source.openProducer("gateway");
 
   @Test
+  void countsUncommittedBytesOnlyWhileOwned() {
+    source.appendBatch(epoch, 1, 2);
+    assertThat(cache.getUncommittedBytes()).isZero();
+
+    log.commit(log.getLastIndex());
+    log.setOwned(true);
+    source.appendBatch(epoch, 3, 5);
+    assertThat(cache.getUncommittedBytes()).isPositive();
+
+    log.setOwned(false);
+    assertThat(cache.getUncommittedBytes()).isZero();
+  }
+
+  @Test
   void appliesOnlyCommittedEntries() {
+    log.commit(log.getLastIndex());
+    log.setOwned(true);
     source.appendBatch(epoch, 1, 2);
     source.appendBatch(epoch, 3, 5);
     log.commit(log.getLastIndex() - 1);

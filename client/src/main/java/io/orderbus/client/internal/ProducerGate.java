@@ -31,6 +31,10 @@ final class ProducerGate {
   private volatile Producer.State state = Producer.State.OPEN;
   private volatile boolean haltingEnabled;
 
+  // Written only by the event loop.
+  private volatile long backlogLimitBytes = AdmissionControl.NO_LIMIT;
+  private volatile long transmittedBytes;
+
   // Confined to the event loop.
   private int minValidGeneration;
   private boolean resumeOfferPending;
@@ -39,11 +43,13 @@ final class ProducerGate {
     this.capacityBytes = capacityBytes;
   }
 
-  /** Accepts {@code length} bytes, unless the gate is closed or they exceed its capacity. */
+  /** Accepts {@code length} bytes, unless the gate is closed, full, or at its backlog limit. */
   boolean tryReserve(int length) {
     while (true) {
       long current = queuedBytes.get();
-      if (current < 0 || length > capacityBytes - current) {
+      if (current < 0
+          || length > capacityBytes - current
+          || current + transmittedBytes >= backlogLimitBytes) {
         return false;
       }
       if (queuedBytes.compareAndSet(current, current + length)) {
@@ -99,6 +105,20 @@ final class ProducerGate {
   }
 
   // The remaining methods are for the event loop.
+
+  /** Returns the accepted bytes that have no outcome, transmitted or not. */
+  long getBacklogBytes() {
+    return (queuedBytes.get() & ~CLOSED_BIT) + transmittedBytes;
+  }
+
+  void setBacklogLimit(long limitBytes) {
+    backlogLimitBytes = limitBytes;
+  }
+
+  /** Sets the bytes of the transmitted writes that have no outcome. */
+  void setTransmittedBytes(long byteCount) {
+    transmittedBytes = byteCount;
+  }
 
   boolean isValid(int writeGeneration) {
     return writeGeneration >= minValidGeneration;

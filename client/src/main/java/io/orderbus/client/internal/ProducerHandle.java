@@ -119,7 +119,8 @@ final class ProducerHandle implements Producer {
       return switch (status) {
         case ACCEPTED -> future;
         case BACKPRESSURE ->
-            throw new OrderbusException(Code.BACKPRESSURE, reporter + " has a full queue");
+            throw new OrderbusException(
+                Code.BACKPRESSURE, reporter + " has a full queue, or its stream is overloaded");
         case CLOSED -> throw new OrderbusException(Code.CLOSED, reporter + " is closed");
       };
     } catch (RuntimeException e) {

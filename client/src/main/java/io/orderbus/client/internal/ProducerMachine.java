@@ -55,6 +55,8 @@ final class ProducerMachine implements SessionTable.Participant {
   private final Route route;
   private final String producerName;
   private final int producerId;
+  private final long writeTimeoutNanos;
+  private final AdmissionControl admission;
   private final ProducerGate gate;
   private final ResultReporter reporter;
   private final WritePipeline pipeline;
@@ -80,6 +82,8 @@ final class ProducerMachine implements SessionTable.Participant {
     this.route = route;
     this.producerName = producerName;
     this.producerId = sessions.createId();
+    this.writeTimeoutNanos = context.getConfig().writeTimeout().toNanos();
+    this.admission = new AdmissionControl(writeTimeoutNanos, eventLoop.getTimeNanos());
     this.gate = new ProducerGate(context.getConfig().producerQueueBytes());
     this.reporter = new ResultReporter(route.getStreamName(), producerName, listener);
     this.pipeline =
@@ -145,11 +149,12 @@ final class ProducerMachine implements SessionTable.Participant {
     }
     advanceClose();
     if (phase == Phase.REOPENING) {
+      long startNanos = eventLoop.getTimeNanos();
       long nonce = eventLoop.getRandom().nextLong();
       callUntilAnswered(
           new Command.OpenProducer(
               route.getStreamId(), producerName, pipeline.getProducerEpoch(), nonce),
-          this::handleReopened);
+          info -> handleReopened(info, startNanos));
     }
   }
 
@@ -157,11 +162,13 @@ final class ProducerMachine implements SessionTable.Participant {
   public void handleTick(long nowNanos) {
     if (pipeline.isDue(nowNanos + EXPIRY_MARGIN_NANOS)) {
       RejectReason reason = sender.getDelayCause();
+      admission.handleExpiry(pipeline.getWindow().getSentBytes());
       gate.invalidateWrites();
       endEpoch();
       pipeline.expireWrites(reason);
     }
-    sender.handleTick(nowNanos);
+    updateAdmission(nowNanos);
+    sender.handleTick(nowNanos, admission.getLatencyNanos());
     if (++idleTickCount == IDLE_TICK_COUNT && pipeline.isEmpty()) {
       pipeline.clear();
     }
@@ -193,6 +200,14 @@ final class ProducerMachine implements SessionTable.Participant {
     reporter.reportTermination();
   }
 
+  private void updateAdmission(long nowNanos) {
+    long ageNanos = Math.max(0, writeTimeoutNanos - pipeline.getRemainingNanos(nowNanos));
+    admission.setHasReadyBroker(phase != Phase.ACTIVE || sender.hasReadyBroker());
+    admission.update(nowNanos, gate.getBacklogBytes(), ageNanos, pipeline.getAckedWriteBytes());
+    gate.setBacklogLimit(
+        phase == Phase.FENCED ? AdmissionControl.NO_LIMIT : admission.getLimitBytes());
+  }
+
   private void beginEpoch(ProducerPosition position) {
     phase = Phase.ACTIVE;
     pipeline.beginEpoch(position);
@@ -219,11 +234,20 @@ final class ProducerMachine implements SessionTable.Participant {
     sessions.removeEpoch(route.getStreamId(), pipeline.getProducerEpoch());
   }
 
-  private void handleReopened(Result.ProducerInfo info) {
+  private void handleReopened(Result.ProducerInfo info, long startNanos) {
     if (info.lastSequence() != pipeline.getAckedSequence()) {
       throw new InvariantViolationError(
           "reopened at lastSequence=%d, but ackedSequence=%d: %s"
               .formatted(info.lastSequence(), pipeline.getAckedSequence(), reporter));
+    }
+    // On a slow stream, the writes that waited for this epoch would miss their deadlines after
+    // their
+    // transmission, and end it, again and again.
+    long nowNanos = eventLoop.getTimeNanos();
+    long latencyNanos = Math.min(nowNanos - startNanos, admission.getLatencyNanos());
+    if (latencyNanos > 0 && pipeline.isDue(nowNanos + 2 * latencyNanos)) {
+      gate.invalidateWrites();
+      pipeline.rejectQueuedWrites(RejectReason.OVERLOADED);
     }
     beginEpoch(toPosition(info));
   }

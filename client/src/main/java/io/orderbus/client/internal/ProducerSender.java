@@ -30,7 +30,6 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private final Set<BrokerLink> overloadedBrokers = new HashSet<>();
 
   private boolean transmissionEnabled;
-  private boolean retransmissionPending;
   private RejectReason unavailableReason = RejectReason.UNAVAILABLE;
   private long waitingSinceNanos;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
@@ -66,6 +65,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
     transmitTask.request();
   }
 
+  boolean hasReadyBroker() {
+    return selector.getSelected() != null;
+  }
+
   /** Returns why queued writes have not been transmitted. */
   RejectReason getDelayCause() {
     BrokerLink broker = selector.getSelected();
@@ -91,6 +94,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
     boolean overloaded = reason == SuspendReason.OVERLOADED;
     if (overloaded) {
       overloadedBrokers.add(broker);
+      pipeline.getWindow().handleOverload();
     }
     unavailableReason =
         reason == SuspendReason.NO_SPACE ? RejectReason.NO_SPACE : RejectReason.UNAVAILABLE;
@@ -100,7 +104,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   void handleAck() {
     ackedSinceTick = true;
     stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
-    if (pipeline.canTransmitBatch()) {
+    if (pipeline.canTransmit()) {
       requestTransmission();
     }
   }
@@ -109,13 +113,14 @@ final class ProducerSender implements BrokerSelector.Sessions {
     selector.handleLinkChange(broker);
   }
 
-  void handleTick(long nowNanos) {
+  /** Replaces a stalled session. The stall timeout starts after the recent {@code latencyNanos}. */
+  void handleTick(long nowNanos, long latencyNanos) {
     BrokerLink broker = selector.getSelected();
     boolean idle = transmissionEnabled && pipeline.isEmpty();
     if (broker == null || idle || ackedSinceTick) {
       waitingSinceNanos = nowNanos;
       ackedSinceTick = false;
-    } else if (nowNanos - waitingSinceNanos >= stallTimeoutNanos) {
+    } else if (nowNanos - waitingSinceNanos >= latencyNanos + stallTimeoutNanos) {
       // The timeout grows, so that a session whose broker searches a long log can finish.
       stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS);
       selector.demoteBroker(broker);
@@ -139,7 +144,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   @Override
   public void handleSelectionChange() {
     waitingSinceNanos = eventLoop.getTimeNanos();
-    retransmissionPending = true;
+    pipeline.getWindow().rewind();
     requestTransmission();
   }
 
@@ -152,17 +157,12 @@ final class ProducerSender implements BrokerSelector.Sessions {
     if (pipeline.isDue(eventLoop.getTimeNanos())) {
       return;
     }
-    while (retransmissionPending || pipeline.canTransmitBatch()) {
+    while (pipeline.canTransmit()) {
       if (!broker.isWritable()) {
         broker.requestWhenWritable(transmitTask);
         return;
       }
-      if (retransmissionPending) {
-        retransmissionPending = false;
-        pipeline.retransmitBatches(broker);
-      } else {
-        pipeline.transmitBatch(broker);
-      }
+      pipeline.transmitNext(broker);
     }
   }
 }

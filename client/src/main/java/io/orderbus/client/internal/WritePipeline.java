@@ -15,15 +15,10 @@ import java.nio.ByteBuffer;
  * the queued ones. It turns queued writes into batches, and reports every result.
  */
 final class WritePipeline {
-  /**
-   * No batch is added while this much is unacknowledged. That gives each producer of an overloaded
-   * stream the same share, and keeps it below {@link Limits#MAX_UNACKNOWLEDGED_BATCHES}.
-   */
-  static final int MAX_UNACKNOWLEDGED_BYTES = 2 << 20;
-
   private final int streamId;
   private final ProducerGate gate;
   private final ResultReporter reporter;
+  private final SendWindow window = new SendWindow();
   private final BatchWriter batchWriter = new BatchWriter();
   private final BatchReader batchReader = new BatchReader();
 
@@ -38,6 +33,10 @@ final class WritePipeline {
   private long ackedSequence;
   private long transmittedSequence;
   private int unacknowledgedBytes;
+
+  // These count writes in WriteFormat, as the gate does.
+  private long transmittedWriteBytes;
+  private long ackedWriteBytes;
 
   /** Whether the transmitted writes were reported as unknown. The epoch then transmits no more. */
   private boolean unknownReported;
@@ -79,12 +78,26 @@ final class WritePipeline {
 
   /** Returns whether the oldest write without a result is due by {@code timeNanos}. */
   boolean isDue(long timeNanos) {
+    return getRemainingNanos(timeNanos) <= 0;
+  }
+
+  /** Returns the time until the oldest write without a result is due, or {@link Long#MAX_VALUE}. */
+  long getRemainingNanos(long timeNanos) {
     ChunkQueue oldest = hasUnansweredTransmission() ? transmittedHeaders : queuedWrites;
     if (oldest.isEmpty()) {
-      return false;
+      return Long.MAX_VALUE;
     }
     ByteBuf chunk = oldest.getFirstChunk();
-    return timeNanos - chunk.getLong(chunk.readerIndex() + WriteFormat.DEADLINE) >= 0;
+    return chunk.getLong(chunk.readerIndex() + WriteFormat.DEADLINE) - timeNanos;
+  }
+
+  /** Returns the total length of the writes that were acknowledged as their first result. */
+  long getAckedWriteBytes() {
+    return ackedWriteBytes;
+  }
+
+  SendWindow getWindow() {
+    return window;
   }
 
   void addWrite(ByteBuffer write) {
@@ -101,12 +114,25 @@ final class WritePipeline {
         reason);
   }
 
-  boolean canTransmitBatch() {
-    return !queuedWrites.isEmpty() && unacknowledgedBytes < MAX_UNACKNOWLEDGED_BYTES;
+  boolean canTransmit() {
+    return window.hasCapacity() && (needsRetransmission() || !queuedWrites.isEmpty());
+  }
+
+  /** Transmits the next batches that the session lacks. Requires {@link #canTransmit}. */
+  void transmitNext(BrokerLink broker) {
+    if (needsRetransmission()) {
+      retransmitChunk(broker);
+    } else {
+      transmitBatch(broker);
+    }
+  }
+
+  private boolean needsRetransmission() {
+    return window.getSentBytes() < unacknowledgedBytes;
   }
 
   /** Coalesces the oldest queued writes into a batch with the next sequences, and transmits it. */
-  void transmitBatch(BrokerLink broker) {
+  private void transmitBatch(BrokerLink broker) {
     ByteBuf writes = queuedWrites.getFirstChunk();
     int writeBytes = writes.readableBytes();
     // One write's header is as long as a batch's header and cursor, so the batch is no longer.
@@ -129,16 +155,26 @@ final class WritePipeline {
       batchWriter.finish(writes.getLong(cursorIndex));
     }
     queuedWrites.removeBytes(writeBytes);
+    transmittedWriteBytes += writeBytes;
+    gate.setTransmittedBytes(transmittedWriteBytes);
     gate.releaseBytes(writeBytes);
     int batchLength = output.writerIndex() - batchIndex;
     unacknowledgedBytes += batchLength;
+    window.handleSent(batchLength);
     broker.addBatches(output, batchIndex, batchLength);
   }
 
-  /** Transmits every unacknowledged batch again, unchanged. */
-  void retransmitBatches(BrokerLink broker) {
+  /** Transmits the first unsent batches again, unchanged, up to the end of their chunk. */
+  private void retransmitChunk(BrokerLink broker) {
+    int skippedBytes = window.getSentBytes();
     for (ByteBuf chunk : transmittedBatches.getChunks()) {
-      broker.addBatches(chunk, chunk.readerIndex(), chunk.readableBytes());
+      int length = chunk.readableBytes() - skippedBytes;
+      if (length > 0) {
+        window.handleSent(length);
+        broker.addBatches(chunk, chunk.readerIndex() + skippedBytes, length);
+        return;
+      }
+      skippedBytes = -length;
     }
   }
 
@@ -160,15 +196,21 @@ final class WritePipeline {
               .formatted(baseSequence, recordCount, ackedSequence, reporter));
     }
     unacknowledgedBytes -= batchReader.getLength();
+    window.handleAck(batchReader.getLength());
     transmittedBatches.removeBytes(batchReader.getLength());
+    int writeBytes = 0;
     while (ackedSequence < baseSequence + recordCount - 1) {
       ByteBuf headers = transmittedHeaders.getFirstChunk();
       int index = headers.readerIndex();
       long offset = baseOffset + ackedSequence + 1 - baseSequence;
       ackedSequence += getRecordCount(headers, index);
+      writeBytes += headers.getInt(index + WriteFormat.LENGTH);
       reporter.reportCommitted(getCorrelationId(headers, index), getFlags(headers, index), offset);
       transmittedHeaders.removeBytes(WriteFormat.HEADER_BYTES);
     }
+    ackedWriteBytes += unknownReported ? 0 : writeBytes;
+    transmittedWriteBytes -= writeBytes;
+    gate.setTransmittedBytes(transmittedWriteBytes);
     return true;
   }
 
@@ -197,6 +239,9 @@ final class WritePipeline {
     }
     transmittedBatches.clear();
     unacknowledgedBytes = 0;
+    transmittedWriteBytes = 0;
+    gate.setTransmittedBytes(0);
+    window.rewind();
   }
 
   void rejectQueuedWrites(RejectReason reason) {

@@ -54,6 +54,8 @@ public final class SimulatedDisk implements Disk {
   private long capacityBytes = Long.MAX_VALUE / 2;
   private long minLatencyNanos = 100_000;
   private long maxLatencyNanos = 700_000;
+  private long bytesPerSecond = Long.MAX_VALUE;
+  private long transferNanos;
   private boolean syncFailing;
 
   public SimulatedDisk(long seed) {
@@ -64,6 +66,11 @@ public final class SimulatedDisk implements Disk {
   public void setLatency(long minNanos, long maxNanos) {
     minLatencyNanos = minNanos;
     maxLatencyNanos = maxNanos;
+  }
+
+  /** Limits the rate of each thread's {@link Mode#DIRECT_SYNC} writes; by default unlimited. */
+  public void setThroughput(long bytesPerSecond) {
+    this.bytesPerSecond = bytesPerSecond;
   }
 
   /** While set, every sync and every {@link Mode#DIRECT_SYNC} write fails. */
@@ -227,7 +234,9 @@ public final class SimulatedDisk implements Disk {
   public IoThread startThread(String name, EventLoop eventLoop) {
     threads.add(
         new SimulatedIoThread(
-            eventLoop, () -> random.nextLong(minLatencyNanos, maxLatencyNanos + 1)));
+            eventLoop,
+            () -> random.nextLong(minLatencyNanos, maxLatencyNanos + 1),
+            () -> transferNanos));
     return threads.getLast();
   }
 
@@ -297,6 +306,7 @@ public final class SimulatedDisk implements Disk {
         countOperation();
         checkSync(path);
         inode.sync(position, end);
+        transferNanos += (end - position) * 1_000_000_000 / bytesPerSecond;
       }
     }
 

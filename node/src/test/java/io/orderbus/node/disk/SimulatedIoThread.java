@@ -25,20 +25,26 @@ final class SimulatedIoThread implements IoThread {
 
   private final EventLoop eventLoop;
   private final LongSupplier latencyNanos;
+
+  /** The total time of the disk's transfers. What a task adds to it delays that task's callback. */
+  private final LongSupplier transferNanos;
+
   private final Queue<PendingTask<?>> pendingTasks = new ArrayDeque<>();
   private Cancellable timer = Cancellable.NONE;
+  private boolean transferring;
   private boolean closed;
 
-  SimulatedIoThread(EventLoop eventLoop, LongSupplier latencyNanos) {
+  SimulatedIoThread(EventLoop eventLoop, LongSupplier latencyNanos, LongSupplier transferNanos) {
     this.eventLoop = eventLoop;
     this.latencyNanos = latencyNanos;
+    this.transferNanos = transferNanos;
   }
 
   @Override
   public <T> void submit(Task<T> task, Consumer<T> onSuccess, Consumer<IOException> onFailure) {
     if (!closed) {
       pendingTasks.add(new PendingTask<>(task, onSuccess, onFailure));
-      if (pendingTasks.size() == 1) {
+      if (pendingTasks.size() == 1 && !transferring) {
         scheduleNextTask();
       }
     }
@@ -51,7 +57,7 @@ final class SimulatedIoThread implements IoThread {
     closed = true;
     pendingTasks.clear();
     timer.cancel();
-    if (current != null) {
+    if (current != null && !transferring) {
       var _ = current.run();
     }
   }
@@ -61,7 +67,19 @@ final class SimulatedIoThread implements IoThread {
   }
 
   private void runNextTask() {
+    long startNanos = transferNanos.getAsLong();
     Runnable callback = pendingTasks.remove().run();
+    long delayNanos = transferNanos.getAsLong() - startNanos;
+    transferring = delayNanos > 0;
+    if (transferring) {
+      timer = eventLoop.schedule(delayNanos, () -> finishTask(callback));
+    } else {
+      finishTask(callback);
+    }
+  }
+
+  private void finishTask(Runnable callback) {
+    transferring = false;
     if (!pendingTasks.isEmpty()) {
       scheduleNextTask();
     }

@@ -1,0 +1,49 @@
+package io.orderbus.client.internal;
+
+/**
+ * Limits the unacknowledged bytes that a producer has sent on its current session. The limit
+ * shrinks by a quarter when the broker drops a batch, and grows by a constant for each acknowledged
+ * window. So an overloaded broker gets few retransmissions, and each of its producers the same
+ * share.
+ */
+final class SendWindow {
+  private static final int MIN_BYTES = 64 << 10;
+  private static final int INCREMENT_BYTES = 8 << 10;
+
+  /** This keeps a producer below the protocol's limit on unacknowledged batches. */
+  private static final int MAX_BYTES = 2 << 20;
+
+  private int limitBytes = MAX_BYTES;
+  private int sentBytes;
+
+  /** Returns whether another batch, of any length, may be sent. */
+  boolean hasCapacity() {
+    return sentBytes < limitBytes;
+  }
+
+  /** Returns the length of the prefix of the unacknowledged batches that was sent. */
+  int getSentBytes() {
+    return sentBytes;
+  }
+
+  void handleSent(int length) {
+    sentBytes += length;
+  }
+
+  void handleAck(int length) {
+    sentBytes = Math.max(0, sentBytes - length);
+    if (limitBytes < MAX_BYTES) {
+      int incrementBytes = (int) (1 + (long) length * INCREMENT_BYTES / limitBytes);
+      limitBytes = Math.min(MAX_BYTES, limitBytes + incrementBytes);
+    }
+  }
+
+  void handleOverload() {
+    limitBytes = Math.max(MIN_BYTES, Math.min(limitBytes, sentBytes) / 4 * 3);
+  }
+
+  /** Marks every unacknowledged batch as not sent. */
+  void rewind() {
+    sentBytes = 0;
+  }
+}

@@ -1,0 +1,55 @@
+# Overload
+
+Figures are from `OverloadTest` and `SlowDisksTest`: the simulation, one seed, disks limited to 4 MB/s, 2,000-byte records.
+
+## Before
+
+| Case | Result |
+|---|---|
+| Twice capacity, 1 producer | No backpressure. 19,778 rejected, 2,592 unknown. Goodput 48% of capacity. |
+| Ten times, 1 producer | 117,327 rejected, 5,063 unknown, and five changes of owner. |
+| 36 producers above the limit on uncommitted bytes (2 MiB, disks at 16 MB/s) | 44,097 unknown. Clients sent 1,359 MB/s for 17 MB/s of goodput. |
+| All syncs take 300 to 500 ms | 585 of 627 writes rejected: all but those of the first moments. |
+
+## Admission in the client
+
+A failover and an overload both make a backlog. They differ in whether acknowledgements arrive while it grows.
+
+1. **Limit the backlog to the measured drain rate, once it grows despite acknowledgements.** Enough at twice capacity. At
+   ten times it still gave 4,224 unknown with 1 producer and 12,433 with 12. The wrong guess was that acknowledgements
+   are frequent: each group commit is ten times the last, so the measurement comes after the damage.
+2. **Also limit a late backlog to one write timeout at the earlier rate.** No unknown or rejected write at ten times. It
+   refused a new producer during a failover, so it is off while no broker is ready.
+3. **Refuse all writes while a slow stream replaces the epoch.** It gave backpressure during plain outages. Instead, the
+   writes that can no longer make their deadline are rejected when the new epoch opens.
+4. **Cut the limit after a missed deadline.** After a sudden tenfold loss of capacity, the stale rate caused one missed
+   deadline after another. Halving the limit was too slow, so it is quartered. The first burst remains: about 3,000
+   unknown writes that were transmitted before anything could be measured.
+
+A limit proportional to each producer's rate keeps whatever shares exist. A term in the square root of the rate makes
+them converge. Measuring over the whole latency, not half of it, cut the ratio of the largest share to the smallest from
+2.9 to 1.5.
+
+The constants come from a sweep of nine combinations on these same tests, and the margin is small. Seven of the nine gave
+up to 1,616 unknown writes with 36 producers, most of them in the first 3 s.
+
+## Retransmission and the broker's limit
+
+A dropped batch now shrinks the producer's window, and only that window is sent again. Clients then sent 1.1 to 3.4 times
+the goodput, depending on the constants, instead of 80 times.
+
+The broker gave each producer a fixed 1/1024 of the limit once 3/4 was used. Shares ranged from 216 to 1,003 writes. With
+an eighth of the unused part they ranged from 435 to 879, and with a slower growth of the window from 505 to 655. The limit
+also counted followed streams, so other owners could use it up; that was found by reading, and it now counts owned ones.
+
+## Slow everywhere
+
+One timeout of 400 ms meant both "slow" and "failed". Slow now only starts a hold-down, which is relative: a problem that
+all targets share removes none. Failed takes 3.2 s. With all syncs at 300 to 800 ms, every write commits within 1.2 s under
+the same owner, and a takeover takes 6.9 s, in two attempts. The cost is that two hung disks, and a cut only from a broker
+to a target, are detected later. A process that is starved for over 400 ms still loses its connections.
+
+## Real processes
+
+`workloads/overload.yaml`, one run on shared cores, shortly before the final constants: 98,150 committed, 61,850 refused,
+no unknown, no change of owner.

@@ -1,0 +1,186 @@
+package io.orderbus.simulation.overload;
+
+import static io.orderbus.simulation.overload.OverloadCluster.CONFIG;
+import static io.orderbus.simulation.overload.OverloadCluster.RECORD_BYTES;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.broker.role.BrokerTuning;
+import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.simulation.cluster.RecordingProducer;
+import io.orderbus.simulation.cluster.ServerHost;
+import java.time.Duration;
+import java.util.List;
+import java.util.LongSummaryStatistics;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Rates are in bytes per second of simulated time, and the disks' throughput is the capacity. */
+final class OverloadTest {
+  private static final long CAPACITY = 4_000_000;
+
+  @ParameterizedTest
+  @CsvSource({"2, 1", "2, 12", "10, 1", "10, 12"})
+  void answersOverloadWithBackpressureOnly(int loadFactor, int producerCount) {
+    var load = new OverloadCluster(CONFIG, 1, producerCount);
+    List<Integer> epochs = load.getOwnerEpochs();
+    load.setDiskThroughput(CAPACITY);
+    load.setTotalRate(CAPACITY / 4);
+    load.runForSeconds(1);
+
+    load.setTotalRate(loadFactor * CAPACITY);
+    long steadyNanos = load.runForSeconds(3);
+    long endNanos = load.runForSeconds(4);
+    load.setTotalRate(CAPACITY / 4);
+    long recoveredNanos = load.runForSeconds(1);
+    load.runForSeconds(1);
+    load.cluster.verifyHistories();
+
+    var steady = WriteStatistics.of(load.producers, steadyNanos, endNanos);
+    var recovered = WriteStatistics.of(load.producers, recoveredNanos, Long.MAX_VALUE);
+    assertNoAcceptedWriteFailed(load);
+    assertThat(steady.backpressureCount()).isPositive();
+    assertThat(steady.committedCount() * RECORD_BYTES / 4).isGreaterThan(CAPACITY * 8 / 10);
+    assertThat(recovered.backpressureCount()).isZero();
+    assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 10})
+  void returnsToBackpressureAfterSuddenLossOfCapacity(int loadFactor) {
+    var load = new OverloadCluster(CONFIG, 1, 3);
+    List<Integer> epochs = load.getOwnerEpochs();
+    load.setTotalRate(loadFactor * CAPACITY / 2);
+    load.runForSeconds(1);
+
+    load.setDiskThroughput(CAPACITY / 2);
+    long steadyNanos = load.runForSeconds(7);
+    long endNanos = load.runForSeconds(3);
+    load.cluster.verifyHistories();
+
+    var steady = WriteStatistics.of(load.producers, steadyNanos, endNanos);
+    assertThat(steady.unknownCount() + steady.rejectedCount()).isZero();
+    assertThat(steady.committedCount() * RECORD_BYTES / 3).isGreaterThan(CAPACITY / 2 * 7 / 10);
+    assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  void sharesCapacityEquallyAndSparesSlowProducers() {
+    var load = new OverloadCluster(CONFIG, 1, 12);
+    load.setDiskThroughput(CAPACITY);
+    List<RecordingProducer> slowProducers = load.producers.subList(0, 3);
+    List<RecordingProducer> fastProducers = load.producers.subList(3, 12);
+    slowProducers.forEach(producer -> OverloadCluster.setRate(producer, CAPACITY / 100));
+    for (int index = 0; index < fastProducers.size(); index++) {
+      OverloadCluster.setRate(fastProducers.get(index), index == 0 ? 2 * CAPACITY : CAPACITY / 5);
+    }
+    long startNanos = load.runForSeconds(10);
+    long endNanos = load.runForSeconds(4);
+    load.cluster.verifyHistories();
+
+    LongSummaryStatistics shares = getShares(fastProducers, startNanos, endNanos);
+    assertNoAcceptedWriteFailed(load);
+    assertThat(shares.getMax()).isLessThan(2 * shares.getMin());
+    assertThat(WriteStatistics.of(slowProducers, startNanos, endNanos).backpressureCount())
+        .isZero();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {300, 700, 800})
+  void refusesNothingDuringStallAndSlowCatchUp(int stallMillis) {
+    var load = new OverloadCluster(CONFIG, 1, 3);
+    load.setDiskThroughput(CAPACITY);
+    load.setTotalRate(CAPACITY * 7 / 10);
+    load.runForSeconds(1);
+
+    List<ServerHost> targets =
+        List.of(load.cluster.getServer("target-a1"), load.cluster.getServer("target-b1"));
+    load.cluster.getServer("target-c1").kill();
+    load.runForSeconds(1);
+    targets.forEach(target -> target.setPaused(true));
+    load.cluster.runFor(Duration.ofMillis(stallMillis));
+    targets.forEach(target -> target.setPaused(false));
+    load.runForSeconds(4);
+    load.cluster.verifyHistories();
+
+    assertNoAcceptedWriteFailed(load);
+    assertThat(WriteStatistics.of(load.producers).backpressureCount()).isZero();
+  }
+
+  @Test
+  void refusesNothingDuringFailoverAndSlowCatchUp() {
+    var load = new OverloadCluster(CONFIG, 1, 3);
+    load.setDiskThroughput(CAPACITY);
+    load.setTotalRate(CAPACITY * 7 / 10);
+    load.runForSeconds(1);
+
+    load.cluster.getOwner(load.cluster.getStreams().getFirst()).powerOff();
+    load.runForSeconds(4);
+    load.cluster.verifyHistories();
+
+    assertNoAcceptedWriteFailed(load);
+    assertThat(WriteStatistics.of(load.producers).backpressureCount()).isZero();
+  }
+
+  @Test
+  void keepsGoodputAboveLimitOnUncommittedBytes() {
+    long capacity = 4 * CAPACITY;
+    var load = new OverloadCluster(CONFIG.withTuning(createTuning(2 << 20)), 6, 6);
+    List<Integer> epochs = load.getOwnerEpochs();
+    load.setDiskThroughput(capacity);
+    load.setTotalRate(2 * capacity);
+    long startNanos = load.runForSeconds(3);
+    var transmittedBytes = new AtomicLong();
+    load.cluster
+        .getNetwork()
+        .addObserver(
+            (source, _, message) -> {
+              if (source.startsWith("client") && message instanceof ClientMessage.Append append) {
+                transmittedBytes.addAndGet(append.batches().readableBytes());
+              }
+            });
+    long endNanos = load.runForSeconds(3);
+    long transmissionRate = transmittedBytes.get() / 3;
+    load.cluster.verifyHistories();
+
+    long goodput =
+        WriteStatistics.of(load.producers, startNanos, endNanos).committedCount()
+            * RECORD_BYTES
+            / 3;
+    LongSummaryStatistics shares = getShares(load.producers, startNanos, endNanos);
+    assertNoAcceptedWriteFailed(load);
+    assertThat(goodput).isGreaterThan(capacity * 8 / 10);
+    assertThat(transmissionRate).isLessThan(3 * goodput);
+    assertThat(shares.getMax()).isLessThan(2 * shares.getMin());
+    assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
+  }
+
+  private static void assertNoAcceptedWriteFailed(OverloadCluster load) {
+    var statistics = WriteStatistics.of(load.producers);
+    assertThat(statistics.unknownCount()).as("unknownCount").isZero();
+    assertThat(statistics.rejectedCount()).as("rejectedCount").isZero();
+  }
+
+  /** Summarizes the number of committed writes of each producer. */
+  private static LongSummaryStatistics getShares(
+      List<RecordingProducer> producers, long startNanos, long endNanos) {
+    return producers.stream()
+        .map(producer -> WriteStatistics.of(List.of(producer), startNanos, endNanos))
+        .mapToLong(WriteStatistics::committedCount)
+        .summaryStatistics();
+  }
+
+  private static BrokerTuning createTuning(long uncommittedBytes) {
+    BrokerTuning defaults = BrokerTuning.DEFAULT;
+    return new BrokerTuning(
+        defaults.entryBytes(),
+        defaults.checkpointBytes(),
+        defaults.checkpointInterval(),
+        uncommittedBytes,
+        defaults.maxLagEntries(),
+        defaults.fetchBytes(),
+        defaults.auditInterval());
+  }
+}
