@@ -46,7 +46,8 @@ also counted followed streams, so other owners could use it up; that was found b
 
 One timeout of 400 ms meant both "slow" and "failed". Slow now only starts a hold-down, which is relative: a problem that
 all targets share removes none. Failed takes 3.2 s. With all syncs at 300 to 800 ms, every write commits within 1.2 s under
-the same owner, and a takeover takes 6.9 s, in two attempts. The cost is that two hung disks, and a cut only from a broker
+the same owner, and a takeover takes 6.9 s, in two attempts. That first kept an owner whose links to all targets were slow, so an
+overdue probe is now followed by a ping that needs no disk. The cost is that two hung disks, and a cut only from a broker
 to a target, are detected later. A process that is starved for over 400 ms still loses its connections.
 
 ## Real processes

@@ -3,6 +3,7 @@ package io.orderbus.storage;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.Command.FenceSegment;
+import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.Message;
@@ -57,6 +58,8 @@ final class TargetService implements ConnectionHandler {
           connection.send(new SpaceLow());
         }
       }
+      case Request(long requestId, PingTarget _) ->
+          createResponder(connection, requestId, this::getTargetStatus).handleCompletion(true);
       case Request(long requestId, ProbeTarget _) ->
           store
               .getWriter()

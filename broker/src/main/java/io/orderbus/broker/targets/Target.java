@@ -1,6 +1,7 @@
 package io.orderbus.broker.targets;
 
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
@@ -48,6 +49,8 @@ public final class Target {
   private boolean probing;
   private long probeStartNanos;
   private boolean slow;
+  private boolean pinging;
+  private boolean pingFailed;
   private int connectionCount;
   private long holdDownNanos;
   private long holdDownEndNanos;
@@ -138,10 +141,13 @@ public final class Target {
     this.node = node;
   }
 
-  /** Sends a probe, unless one is pending. An overdue probe leaves the target reachable. */
+  /** Sends a probe, unless one is pending. If that is overdue, a ping decides reachability. */
   void sendProbe() {
-    if (probing && status != null) {
+    if (probing) {
       checkProbeLatency();
+      if (slow) {
+        sendPing();
+      }
     }
     // Another process may have taken over the target's address.
     if (!probing && link.isConnected() && link.getPeer().nodeId().equals(getId())) {
@@ -160,7 +166,10 @@ public final class Target {
       }
       slow = false;
       checkProbeLatency();
-      setStatus(probed);
+      pingFailed &= slow;
+      if (!pingFailed) {
+        setStatus(probed);
+      }
     } else {
       markUnreachable("probe failed: " + result);
     }
@@ -169,6 +178,24 @@ public final class Target {
   private void markFull() {
     if (status != null) {
       setStatus(new TargetStatus(status.diskId(), status.bootId(), /* hasSpace= */ false));
+    }
+  }
+
+  /**
+   * Tells a slow disk from a slow link. Another broker may have a better link, but no other disk.
+   */
+  private void sendPing() {
+    if (!pinging) {
+      pinging = true;
+      link.call(new PingTarget(), timeouts.slowNanos(), this::handlePingResult);
+    }
+  }
+
+  private void handlePingResult(Result result) {
+    pinging = false;
+    pingFailed = slow && !(result instanceof TargetStatus);
+    if (pingFailed) {
+      markUnreachable("ping failed: " + result);
     }
   }
 

@@ -103,6 +103,10 @@ public sealed interface Command {
   @TypeId(20)
   record ProbeTarget() implements TargetCommand {}
 
+  /** Answered at once, without a write. Result: {@link Result.TargetStatus}. */
+  @TypeId(23)
+  record PingTarget() implements TargetCommand {}
+
   /**
    * Makes the target reject the stream's segments of epochs below {@code epoch} until it restarts.
    * Result: {@link Result.SegmentStatus} of {@code segmentId}, after every entry that the target
