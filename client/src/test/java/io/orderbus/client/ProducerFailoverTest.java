@@ -32,6 +32,21 @@ class ProducerFailoverTest extends SimulatedClientTestBase {
   }
 
   @Test
+  void rejectsNearlyDueBacklogInsteadOfTransmittingIt() {
+    Producer producer = openProducer();
+    suspendBrokers(SuspendReason.UNAVAILABLE);
+    runForMillis(5);
+    appendRecords(producer, 0, 2);
+    runForMillis(1400);
+
+    resumeBrokers();
+    runForMillis(50);
+
+    assertThat(brokers).allSatisfy(broker -> assertThat(broker.receivedBatches).isEmpty());
+    assertThat(listener.results).hasSize(2).allMatch(result -> result.contains("UNAVAILABLE"));
+  }
+
+  @Test
   void staysOnPreferredBrokerDuringShortSuspension() {
     openProducer();
     brokers.get(0).suspend(SuspendReason.UNAVAILABLE);

@@ -61,6 +61,7 @@ final class ProducerMachine implements SessionTable.Participant {
   private final ResultReporter reporter;
   private final WritePipeline pipeline;
   private final ProducerSender sender;
+  private final long resumeMarginNanos;
   private final ProducerHandle handle;
 
   private Phase phase = Phase.ACTIVE;
@@ -88,7 +89,8 @@ final class ProducerMachine implements SessionTable.Participant {
     this.reporter = new ResultReporter(route.getStreamName(), producerName, listener);
     this.pipeline =
         new WritePipeline(eventLoop.getAllocator(), route.getStreamId(), gate, reporter);
-    this.sender = new ProducerSender(eventLoop, route, producerName, pipeline);
+    this.sender = new ProducerSender(eventLoop, route, producerName, pipeline, this::handleResume);
+    this.resumeMarginNanos = context.getConfig().writeTimeout().toNanos() / 4;
     this.handle =
         new ProducerHandle(context, producerId, position, gate, reporter, this::beginClose);
     sessions.addProducer(producerId, this);
@@ -161,11 +163,8 @@ final class ProducerMachine implements SessionTable.Participant {
   @Override
   public void handleTick(long nowNanos) {
     if (pipeline.isDue(nowNanos + EXPIRY_MARGIN_NANOS)) {
-      RejectReason reason = sender.getDelayCause();
       admission.handleExpiry(pipeline.getWindow().getSentBytes());
-      gate.invalidateWrites();
-      endEpoch();
-      pipeline.expireWrites(reason);
+      expireWrites(sender.getDelayCause());
     }
     updateAdmission(nowNanos);
     sender.handleTick(nowNanos, admission.getLatencyNanos());
@@ -216,6 +215,23 @@ final class ProducerMachine implements SessionTable.Participant {
     sender.start();
   }
 
+  /**
+   * Rejects the backlog of an outage if it is nearly due. Once transmitted, its expiry would make
+   * every later write unknown too.
+   */
+  private void handleResume() {
+    if (!pipeline.hasUnansweredTransmission()
+        && pipeline.isDue(eventLoop.getTimeNanos() + resumeMarginNanos)) {
+      expireWrites(RejectReason.UNAVAILABLE);
+    }
+  }
+
+  private void expireWrites(RejectReason reason) {
+    gate.invalidateWrites();
+    endEpoch();
+    pipeline.expireWrites(reason);
+  }
+
   private void endEpoch() {
     if (phase == Phase.ACTIVE) {
       phase = Phase.ENDING;
@@ -241,8 +257,7 @@ final class ProducerMachine implements SessionTable.Participant {
               .formatted(info.lastSequence(), pipeline.getAckedSequence(), reporter));
     }
     // On a slow stream, the writes that waited for this epoch would miss their deadlines after
-    // their
-    // transmission, and end it, again and again.
+    // their transmission, and end it, again and again.
     long nowNanos = eventLoop.getTimeNanos();
     long latencyNanos = Math.min(nowNanos - startNanos, admission.getLatencyNanos());
     if (latencyNanos > 0 && pipeline.isDue(nowNanos + 2 * latencyNanos)) {

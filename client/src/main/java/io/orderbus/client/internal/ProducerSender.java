@@ -26,16 +26,26 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private final BrokerSelector selector;
   private final DeferredTask transmitTask;
 
+  /** Runs before the first transmission through a session that has become ready. */
+  private final Runnable onResume;
+
   /** Brokers that have a quorum, but take no batches now. Moving would only evade fair sharing. */
   private final Set<BrokerLink> overloadedBrokers = new HashSet<>();
 
   private boolean transmissionEnabled;
+  private boolean resuming;
   private RejectReason unavailableReason = RejectReason.UNAVAILABLE;
   private long waitingSinceNanos;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
   private boolean ackedSinceTick;
 
-  ProducerSender(EventLoop eventLoop, Route route, String producerName, WritePipeline pipeline) {
+  ProducerSender(
+      EventLoop eventLoop,
+      Route route,
+      String producerName,
+      WritePipeline pipeline,
+      Runnable onResume) {
+    this.onResume = onResume;
     this.eventLoop = eventLoop;
     this.streamId = route.getStreamId();
     this.producerName = producerName;
@@ -144,6 +154,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   @Override
   public void handleSelectionChange() {
     waitingSinceNanos = eventLoop.getTimeNanos();
+    resuming = true;
     pipeline.getWindow().rewind();
     requestTransmission();
   }
@@ -153,8 +164,12 @@ final class ProducerSender implements BrokerSelector.Sessions {
     if (!transmissionEnabled || broker == null || overloadedBrokers.contains(broker)) {
       return;
     }
+    if (resuming) {
+      resuming = false;
+      onResume.run();
+    }
     // After a pause of this process, writes that are overdue stay queued for the tick to reject.
-    if (pipeline.isDue(eventLoop.getTimeNanos())) {
+    if (!transmissionEnabled || pipeline.isDue(eventLoop.getTimeNanos())) {
       return;
     }
     while (pipeline.canTransmit()) {
