@@ -8,6 +8,7 @@ import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.read.BackgroundQueue;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.Permits;
+import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.role.TickClock;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
@@ -124,10 +125,15 @@ public final class BrokerNode implements Node {
 
     @Override
     public void handleSynced(Target target, Synced synced) {
-      Owner owner = streams.findOwner(synced.streamId());
-      if (owner != null) {
-        owner.handleSynced(target, synced);
+      StreamRole role = streams.findRole(synced.streamId());
+      if (role != null) {
+        role.handleSynced(target, synced);
       }
+    }
+
+    @Override
+    public void handleTargetConnect(Target target) {
+      streams.handleTargetConnect(target);
     }
 
     @Override

@@ -5,6 +5,8 @@ import io.netty.util.collection.IntObjectMap;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.broker.role.StreamRole;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
@@ -29,9 +31,17 @@ final class StreamRegistry {
     return streamsById.computeIfAbsent(streamId, _ -> new BrokerStream(broker, peers, streamId));
   }
 
-  @Nullable Owner findOwner(int streamId) {
+  @Nullable StreamRole findRole(int streamId) {
     BrokerStream stream = streamsById.get(streamId);
-    return stream != null && stream.getRole() instanceof Owner owner ? owner : null;
+    return stream == null ? null : stream.getRole();
+  }
+
+  @Nullable Owner findOwner(int streamId) {
+    return findRole(streamId) instanceof Owner owner ? owner : null;
+  }
+
+  void handleTargetConnect(Target target) {
+    streamsById.values().forEach(stream -> stream.getRole().handleTargetConnect(target));
   }
 
   List<Owner> getOwners() {

@@ -17,6 +17,7 @@ import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import io.orderbus.protocol.message.TargetMessage.WatchStream;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.storage.index.StoredSegment;
 import io.orderbus.storage.index.StoredStream;
@@ -60,6 +61,8 @@ final class TargetService implements ConnectionHandler {
       }
       case Request(long requestId, PingTarget _) ->
           createResponder(connection, requestId, this::getTargetStatus).handleCompletion(true);
+      case WatchStream(int streamId, boolean enabled) ->
+          store.getIndex().getOrCreateStream(streamId).setWatching(connection, enabled);
       case Request(long requestId, ProbeTarget _) ->
           store
               .getWriter()
@@ -89,6 +92,7 @@ final class TargetService implements ConnectionHandler {
   @Override
   public void handleClose(Connection connection, String reason, boolean timedOut) {
     LOG.debug("A connection closed: {}", reason);
+    store.getIndex().removeWatcher(connection);
     store.getReadQueue(true).cancelReads(connection);
     store.getReadQueue(false).cancelReads(connection);
   }

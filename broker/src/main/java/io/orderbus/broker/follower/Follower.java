@@ -2,8 +2,10 @@ package io.orderbus.broker.follower;
 
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
+import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Entry;
@@ -14,10 +16,14 @@ import io.orderbus.protocol.message.ReplicationMessage.Commit;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
 import io.orderbus.protocol.message.ReplicationMessage.InstallCheckpoint;
 import io.orderbus.protocol.message.ReplicationMessage.OwnerStatus;
+import io.orderbus.protocol.message.ReplicationMessage.OwnerZoneSynced;
 import io.orderbus.protocol.message.ReplicationMessage.Replicate;
 import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.message.TargetMessage.WatchStream;
+import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -39,6 +45,10 @@ public final class Follower implements StreamRole {
   private final PeerPool peers;
   private final BooleanSupplier isNeeded;
   private final int epoch;
+  private final LocalQuorum localQuorum = new LocalQuorum();
+
+  /** Whether the owner is in another zone, so that a local copy is a second one. */
+  private final boolean isRemote;
 
   /** The link to the owner, while this broker follows it. */
   private @Nullable Peer owner;
@@ -52,6 +62,17 @@ public final class Follower implements StreamRole {
     this.peers = peers;
     this.isNeeded = isNeeded;
     this.epoch = stream.getMetadata().epoch();
+    BrokerContext broker = stream.broker();
+    this.isRemote =
+        broker
+            .metadata()
+            .findNode(stream.getMetadata().ownerId())
+            .map(NodeMetadata::info)
+            .filter(
+                node ->
+                    stream.getMetadata().isOwnedBy(node)
+                        && !node.zone().equals(broker.self().zone()))
+            .isPresent();
   }
 
   @Override
@@ -90,7 +111,23 @@ public final class Follower implements StreamRole {
       if (peer != null) {
         peer.addFollower(log.getStreamId(), this);
         sendFollow();
+        watchLocalTargets(true);
       }
+    }
+  }
+
+  @Override
+  public void handleSynced(Target target, Synced synced) {
+    if (isRemote && stream.broker().targets().isLocal(target)) {
+      localQuorum.handleLocalSynced(synced);
+      commit(localQuorum.getCommitIndex());
+    }
+  }
+
+  @Override
+  public void handleTargetConnect(Target target) {
+    if (owner != null && target.getZone().equals(stream.broker().self().zone())) {
+      watchLocalTargets(true);
     }
   }
 
@@ -99,6 +136,7 @@ public final class Follower implements StreamRole {
     if (owner != null) {
       owner.removeFollower(log.getStreamId());
       owner = null;
+      watchLocalTargets(false);
     }
     handleDisconnect();
   }
@@ -117,16 +155,34 @@ public final class Follower implements StreamRole {
   void handleMessage(ReplicationMessage message) {
     switch (message) {
       case Replicate replicate when replicate.epoch() == epoch -> appendEntry(replicate.entry());
-      case Commit commit when commit.epoch() == epoch ->
-          log.commit(Math.min(commit.commitIndex(), log.getLastIndex()));
+      case Commit commit when commit.epoch() == epoch -> commit(commit.commitIndex());
+      case OwnerZoneSynced synced when synced.epoch() == epoch -> {
+        localQuorum.handleOwnerZoneSynced(synced);
+        commit(localQuorum.getCommitIndex());
+      }
       case InstallCheckpoint install when install.epoch() == epoch ->
           skipTo(install.checkpoint().verify());
       case OwnerStatus status when status.epoch() == epoch ->
           setAvailability(Availability.of(status.hasQuorum(), status.hasSpace()));
       case AppendRefused refused -> stream.listener().handleAppendRefused(refused.producerEpoch());
-      case Replicate _, Commit _, InstallCheckpoint _, OwnerStatus _ -> {} // Of an earlier epoch.
+      case Replicate _,
+          Commit _,
+          OwnerZoneSynced _,
+          InstallCheckpoint _,
+          OwnerStatus _ -> {} // Of an earlier epoch.
       case Follow _, Unfollow _ -> throw MalformedDataException.createUnexpected(message);
     }
+  }
+
+  private void watchLocalTargets(boolean enabled) {
+    if (isRemote) {
+      stream.broker().targets().sendToLocalTargets(new WatchStream(log.getStreamId(), enabled));
+    }
+  }
+
+  /** Commits what the log has of the entries up to {@code commitIndex}. */
+  private void commit(long commitIndex) {
+    log.commit(Math.min(commitIndex, log.getLastIndex()));
   }
 
   private void appendEntry(Entry entry) {
@@ -136,7 +192,7 @@ public final class Follower implements StreamRole {
   }
 
   private void skipTo(Entry checkpoint) {
-    log.commit(Math.min(checkpoint.getIndex(), log.getLastIndex()));
+    commit(checkpoint.getIndex());
     if (checkpoint.getIndex() > log.getCommitIndex()) {
       log.installCheckpoint(checkpoint);
     }

@@ -51,7 +51,8 @@ final class ChainWriter {
 
   /**
    * The log's last index when the roll started. Safety requires the new segment to reach it before
-   * it is proposed: an earlier owner may have acknowledged entries above this one's commit index.
+   * it is proposed: an earlier owner or a follower may have acknowledged entries above this one's
+   * commit index.
    */
   private long copyEndIndex;
 
@@ -95,6 +96,14 @@ final class ChainWriter {
       member.handleSynced(synced.syncedIndex());
       advanceCommitIndex();
     }
+  }
+
+  /**
+   * Returns whether any two members of {@code segmentId} commit an entry that exists now. It holds
+   * for the open segment outside a roll, and stays true for that entry: a later roll copies it.
+   */
+  boolean isSoleSegment(long segmentId) {
+    return next == null && current != null && current.getSegmentId() == segmentId;
   }
 
   void handleRejected(Target target, StoreRejected rejected) {

@@ -7,6 +7,7 @@ import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
+import io.orderbus.protocol.message.ReplicationMessage.OwnerZoneSynced;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
@@ -112,6 +113,12 @@ public final class Owner implements StreamRole {
     sendToFollowers();
   }
 
+  @Override
+  public void handleTargetConnect(Target target) {
+    chain.sendEntries();
+  }
+
+  @Override
   public void handleSynced(Target target, Synced synced) {
     long commitIndex = stream.log().getCommitIndex();
     chain.handleSynced(target, synced);
@@ -119,6 +126,13 @@ public final class Owner implements StreamRole {
       publishCommit();
     } else if (serving != null) {
       serving.repair.handleSynced(target, synced);
+    }
+    if (synced.syncedIndex() > stream.log().getCommitIndex()
+        && chain.isSoleSegment(synced.segmentId())
+        && stream.broker().targets().isLocal(target)) {
+      var notice =
+          new OwnerZoneSynced(getStreamId(), epoch, synced.segmentId(), synced.syncedIndex());
+      feeds.keySet().forEach(connection -> connection.send(notice));
     }
   }
 

@@ -1,8 +1,10 @@
 package io.orderbus.broker.role;
 
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.TargetMessage.Synced;
 import java.util.function.Consumer;
 
 /** A broker's part in one epoch of one stream. A new epoch gets a new instance. */
@@ -23,6 +25,12 @@ public interface StreamRole {
 
   /** Executes or forwards {@code command}. Calls {@code callback} at most once. */
   void execute(StreamCommand command, Consumer<Result> callback);
+
+  /** Handles a target's notice about any segment of the stream. */
+  void handleSynced(Target target, Synced synced);
+
+  /** Repeats what {@code target} has forgotten or missed with its previous connection. */
+  void handleTargetConnect(Target target);
 
   /**
    * Re-evaluates timers, metadata and target health. Called at each tick, and when those change.

@@ -75,6 +75,10 @@ public final class Target {
     return node.info().nodeId();
   }
 
+  public String getZone() {
+    return node.info().zone();
+  }
+
   public Link getLink() {
     return link;
   }
@@ -159,7 +163,8 @@ public final class Target {
 
   private void handleProbeResult(Result result) {
     probing = false;
-    if (result instanceof TargetStatus probed) {
+    // The metadata gives the target's zone, so it must describe the run that answered.
+    if (result instanceof TargetStatus probed && probed.bootId() == node.info().bootId()) {
       if (status == null && holdDownNanos > 0) {
         // The hold-down period counts from the recovery, however long the failure lasted.
         holdDownEndNanos = eventLoop.getTimeNanos() + holdDownNanos;
@@ -225,7 +230,7 @@ public final class Target {
     public void handleConnect() {
       connectionCount++;
       sendProbe();
-      listener.handleTargetWritable();
+      listener.handleTargetConnect(Target.this);
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.orderbus.broker.targets;
 
 import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.message.TargetMessage;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.ClusterMetadata;
@@ -26,7 +27,9 @@ public final class TargetPool {
 
     void handleStoreRejected(Target target, StoreRejected rejected);
 
-    /** Some target's link has connected, or has drained its send queue. */
+    void handleTargetConnect(Target target);
+
+    /** Some target's link has drained its send queue. */
     void handleTargetWritable();
 
     /** Some target's reachability, space or identity has changed. */
@@ -81,6 +84,18 @@ public final class TargetPool {
                 .thenComparing(member -> !member.zone().equals(config.zone())))
         .map(member -> getTarget(member.targetId()))
         .toList();
+  }
+
+  /** Sends {@code message} to each target in this broker's zone. */
+  public void sendToLocalTargets(TargetMessage message) {
+    targetsById.values().stream()
+        .filter(target -> target.getZone().equals(config.zone()))
+        .forEach(target -> target.getLink().send(message));
+  }
+
+  /** Returns whether {@code target} is known to run in this broker's zone. */
+  public boolean isLocal(Target target) {
+    return target.isReachable() && target.getZone().equals(config.zone());
   }
 
   public List<String> getReachableTargetIds() {

@@ -39,6 +39,15 @@ public sealed interface ReplicationMessage extends Message {
   @TypeId(35)
   record Commit(int streamId, int epoch, long commitIndex) implements ReplicationMessage {}
 
+  /**
+   * Owner to follower: the member of {@code segmentId} in the owner's zone has synced the entries
+   * up to {@code syncedIndex}. Each of them is committed as soon as a member in another zone has
+   * synced it in that segment too: the owner promises that any later segment will hold it.
+   */
+  @TypeId(37)
+  record OwnerZoneSynced(int streamId, int epoch, long segmentId, long syncedIndex)
+      implements ReplicationMessage {}
+
   /** Owner to follower: a forwarded batch was dropped, and its producer must retransmit. */
   @TypeId(36)
   record AppendRefused(int streamId, long producerEpoch) implements ReplicationMessage {}

@@ -27,8 +27,8 @@ public sealed interface TargetMessage extends Message {
       implements TargetMessage {}
 
   /**
-   * Target to the connection that last wrote to the segment: all its entries up to {@code
-   * syncedIndex} are durable.
+   * Target to the connection that last wrote to the segment, and to those that watch its stream:
+   * all its entries up to {@code syncedIndex} are durable.
    */
   @TypeId(41)
   record Synced(int streamId, long segmentId, long syncedIndex) implements TargetMessage {}
@@ -44,6 +44,13 @@ public sealed interface TargetMessage extends Message {
    */
   @TypeId(43)
   record SpaceLow() implements TargetMessage {}
+
+  /**
+   * Follower to a target in its zone: starts or stops a copy of the stream's {@link Synced} notices
+   * on this connection.
+   */
+  @TypeId(44)
+  record WatchStream(int streamId, boolean enabled) implements TargetMessage {}
 
   /** Why a target did not store an entry. */
   enum RejectReason {

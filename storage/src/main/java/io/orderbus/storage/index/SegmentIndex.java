@@ -4,6 +4,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.storage.file.Catalog;
+import io.orderbus.transport.Connection;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,6 +32,10 @@ public final class SegmentIndex {
   public @Nullable StoredSegment findSegment(int streamId, long segmentId) {
     StoredStream stream = streams.get(streamId);
     return stream == null ? null : stream.findSegment(segmentId);
+  }
+
+  public void removeWatcher(Connection connection) {
+    streams.values().forEach(stream -> stream.setWatching(connection, false));
   }
 
   /** Records, for this run and for later ones, that an entry of {@code segment} is corrupt. */

@@ -7,6 +7,7 @@ import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Connection;
+import java.util.Collection;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -19,6 +20,7 @@ public final class StoredSegment {
   private final int streamId;
   private final long segmentId;
   private final int runNumber;
+  private final Collection<Connection> watchers;
   private final NavigableMap<Long, Extent> extentsByFirstIndex = new TreeMap<>();
   private @Nullable Extent lastExtent;
   private @Nullable Connection connection;
@@ -32,7 +34,8 @@ public final class StoredSegment {
   private boolean writeFailed;
   private boolean corrupt;
 
-  StoredSegment(int streamId, long segmentId, int runNumber) {
+  StoredSegment(int streamId, long segmentId, int runNumber, Collection<Connection> watchers) {
+    this.watchers = watchers;
     this.streamId = streamId;
     this.segmentId = segmentId;
     this.runNumber = runNumber;
@@ -110,7 +113,11 @@ public final class StoredSegment {
   public void reportSyncedIndex() {
     if (connection != null && syncedIndex != NO_INDEX && !deleted) {
       reportedIndex = syncedIndex;
-      connection.send(new Synced(streamId, segmentId, syncedIndex));
+      Synced synced = new Synced(streamId, segmentId, syncedIndex);
+      for (Connection watcher : watchers) {
+        watcher.send(synced);
+      }
+      connection.send(synced);
     }
   }
 

@@ -3,13 +3,17 @@ package io.orderbus.storage.index;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Connection;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's fence and segments. */
 public final class StoredStream {
   private final int streamId;
   private final LongObjectMap<StoredSegment> segments = new LongObjectHashMap<>();
+  private final Set<Connection> watchers = new LinkedHashSet<>();
   private @Nullable StreamMetadata metadata;
   private int fenceEpoch;
 
@@ -20,6 +24,15 @@ public final class StoredStream {
   /** Returns the lowest epoch that may still store entries. */
   public int getFenceEpoch() {
     return fenceEpoch;
+  }
+
+  /** Sets whether {@code connection} gets a copy of the sync notices of this stream's segments. */
+  public void setWatching(Connection connection, boolean enabled) {
+    if (enabled) {
+      watchers.add(connection);
+    } else {
+      watchers.remove(connection);
+    }
   }
 
   public void raiseFence(int epoch) {
@@ -47,7 +60,7 @@ public final class StoredStream {
   public StoredSegment getOrCreateSegment(long segmentId, int runNumber) {
     StoredSegment segment = segments.get(segmentId);
     if (segment == null) {
-      segment = new StoredSegment(streamId, segmentId, runNumber);
+      segment = new StoredSegment(streamId, segmentId, runNumber, watchers);
       segment.trim(metadata == null ? 0 : metadata.offloadedIndex());
       segments.put(segmentId, segment);
     }
