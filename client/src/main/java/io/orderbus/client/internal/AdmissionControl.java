@@ -39,6 +39,7 @@ final class AdmissionControl {
 
   private long overloadLimitBytes = NO_LIMIT;
   private long lastAckNanos;
+  private long lastLateAckNanos;
   private boolean hadReadyBroker = true;
   private boolean failingOver;
 
@@ -63,6 +64,7 @@ final class AdmissionControl {
     this.lateLatencyNanos = writeTimeoutNanos / 30;
     this.targetLatencyNanos = writeTimeoutNanos * 3 / 10;
     this.lastAckNanos = nowNanos;
+    this.lastLateAckNanos = nowNanos;
   }
 
   /** Returns the backlog at which no write is accepted, or {@link #NO_LIMIT}. */
@@ -128,9 +130,16 @@ final class AdmissionControl {
       latencyNanos = 0;
       failingOver = false;
       // The first writes of a refilled backlog are prompt too, so a limit in use only grows.
-      overloadLimitBytes =
-          backlogBytes < overloadLimitBytes / 4 ? NO_LIMIT : overloadLimitBytes * 9 / 8 + 1;
-    } else if (latencyNanos == 0 || gapNanos > 2 * latencyNanos) {
+      if (backlogBytes >= overloadLimitBytes / 4) {
+        overloadLimitBytes = overloadLimitBytes * 9 / 8 + 1;
+      } else if (nowNanos - lastLateAckNanos >= 2 * lateLatencyNanos) {
+        // Any sooner, the backlog may be small only because one group commit has just emptied it.
+        overloadLimitBytes = NO_LIMIT;
+      }
+      return;
+    }
+    lastLateAckNanos = nowNanos;
+    if (latencyNanos == 0 || gapNanos > 2 * latencyNanos) {
       startInterval(nowNanos);
     } else if (nowNanos - startNanos >= Math.min(latencyNanos, 2 * targetLatencyNanos)) {
       updateOverloadLimit((double) (ackedBytes - startAckedBytes) / (nowNanos - startNanos));
