@@ -73,7 +73,7 @@ class LogSearchTest {
     List<Long> offsets = new ArrayList<>();
     for (int sequence = 1; sequence <= expectedOffsets.size(); sequence++) {
       new OffsetSearch(reader, summary, sequence, offsets::add).start();
-      simulator.runFor(Duration.ofSeconds(1));
+      simulator.runFor(Duration.ofMillis(10));
     }
 
     assertThat(offsets).isNotEmpty().isEqualTo(expectedOffsets);

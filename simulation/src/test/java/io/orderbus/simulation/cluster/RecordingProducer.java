@@ -62,6 +62,10 @@ public final class RecordingProducer {
     host.cluster.addProducer(this);
   }
 
+  public StreamHistory getStream() {
+    return stream;
+  }
+
   public ClientHost getHost() {
     return host;
   }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.history.Write;
 import java.time.Duration;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -88,25 +90,21 @@ final class OverloadTest {
   }
 
   @ParameterizedTest
-  @ValueSource(ints = {300, 700, 800})
-  void refusesNothingDuringStallAndSlowCatchUp(int stallMillis) {
-    var load = new OverloadCluster(CONFIG, 1, 3);
-    load.setDiskThroughput(CAPACITY);
-    load.setTotalRate(CAPACITY * 7 / 10);
-    load.runForSeconds(1);
-
-    List<ServerHost> targets =
-        List.of(load.cluster.getServer("target-a1"), load.cluster.getServer("target-b1"));
-    load.cluster.getServer("target-c1").kill();
-    load.runForSeconds(1);
-    targets.forEach(target -> target.setPaused(true));
-    load.cluster.runFor(Duration.ofMillis(stallMillis));
-    targets.forEach(target -> target.setPaused(false));
-    load.runForSeconds(4);
-    load.cluster.verifyHistories();
+  @CsvSource({"300, 1", "700, 1", "800, 1", "1100, 4"})
+  void refusesNothingDuringStallAndSlowCatchUp(int stallMillis, int capacityFactor) {
+    OverloadCluster load = runStall(stallMillis, capacityFactor * CAPACITY);
 
     assertNoAcceptedWriteFailed(load);
     assertThat(WriteStatistics.of(load.producers).backpressureCount()).isZero();
+  }
+
+  /** The backlog is one group commit of 770 ms, so its oldest writes are unknown at first. */
+  @Test
+  void commitsEveryWriteWhenStallAndCatchUpExceedWriteTimeout() {
+    OverloadCluster load = runStall(1100, CAPACITY);
+
+    assertThat(load.cluster.getStreams().getFirst().getWrites()).allMatch(Write::isCommitted);
+    assertThat(WriteStatistics.of(load.producers).maxLatencyMillis()).isLessThan(2000);
   }
 
   @Test
@@ -155,6 +153,57 @@ final class OverloadTest {
     assertThat(transmissionRate).isLessThan(3 * goodput);
     assertThat(shares.getMax()).isLessThan(2 * shares.getMin());
     assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
+  }
+
+  /** Each producer's share is near the smallest send window, so some writes miss their deadline. */
+  @Test
+  void keepsOwnersAndStarvesNoProducerFarAboveLimitOnUncommittedBytes() {
+    var load = new OverloadCluster(CONFIG.withTuning(createTuning(512 << 10)), 6, 6);
+    List<Integer> epochs = load.getOwnerEpochs();
+    load.setDiskThroughput(CAPACITY);
+    load.setTotalRate(4 * CAPACITY);
+    long startNanos = load.runForSeconds(3);
+    long endNanos = load.runForSeconds(3);
+    load.cluster.verifyHistories();
+
+    LongSummaryStatistics shares = getShares(load.producers, startNanos, endNanos);
+    assertThat(shares.getSum() * RECORD_BYTES / 3).isGreaterThan(CAPACITY * 8 / 10);
+    assertThat((double) shares.getMin()).isGreaterThan(shares.getAverage() / 2);
+    assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 12})
+  void answersSaturationOfHighLatencyDisksWithBackpressureOnly(int producerCount) {
+    var load = new OverloadCluster(CONFIG, 1, producerCount);
+    List<Integer> epochs = load.getOwnerEpochs();
+    load.setDiskLatency(load.cluster.getServers(Role.STORAGE), 120, 120);
+    load.setTotalRate(64 << 20);
+    load.runForSeconds(4);
+    load.cluster.verifyHistories();
+
+    assertNoAcceptedWriteFailed(load);
+    assertThat(WriteStatistics.of(load.producers).backpressureCount()).isPositive();
+    assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
+  }
+
+  /** Pauses both remaining targets under a load of 70% of {@link #CAPACITY}. */
+  private static OverloadCluster runStall(int stallMillis, long diskBytesPerSecond) {
+    var load = new OverloadCluster(CONFIG, 1, 3);
+    load.setDiskThroughput(diskBytesPerSecond);
+    load.setTotalRate(CAPACITY * 7 / 10);
+    load.runForSeconds(1);
+
+    List<ServerHost> targets =
+        List.of(load.cluster.getServer("target-a1"), load.cluster.getServer("target-b1"));
+    load.cluster.getServer("target-c1").kill();
+    load.runForSeconds(1);
+    targets.forEach(target -> target.setPaused(true));
+    load.cluster.runFor(Duration.ofMillis(stallMillis));
+    targets.forEach(target -> target.setPaused(false));
+    load.runForSeconds(4);
+    load.cluster.verifyHistories();
+    return load;
   }
 
   private static void assertNoAcceptedWriteFailed(OverloadCluster load) {

@@ -1,6 +1,7 @@
 package io.orderbus.simulation.random;
 
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.Host;
@@ -9,6 +10,7 @@ import io.orderbus.simulation.cluster.RecordingReader;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
+import io.orderbus.simulation.history.Write;
 import io.orderbus.storage.StorageConfig;
 import io.orderbus.transport.Cancellable;
 import java.time.Duration;
@@ -18,7 +20,6 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Predicate;
-import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +63,7 @@ final class RandomRun {
   private final FaultInjector injector;
   private final Set<RarePath> rarePaths = EnumSet.noneOf(RarePath.class);
   private long traceHash;
+  private boolean reachedSpillLimit;
 
   private RandomRun(long seed) {
     sampler = new Sampler(new SplittableRandom(seed).split());
@@ -106,15 +108,9 @@ final class RandomRun {
 
   /** Requires that all producers resume, and that every stream can survive a fault again. */
   private void verifyRecovery() {
-    // A full target, or a producer whose acknowledgements are offloaded, waits for the object
-    // store.
-    Duration timeout =
-        cluster.getObjectStore().getFaultCount() > 0 || hasSpillLimit()
-            ? OFFLOAD_TIMEOUT
-            : RESUME_TIMEOUT;
-    waitForAcks("after the heal", timeout, _ -> true);
+    waitForRecovery("after the heal");
     cluster.runFor(Duration.ofSeconds(1));
-    waitForAcks("before the promised fault", timeout, _ -> true);
+    waitForRecovery("before the promised fault");
   }
 
   /** Applies one fault that the guarantees cover, and requires progress while it lasts. */
@@ -137,7 +133,11 @@ final class RandomRun {
     // An acknowledgement counts only once the failure detectors have had time to react.
     Duration detectionTime = Duration.ofNanos(sampler.drawNanos(500, 2000));
     cluster.runFor(detectionTime);
-    waitForAcks(description, RESUME_TIMEOUT.minus(detectionTime), majority);
+    waitForAcks(
+        description,
+        cluster.getTimeNanos(),
+        RESUME_TIMEOUT.minus(detectionTime),
+        producer -> majority.test(producer.getHost()));
     for (RecordingProducer producer : workload.getProducers()) {
       cluster
           .getViolations()
@@ -150,8 +150,7 @@ final class RandomRun {
     fault.cancel();
     cluster.runFor(Duration.ofMillis(FaultSchedule.MAX_START_DELAY_MILLIS));
     injector.restartHosts();
-    waitForAcks(
-        "after the promised fault", hasSpillLimit() ? OFFLOAD_TIMEOUT : RESUME_TIMEOUT, _ -> true);
+    waitForRecovery("after the promised fault");
   }
 
   private void verifyTailRead(String description, ClientHost client) {
@@ -160,33 +159,69 @@ final class RandomRun {
     cluster.waitForResult(
         "end offset " + description, RESUME_TIMEOUT, client.queryEndOffset(stream));
     RecordingReader reader = client.openReader(stream, offset);
-    // A scaled cache can evict the tail at once, which makes the read a cold one.
-    if (cluster.getObjectStore().getFaultCount() == 0) {
-      cluster.waitUntil(
-          reader + " " + description,
-          RESUME_TIMEOUT,
-          () -> reader.getNextOffset() >= Math.min(offset + 1, stream.getKnownEndOffset()));
-    }
+    // A scaled cache can evict the tail at once. If it is offloaded too, the read is a cold one.
+    cluster.waitUntil(
+        reader + " " + description,
+        RESUME_TIMEOUT,
+        () ->
+            reader.getNextOffset() >= Math.min(offset + 1, stream.getKnownEndOffset())
+                || isInFaultyObjectStore(stream, offset));
   }
 
-  private void waitForAcks(String description, Duration timeout, Predicate<Host> clients) {
+  /** Requires that each producer resumes within 5 s, unless it {@link #needsObjectStore}. */
+  private void waitForRecovery(String description) {
     long startNanos = cluster.getTimeNanos();
-    Supplier<List<RecordingProducer>> findStalled =
-        () ->
-            workload.getProducers().stream()
-                .filter(
-                    producer ->
-                        clients.test(producer.getHost()) && !producer.hasAckSince(startNanos))
-                .toList();
-    boolean resumed = cluster.runUntil(() -> findStalled.get().isEmpty(), timeout);
+    cluster.runUntil(() -> findStalledProducers(startNanos, _ -> true).isEmpty(), RESUME_TIMEOUT);
+    waitForAcks(description, startNanos, RESUME_TIMEOUT, producer -> !needsObjectStore(producer));
+    waitForAcks(description, startNanos, OFFLOAD_TIMEOUT, _ -> true);
+  }
+
+  /**
+   * Returns whether a limit in docs/guarantees.md may apply: storage has filled up, or the offset
+   * of an unacknowledged write is only in the object store. That includes an offset that no client
+   * knows.
+   */
+  private boolean needsObjectStore(RecordingProducer producer) {
+    return reachedSpillLimit
+        || producer.getWrites().stream()
+            .filter(write -> write.wasReportedUnknown() && !write.isRejected())
+            .filter(write -> write.getAckNanos() == Write.NONE)
+            .anyMatch(write -> isInFaultyObjectStore(producer.getStream(), write.getOffset()));
+  }
+
+  private boolean isInFaultyObjectStore(StreamHistory stream, long offset) {
+    return cluster.getObjectStore().getFaultCount() > 0
+        && Math.max(offset, 0) < cluster.getMetadata(stream).offloadedOffset();
+  }
+
+  /** Requires of each {@code expected} producer an acknowledged write since {@code startNanos}. */
+  private void waitForAcks(
+      String description,
+      long startNanos,
+      Duration timeout,
+      Predicate<RecordingProducer> expected) {
+    boolean resumed =
+        cluster.runUntil(
+            () -> findStalledProducers(startNanos, expected).isEmpty(),
+            timeout.minusNanos(cluster.getTimeNanos() - startNanos));
     cluster
         .getViolations()
         .check(
             resumed,
             () ->
                 "no acknowledgement within %d ms %s: %s"
-                    .formatted(timeout.toMillis(), description, findStalled.get()));
+                    .formatted(
+                        timeout.toMillis(),
+                        description,
+                        findStalledProducers(startNanos, expected)));
     cluster.getViolations().throwFirstFailure();
+  }
+
+  private List<RecordingProducer> findStalledProducers(
+      long startNanos, Predicate<RecordingProducer> expected) {
+    return workload.getProducers().stream()
+        .filter(producer -> !producer.hasAckSince(startNanos) && expected.test(producer))
+        .toList();
   }
 
   private boolean hasSpillLimit() {
@@ -195,6 +230,7 @@ final class RandomRun {
 
   private void recordMessage(String sourceHost, String destinationHost, Message message) {
     RarePath.findPath(message).ifPresent(rarePaths::add);
+    reachedSpillLimit |= message instanceof SpaceLow && hasSpillLimit();
     traceHash =
         31 * traceHash
             + Objects.hash(

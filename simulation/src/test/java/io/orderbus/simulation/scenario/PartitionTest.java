@@ -131,6 +131,8 @@ final class PartitionTest {
         flappingNanos,
         STALL_LIMIT);
     venue.verifyAckLatency(venue.getProducers(), relapseNanos, STALL_LIMIT);
+    // The first cut costs them one idle timeout of 400 ms at most.
+    venue.verifyAckLatency(venue.getProducers(), flappingNanos, STALL_LIMIT.plusMillis(400));
     cluster.verifyHistories();
   }
 

@@ -18,6 +18,8 @@ import io.orderbus.client.internal.DefaultClient;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
+import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
+import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.ServerHost;
@@ -182,6 +184,63 @@ final class ProducerRetryTest {
           RESUME_LIMIT,
           () -> writes.stream().allMatch(write -> write.getAckNanos() != Write.NONE));
     }
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void commitsThrottledBurstOnceAfterItsNoticeAndAcksWereLost() {
+    List<RecordingProducer> producers =
+        List.of(
+            producer, venue.openProducer(client, "second"), venue.openProducer(client, "third"));
+    venue.runFor(ofMillis(20));
+    venue.network.cutOneWay(hasRole(BROKER), client::equals);
+    long faultNanos = venue.getTimeNanos();
+    AtomicInteger throttleCount =
+        venue.messages.countMessages(
+            hasRole(BROKER),
+            message ->
+                message instanceof ProducerSuspended(_, _, var reason)
+                    && reason == SuspendReason.OVERLOADED);
+    for (RecordingProducer subject : producers) {
+      for (int count = 0; count < WINDOW_BYTES / (64 << 10) + 4; count++) {
+        subject.append(8, 8 << 10);
+      }
+    }
+    venue.runFor(ofMillis(180));
+    assertThat(throttleCount).hasPositiveValue();
+
+    venue.getOwner().kill();
+    venue.network.resetConnections(client::equals, hasRole(BROKER));
+    venue.network.healAll();
+
+    List<Write> writes = getWritesSince(producers, faultNanos);
+    cluster.waitUntil(
+        "all acknowledgements",
+        RESUME_LIMIT,
+        () -> writes.stream().allMatch(write -> write.getAckNanos() != Write.NONE));
+    cluster.verifyHistories();
+  }
+
+  /** Pins a limit in docs/guarantees.md: only the log has the offset of a lost acknowledgement. */
+  @Test
+  void stallsOnlyProducerWhoseLostAckIsOffloadedUntilObjectStoreReturns() {
+    venue.runFor(ofMillis(20));
+    Cancellable cut = venue.network.cutOneWay(hasRole(BROKER), client::equals);
+    Write write = producer.append(1, RECORD_BYTES);
+    // The tail cache holds 1 MiB.
+    venue.commitBulkData(2);
+    venue.waitForOffload();
+    venue.setObjectStoreDown(true);
+    cut.cancel();
+    producer.startLoad(ofMillis(100), 1, RECORD_BYTES);
+
+    venue.verifyLatencyIsOnTarget(ofSeconds(30));
+    assertThat(write.isCommitted()).isTrue();
+    assertThat(producer.hasAckSince(write.getAppendNanos())).isFalse();
+
+    venue.setObjectStoreDown(false);
+    cluster.waitUntil("the lost ack", ofSeconds(20), () -> write.getAckNanos() != Write.NONE);
+    venue.verifyWritesResume(List.of(producer), venue.getTimeNanos());
     cluster.verifyHistories();
   }
 
