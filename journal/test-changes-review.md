@@ -1,0 +1,51 @@
+# Review of changed fault tests
+
+A fault test that changes after it failed needs a check by a reviewer who did not write the change. Where possible, the
+original form was run again. Most originals were never committed, so they were rebuilt from the journals. Figures are from
+one simulated seed. No real-process test was run for this review.
+
+## Verdicts
+
+| Change | The original form, run again | Verdict | Now |
+|---|---|---|---|
+| Overload scenario: a slow link instead of slow disks | Disks at 120 ms, 12 producers, 4 MiB files, 1 MiB cache: a change of owner, and 8,631 writes rejected as `UNAVAILABLE` in 8 s. With a 32 MiB cache, or 32 MiB files: no failed write, same owner. | **Hid a defect**, which remains at small sizes (1). | The disk bottleneck is a test again, with 3 and 12 producers and a 32 MiB cache. The rest is a stated limit. |
+| The same, first form: 40 ms, 1 MiB files | With 4 MiB files, 690 of 96,612 writes are refused, and none fails. | The test was wrong: no configuration has such files. | |
+| Full windows filled one at a time, on larger files | At once, the broker does throttle, and the cut drops that notice. | The test was wrong: it could not reach its precondition. The checks are the same, and 4 MiB is the production minimum. | The simultaneous burst is a second test. |
+| Flapping: the first cut is exempt for that zone's clients | Not run again. | The test was wrong: a silent cut takes a timeout to detect. But the replacement left that stall **unchecked**. | Bounded by 500 ms, and a stated limit. |
+| A stall of 800 ms instead of 1,100 ms | 1,386 writes unknown. All commit, within 1,867 ms, and none is refused. With disks four times as fast, none is unknown. | No promise is broken, but **coverage was lost**. The backlog is one group commit of 770 ms. | Both cases of 1,100 ms are tests. A stated limit. |
+| Uncommitted limit: 2 MiB at 2x instead of 512 KiB at 4x | 1,090 unknown and 598 rejected of 47,916; shares from 80 to 239; goodput 83%; same owners. 2 MiB at 4x: 148 unknown. | **Hid a weakness.** F3 holds, but "backpressure only" and equal shares do not. The probable cause is that a share is below the smallest send window. | The original load is a test of owners, goodput and starvation. That is weaker than the original assertions; the rest is a stated limit. |
+| `SpillTest` spills through another stream | Not run again. | As strict. The segment now rejects entries by design (`CorruptTargetTest`), and the entries on both sides of the corrupt one are still checked. | |
+| `ReplicationTest` expects a wait | Not run again. | Stricter. The original required a stop that leaves no quorum; the transfer is still asserted, with a follower down. | |
+| `LogSearchTest` waits 1 s instead of 10 ms | Passes. | Not needed. | 10 ms again. |
+| `-XX:ActiveProcessorCount=2` | Not run again; see [real-process-faults.md](real-process-faults.md). | Reasonable for 14 JVMs on one machine, and no limit changed. But it **hides** that the fixed failure timeout turns starvation into failovers, and C2 code is not tested. | A stated limit. |
+| Random simulation: 20 s instead of 5 s | Seeds 1 to 700 all recover within 5 s. | **Too wide.** One failed request exempted every producer, and also skipped the tail read, so P6 was unchecked during object store faults. It covered a real defect (2). | 5 s, unless a target reached its spill limit or that producer's lost acknowledgement is offloaded. Tail reads are checked unless the offset is offloaded. |
+| `RandomRunTest` does not require a report of corruption | 17 of 700 seeds report one. | The test was wrong: 100 seeds miss it about once in twelve. `CorruptTargetTest` covers the path. | |
+
+## Defects that remain
+
+1. **A full WAL looks like a failed owner.** With a small cache, offload reads from the saturated disks, trim lags, and the
+   writes in flight can exceed the reserve. A target that rejects an entry leaves the segment's quorum, the owner reports
+   that it cannot commit, and the controller replaces it. Reporting `NO_SPACE` instead looks like a small change, but a
+   roll must copy every uncommitted entry, which may never fit, whereas a takeover discards them. It was not tried.
+2. **A lost acknowledgement can need the object store.** A session replays acknowledgements from the log, and the client
+   reports results in order. If the entry is offloaded and evicted, that producer waits for the whole outage: 30 s of 30 s
+   in the new test. It takes a cut that outlasts offload and the cache, and then an outage. A fix needs the offsets of each
+   producer's last window in the checkpoint, or a result without an offset. Both change a format.
+
+## A defect that was fixed
+
+`returnsToBackpressureAfterSuddenLossOfCapacity` failed on the main branch at ten times capacity, with 2,191 failed writes.
+My first guess, the newest change to the client, was wrong: the trace was identical without it. One group commit emptied
+the backlog, the next write was prompt, and `AdmissionControl` lifted its limit 20 ms after a latency of 907 ms. The limit
+now ends only 100 ms after the last late acknowledgement. The test is unchanged, and passes.
+
+## Memory
+
+The existing checks covered only the owner, at low rates. `BoundedMemoryTest` samples every broker and client each 10 ms.
+
+| Case | Measured | Bound | Planted defect that fails it |
+|---|---|---|---|
+| Ten times capacity, 400 MB offered | Brokers 4.3 MiB, clients 1.7 MiB | 16 MiB, 4 MiB | No admission limit |
+| Object store outage, 160 MB of backlog | The owner is level at 67 MiB from the fifth second | 72 MiB | No limit on a stream's uploads |
+
+Targets do not use the counting allocator, and heap objects are not counted.
