@@ -39,6 +39,20 @@ My first guess, the newest change to the client, was wrong: the trace was identi
 the backlog, the next write was prompt, and `AdmissionControl` lifted its limit 20 ms after a latency of 907 ms. The limit
 now ends only 100 ms after the last late acknowledgement. The test is unchanged, and passes.
 
+## After zone-local commit
+
+The figures above precede it. It changed the timing, and five cases then failed.
+
+- `replacesOwnerThatHeartbeatsButCannotCommit`, with inbound links cut: followers keep committing, so the test measured
+  latency across the failover (318 ms). It now waits for the new owner first, within the same 5 s. The reviewer wrote this
+  change, and nobody else has checked it.
+- Four cases of `OverloadTest`. Three also fail with zone-local commit switched off, so the constants of admission control
+  had fitted one timing. Those four cases on up to three seeds, by the target latency as a part of the write timeout:
+
+| 3/10 | 1/5 | 1/7 | 1/10 |
+|---|---|---|---|
+| 3 of 12 pass | 8 of 12 | 7 of 9 | 8 of 8 |
+
 ## Memory
 
 The existing checks covered only the owner, at low rates. `BoundedMemoryTest` samples every broker and client each 10 ms.

@@ -56,6 +56,9 @@ final class PartitionTest {
     long faultNanos = venue.getTimeNanos();
     cutOwner(direction, hasRole(STORAGE).and(host -> !host.getZone().equals(reachableZone)));
 
+    // With only inbound links cut, followers still commit, so writes can resume before the
+    // failover.
+    cluster.waitUntil("a new owner", ofSeconds(5), () -> !venue.getOwner().equals(owner));
     venue.verifyWritesResume(venue.getProducers(), faultNanos);
     venue.verifyLatencyIsOnTarget(ofSeconds(3));
 
