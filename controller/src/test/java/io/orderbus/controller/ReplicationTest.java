@@ -106,6 +106,31 @@ class ReplicationTest {
     assertThat(createdWithoutLeader).isFalse();
   }
 
+  /** The gate lets only the old leader be a candidate, and the others reject its low term. */
+  @Test
+  void electsControllerWithLongestLogAndLowestTerm() {
+    cluster.createStream(broker, "committed");
+    cluster.cutLink("broker-a1", followerId);
+    cluster.cutLink("broker-a1", otherFollowerId);
+    cluster.runMillis(1000);
+    cluster.cutLink(leaderId, followerId);
+    cluster.cutLink(leaderId, otherFollowerId);
+    broker.client.call(new CreateStream("uncommitted", 1), _ -> {});
+    cluster.runMillis(10);
+    // The followers' elections time out, and each increments their term.
+    cluster.network.setDelayFunction((_, _) -> Duration.ofMillis(150).toNanos());
+    cluster.runMillis(750);
+    cluster.network.setDelayFunction((_, _) -> Duration.ofMillis(1).toNanos());
+    cluster.killProcess(otherFollowerId);
+    restartFollower(DiskState.OWN);
+    cluster.startController(otherFollowerId);
+
+    cluster.network.healAllRoutes();
+
+    assertThat(cluster.waitForLeader()).isEqualTo(leaderId);
+    assertStreamsEverywhere("committed", "uncommitted");
+  }
+
   /** The gate is open here, and only its comparison of logs prevents the election. */
   @Test
   void refusesCandidateThatLacksCommit() {

@@ -102,6 +102,9 @@ public final class MicroRaftConsensus implements Consensus {
         startRaft();
       }
     } else if (raftNode != null && gate.permitsReceiving(message, store.getState().getLastId())) {
+      if (message instanceof PreVoteResult result) {
+        adoptHigherTerm(result);
+      }
       Endpoint sender = new Endpoint(senderId);
       ConsensusMessage adjusted =
           message instanceof AppendRejected rejection ? rewindFollower(sender, rejection) : message;
@@ -206,6 +209,17 @@ public final class MicroRaftConsensus implements Consensus {
           throw new IllegalStateException(
               "controller %s cannot continue".formatted(localId), cause);
         });
+  }
+
+  /**
+   * Moves to the term of a peer that rejects pre-votes for their term. MicroRaft ignores that term,
+   * so if only this controller's log can win an election, no leader would be elected. Other results
+   * repeat the requested term, which is the local term plus 1.
+   */
+  private void adoptHigherTerm(PreVoteResult result) {
+    if (result.term() > getRaftNode().state().term() + 1) {
+      getRaftNode().toFollower(result.term());
+    }
   }
 
   /**
