@@ -57,6 +57,9 @@ final class Offloader {
    */
   private long searchEndIndex;
 
+  /** The index of a segment header at which an object ends, as at a checkpoint; 0 if none. */
+  private long headerIndex;
+
   private LogCursor cursor;
   private boolean building;
   private LogPosition objectStart;
@@ -85,6 +88,15 @@ final class Offloader {
     }
   }
 
+  /**
+   * Offloads all closed segments, although no checkpoint in the log may follow them, and none may
+   * fit on the targets. The open segment's header is the checkpoint that a takeover starts from.
+   */
+  void includeClosedSegments() {
+    headerIndex =
+        stream.getMetadata().findOpenSegment().map(open -> open.startIndex() - 1).orElse(0L);
+  }
+
   void close() {
     permits.cancel(onPermitAcquired);
     cursor.cancel();
@@ -104,7 +116,7 @@ final class Offloader {
 
   /** Returns the index of the last committed entry that can be a checkpoint. */
   private long getLastCandidateIndex() {
-    return Math.max(stream.log().getCheckpointIndex(), searchEndIndex);
+    return Math.max(stream.log().getCheckpointIndex(), Math.max(searchEndIndex, headerIndex));
   }
 
   private void startObject() {
@@ -118,7 +130,7 @@ final class Offloader {
       chunks.add(allocator.buffer(Math.max(length, CHUNK_BYTES)));
     }
     chunks.getLast().writeBytes(entry.bytes(), entry.bytes().readerIndex(), length);
-    if (entry.getType() == EntryType.CHECKPOINT) {
+    if (entry.getType() == EntryType.CHECKPOINT || entry.getIndex() == headerIndex) {
       uploadObject(entry.getNextPosition());
     } else if (entry.getIndex() >= getLastCandidateIndex()) {
       discardObject();

@@ -91,6 +91,10 @@ public final class Owner implements StreamRole {
     if (offloader == null) {
       offloader = new Offloader(stream, proposer);
     }
+    long newFullTargetCount = stream.broker().targets().countFullTargets();
+    if (serving == null && newFullTargetCount > 0) {
+      offloader.includeClosedSegments();
+    }
     offloader.update();
     chain.update();
     if (serving == null && chain.isTakeoverComplete()) {

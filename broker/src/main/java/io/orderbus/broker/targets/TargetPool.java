@@ -102,6 +102,11 @@ public final class TargetPool {
     return targetsById.values().stream().filter(Target::isReachable).map(Target::getId).toList();
   }
 
+  /** Returns the number of targets that have only their reserve of space left. */
+  public long countFullTargets() {
+    return targetsById.values().stream().filter(Target::isFull).count();
+  }
+
   /** Returns the ensemble for new segments; empty if fewer than two zones are reachable. */
   public List<Member> getPreferredEnsemble() {
     return preferredEnsemble;
