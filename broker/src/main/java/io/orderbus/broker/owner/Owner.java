@@ -36,6 +36,7 @@ public final class Owner implements StreamRole {
   private @Nullable Offloader offloader;
   private @Nullable Serving serving;
   private Availability availability = Availability.UNAVAILABLE;
+  private long fullTargetCount;
 
   /** Prepares the takeover of the metadata's epoch, which starts at the first {@link #update}. */
   public Owner(StreamContext stream) {
@@ -104,6 +105,11 @@ public final class Owner implements StreamRole {
               sequencer, new CommandExecutor(stream, sequencer), new ChainRepair(stream, proposer));
     }
     if (serving != null) {
+      if (newFullTargetCount > fullTargetCount) {
+        // Records continue while two zones have space, and use up this target's reserve.
+        serving.sequencer.orderCheckpoint();
+      }
+      fullTargetCount = newFullTargetCount;
       serving.sequencer.update();
       serving.repair.update();
       publishCommit();

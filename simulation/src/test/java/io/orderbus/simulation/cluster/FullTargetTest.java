@@ -4,8 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.broker.archive.InMemoryObjectStore;
 import io.orderbus.broker.role.BrokerTuning;
+import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.Write;
+import io.orderbus.storage.StorageConfig;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -14,6 +16,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Writes must resume by themselves after the targets have run out of space. */
 final class FullTargetTest {
   private static final ClusterConfig CONFIG = ClusterConfig.DEFAULT.withStorage(64 << 10, 64 << 10);
+  private static final BrokerTuning RARE_CHECKPOINTS =
+      new BrokerTuning(
+          4 << 10, 4 << 20, Duration.ofHours(1), 1 << 20, 4096, 64 << 10, Duration.ofSeconds(10));
 
   @Test
   void offloadsWhileTakeoverWaitsForSpace() {
@@ -40,14 +45,37 @@ final class FullTargetTest {
     cluster.verifyHistories();
   }
 
+  /** Otherwise the full target could not restore the quorum when another zone fails. */
+  @Test
+  void offloadsEntriesThatFillOneTarget() {
+    SimulatedCluster cluster =
+        new SimulatedCluster(
+            1,
+            CONFIG
+                .withStorage(64 << 10, StorageConfig.NO_SPILL_LIMIT)
+                .withTuning(RARE_CHECKPOINTS));
+    StreamHistory stream = cluster.createStream("orders");
+    cluster.startClient("a").openProducer(stream, "gateway").startLoad(Duration.ofMillis(5), 1, 20);
+    cluster.runFor(Duration.ofSeconds(1));
+    long endOffset = stream.getKnownEndOffset();
+    assertThat(cluster.getMetadata(stream).offloadedOffset()).isLessThan(endOffset);
+
+    SimulatedDisk disk = cluster.getServer("target-a1").getDisk();
+    disk.setCapacityBytes(disk.getUsedBytes());
+
+    cluster.waitUntil(
+        "the offload",
+        Duration.ofSeconds(5),
+        () -> cluster.getMetadata(stream).offloadedOffset() >= endOffset);
+    assertThat(cluster.getMetadata(stream).epoch()).isEqualTo(1);
+    cluster.verifyHistories();
+  }
+
   /** At the shorter interval, the writes between two probes exceed the reserve. */
   @ParameterizedTest
   @ValueSource(ints = {20_000, 500})
   void offloadsEntriesThatFillTheTargetsBeforeACheckpointIsDue(int intervalMicros) {
-    BrokerTuning rareCheckpoints =
-        new BrokerTuning(
-            4 << 10, 4 << 20, Duration.ofHours(1), 1 << 20, 4096, 64 << 10, Duration.ofSeconds(10));
-    SimulatedCluster cluster = new SimulatedCluster(1, CONFIG.withTuning(rareCheckpoints));
+    SimulatedCluster cluster = new SimulatedCluster(1, CONFIG.withTuning(RARE_CHECKPOINTS));
     StreamHistory stream = cluster.createStream("orders");
     RecordingProducer producer =
         cluster

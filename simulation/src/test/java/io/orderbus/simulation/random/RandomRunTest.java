@@ -24,7 +24,7 @@ final class RandomRunTest {
   }
 
   @ParameterizedTest
-  @ValueSource(longs = {107, 154, 206, 227, 337, 731, 1010, 1711, 19251, 27956})
+  @ValueSource(longs = {107, 154, 206, 227, 337, 731, 1010, 1711, 19251, 27956, 72731})
   void passesSeedsThatOnceFailed(long seed) {
     assertThat(RandomRun.runSeed(seed).recordCount()).isPositive();
   }
