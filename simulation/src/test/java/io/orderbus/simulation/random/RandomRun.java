@@ -13,6 +13,7 @@ import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.Write;
 import io.orderbus.storage.StorageConfig;
 import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.Connection;
 import java.time.Duration;
 import java.util.EnumSet;
 import java.util.List;
@@ -128,6 +129,11 @@ final class RandomRun {
     Predicate<Host> majority = client -> !isZoneFault || !client.getZone().equals(host.getZone());
     String description = "during %s at %s".formatted(kind, host);
 
+    if (kind == FaultKind.DELAY) {
+      // A link carries one send queue per delay. With a scaled queue that is a few KB/s, below the
+      // load, so the delay would also be an overload.
+      cluster.getNetwork().setHighWatermarkBytes(Connection.HIGH_WATERMARK_BYTES);
+    }
     long startNanos = cluster.getTimeNanos();
     Cancellable fault = injector.injectFault(kind, host);
     // An acknowledgement counts only once the failure detectors have had time to react.

@@ -39,6 +39,10 @@ final class SimulatedConnection implements Connection {
   private SimulatedConnection remote;
   private State state = State.OPENING;
   private long queuedBytes;
+
+  /** Changes only with {@code queuedBytes}, so a new watermark loses no writable event. */
+  private boolean aboveWatermark;
+
   private long ticksSinceRead;
   private boolean sentSinceTick;
 
@@ -74,7 +78,7 @@ final class SimulatedConnection implements Connection {
     ByteBuf frame = Unpooled.buffer();
     Message.CODEC.encode(message, frame);
     int length = frame.readableBytes();
-    queuedBytes += length;
+    addQueuedBytes(length);
     if (length > Limits.MAX_FRAME_BYTES || queuedBytes > MAX_QUEUED_BYTES) {
       reset("the frame or the send queue exceeds its limit", /* timedOut= */ false);
       return;
@@ -88,7 +92,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return state == State.OPEN && queuedBytes <= network.getHighWatermarkBytes();
+    return state == State.OPEN && !aboveWatermark;
   }
 
   @Override
@@ -165,9 +169,14 @@ final class SimulatedConnection implements Connection {
     frame.setZero(0, frame.writerIndex()).release();
   }
 
+  private void addQueuedBytes(int byteCount) {
+    queuedBytes += byteCount;
+    aboveWatermark = queuedBytes > network.getHighWatermarkBytes();
+  }
+
   private void releaseBytes(int length) {
     boolean wasWritable = isWritable();
-    queuedBytes -= length;
+    addQueuedBytes(-length);
     if (!wasWritable && isWritable()) {
       getEventLoop()
           .execute(
