@@ -43,6 +43,42 @@ The fourth showed once corruption was effective (seed 731). A target found a cor
 storing that segment. It could no longer prove the segment's end, so the loss of another zone two seconds later blocked
 the takeover. A target now rejects entries of such a segment, and the owner rolls (`CorruptTargetTest`).
 
+## 100,000 seeds
+
+On "Commit in each zone without waiting for the owner", 100,000 seeds gave no safety violation and 8 liveness failures.
+Three were bugs in the product.
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 19251 | No controller was ever elected. The one with the longest log had term 6, and the others had restarted with term 9. The vote gate let only the first be a candidate, they rejected its pre-votes for their term, and MicroRaft ignores the term in a rejection. Two restarts suffice; no disk needs damage. | A controller adopts that term. `ReplicationTest.electsControllerWithLongestLogAndLowestTerm` fails without it. |
+| 27956 | Two targets ran low. The checkpoint that this triggers went to a new segment, and did not commit before one member was killed and the other rolled back. Takeover attempts used up the reserve, and the last committed entries of the closed segment had no checkpoint after them. | A takeover that sees a full target offloads up to the open segment's header, which is a checkpoint too. No directed test. |
+| 72731 | One target was paused and another ran low 50 ms later. The paused one still counted as having space, so the owner wrote no checkpoint, and used up the reserve. | The owner writes a checkpoint when any target runs low (`FullTargetTest.offloadsEntriesThatFillOneTarget`). |
+
+The last two fixes change their runs long before the stall, so a passing seed proves little. Each was also switched on
+only at the heal (27956) or the pause (72731) of the original run, and each resolved that stall by itself. The limit above
+remains: committed entries of the open segment with no checkpoint after them cannot be offloaded.
+
+The other five stalled during a lasting delay at a broker. A simulated link carries one send queue per delay, and the
+queue is scaled down from 4 MiB:
+
+| Seed | Send queue, bytes | Delay, ms | Delayed packets |
+|---|---|---|---|
+| 4448 | 1,338 | 96 to 192 | 20%, and those behind them |
+| 17087 | 1,239 | not recorded | not recorded |
+| 46343 | 1,409 | 100 to 200 | all |
+| 75542 | 3,012 | 233 to 466 | 20%, and those behind them |
+| 36932 | 19,866 | 215 to 430 | all |
+
+That is about 10 KB/s from the owner to each target, or 60 KB/s in 36932. In the traces of 4448 and 46343 the owner kept
+committing, behind a queue of seconds. So the phase applied two faults, a delay and an overload, where it promises to
+survive one. This is the one change to the simulation: a lasting delay restores the production queue size. No timeout or
+check changed, and the first phase still combines delays with small queues. With only the queue size changed at the start of
+the delay, four of the runs pass; 17087 had already diverged through the fixes above.
+
+Two doubts remain. The delay of 36932 straddles the 400 ms ping timeout, so the owner alternated between ensembles and was
+replaced only after 5 s; the full queue may not have been the only cause. And a real owner whose links are delayed by less
+than 400 ms keeps its streams, although another broker would be faster, so at a high enough rate it is overloaded too.
+
 ## What the simulation missed
 
 - A real-process test found a read of a released buffer in `ClientConnection`. Unpooled buffers keep their indexes after a
