@@ -94,6 +94,8 @@ One compound fault, `PARTIAL_SEND_AND_KILL`, found them at seeds 701 and 25. My 
 was not tested beyond 200 seeds. `no-joint-commit` is still rare, and `fence-before-sync` moved from seed
 26 to 609 as the fault mix changed. So 100 seeds in the build do not replace a long run.
 
+`local-copy-ignored`, the bug for zone-local commit, fails the two-zone check in each of seeds 1 to 3.
+
 ## Cost
 
 2,500 seeds took 1,106 s of CPU, with JIT compilation, on an oversubscribed machine: 0.44 s for each,
