@@ -5,11 +5,11 @@ package io.orderbus.client.internal;
  * can commit within the write timeout. Runs once per tick. Prompt acknowledgements mean no limit.
  *
  * <ul>
- *   <li>While the oldest write is late, the limit is one write timeout at the recent drain rate.
- *       That holds any failover which the writes can survive, but not a surge. A stall without a
- *       ready broker is known to be a failover, and has no limit until it is caught up.
+ *   <li>While the oldest write is late, the limit is almost one write timeout at the recent drain
+ *       rate. That holds any failover which the writes can survive, but not a surge. A stall
+ *       without a ready broker is known to be a failover, and has no limit until it is caught up.
  *   <li>If acknowledgements arrive and the backlog still grows, the stream is overloaded. The limit
- *       is then what drains in about half of the write timeout.
+ *       is then what drains in about a tenth of the write timeout.
  * </ul>
  *
  * <p>Overload is measured from one tick with acknowledgements to another, over an interval as long
@@ -33,6 +33,11 @@ final class AdmissionControl {
   private final long writeTimeoutNanos;
   private final long lateLatencyNanos;
   private final long targetLatencyNanos;
+
+  /** A growing backlog counts as overload once it would take this long to drain. */
+  private final long overloadLatencyNanos;
+
+  private final long maxIntervalNanos;
 
   /** The drain rate in bytes per nanosecond, as a moving average that omits stalls. */
   private double recentRate;
@@ -62,7 +67,9 @@ final class AdmissionControl {
   AdmissionControl(long writeTimeoutNanos, long nowNanos) {
     this.writeTimeoutNanos = writeTimeoutNanos;
     this.lateLatencyNanos = writeTimeoutNanos / 30;
-    this.targetLatencyNanos = writeTimeoutNanos * 3 / 10;
+    this.targetLatencyNanos = writeTimeoutNanos * 7 / 100;
+    this.overloadLatencyNanos = writeTimeoutNanos / 4;
+    this.maxIntervalNanos = writeTimeoutNanos * 4 / 10;
     this.lastAckNanos = nowNanos;
     this.lastLateAckNanos = nowNanos;
   }
@@ -116,7 +123,7 @@ final class AdmissionControl {
   private long getStallLimit() {
     return failingOver
         ? NO_LIMIT
-        : Math.max(MIN_STALL_LIMIT_BYTES, (long) (recentRate * writeTimeoutNanos));
+        : Math.max(MIN_STALL_LIMIT_BYTES, (long) (recentRate * writeTimeoutNanos * 90 / 100));
   }
 
   private void updateRecentRate(long byteCount, long gapNanos) {
@@ -141,7 +148,7 @@ final class AdmissionControl {
     lastLateAckNanos = nowNanos;
     if (latencyNanos == 0 || gapNanos > 2 * latencyNanos) {
       startInterval(nowNanos);
-    } else if (nowNanos - startNanos >= Math.min(latencyNanos, 2 * targetLatencyNanos)) {
+    } else if (nowNanos - startNanos >= Math.min(latencyNanos, maxIntervalNanos)) {
       updateOverloadLimit((double) (ackedBytes - startAckedBytes) / (nowNanos - startNanos));
       startInterval(nowNanos);
     }
@@ -158,7 +165,8 @@ final class AdmissionControl {
           failingOver
               ? acceptedBytes - startAcceptedBytes > ackedBytes - startAckedBytes
               : backlogBytes > Math.min(startBacklogBytes, getStallLimit() / 4 * 3);
-      isOverloaded = hasGrown && backlogBytes > Math.max(limitBytes, MIN_OVERLOAD_BYTES);
+      isOverloaded =
+          hasGrown && backlogBytes > Math.max(rate * overloadLatencyNanos, MIN_OVERLOAD_BYTES);
     } else {
       isOverloaded = backlogBytes > Math.min(overloadLimitBytes, limitBytes) / 2;
     }
