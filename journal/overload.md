@@ -44,6 +44,12 @@ With the three separated, a second sweep ran 24 combinations on four seeds each.
 target of 7%. An interval of 20% always failed a catch-up. Chosen: target 7%, threshold 25%, interval 40%, and 90% of a
 write timeout as the limit during a stall. No test was changed. The constants are still fitted to these tests.
 
+`ContentionIT` then failed on real processes: 3,843 of 683,276 orders met backpressure although none waited over 197 ms.
+A short delay gives a low measured rate, against which a small backlog looks large. Overload now also needs the oldest
+write to be late by a minimum. Over four seeds, 150 ms passed 100 of 100 cases, 210 ms 99, 255 ms 97 and 450 ms 91.
+Chosen: 210 ms. That test also ran beside three other clusters, at an ack p50 of 20 ms, so its "nothing is refused"
+depended on their load. It now runs alone, with the same workload, seed and assertions.
+
 ## Retransmission and the broker's limit
 
 A dropped batch now shrinks the producer's window, and only that window is sent again. Clients then sent 1.1 to 3.4 times

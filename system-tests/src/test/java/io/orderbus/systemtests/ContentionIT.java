@@ -2,14 +2,13 @@ package io.orderbus.systemtests;
 
 import static io.orderbus.systemtests.WorkloadResult.runWorkload;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.Isolated;
 
 /** Many producers share one stream. */
-@Execution(CONCURRENT)
+@Isolated("Beside other clusters this rate can be an overload, which rightly gives backpressure")
 class ContentionIT {
   @Test
   void commitsEveryOrderOfTwelveProducersWithoutAChangeOfOwner() throws IOException {

@@ -37,6 +37,9 @@ final class AdmissionControl {
   /** A growing backlog counts as overload once it would take this long to drain. */
   private final long overloadLatencyNanos;
 
+  /** A shorter delay is no overload, however low the rate that was measured during it. */
+  private final long minOverloadAgeNanos;
+
   private final long maxIntervalNanos;
 
   /** The drain rate in bytes per nanosecond, as a moving average that omits stalls. */
@@ -69,6 +72,7 @@ final class AdmissionControl {
     this.lateLatencyNanos = writeTimeoutNanos / 30;
     this.targetLatencyNanos = writeTimeoutNanos * 7 / 100;
     this.overloadLatencyNanos = writeTimeoutNanos / 4;
+    this.minOverloadAgeNanos = writeTimeoutNanos * 14 / 100;
     this.maxIntervalNanos = writeTimeoutNanos * 4 / 10;
     this.lastAckNanos = nowNanos;
     this.lastLateAckNanos = nowNanos;
@@ -166,7 +170,9 @@ final class AdmissionControl {
               ? acceptedBytes - startAcceptedBytes > ackedBytes - startAckedBytes
               : backlogBytes > Math.min(startBacklogBytes, getStallLimit() / 4 * 3);
       isOverloaded =
-          hasGrown && backlogBytes > Math.max(rate * overloadLatencyNanos, MIN_OVERLOAD_BYTES);
+          hasGrown
+              && ageNanos >= minOverloadAgeNanos
+              && backlogBytes > Math.max(rate * overloadLatencyNanos, MIN_OVERLOAD_BYTES);
     } else {
       isOverloaded = backlogBytes > Math.min(overloadLimitBytes, limitBytes) / 2;
     }
