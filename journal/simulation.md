@@ -79,6 +79,8 @@ Two doubts remain. The delay of 36932 straddles the 400 ms ping timeout, so the 
 replaced only after 5 s; the full queue may not have been the only cause. And a real owner whose links are delayed by less
 than 400 ms keeps its streams, although another broker would be faster, so at a high enough rate it is overloaded too.
 
+Seeds 1 to 100,000 then all passed on `701cf40`.
+
 ## What the simulation missed
 
 - A real-process test found a read of a released buffer in `ClientConnection`. Unpooled buffers keep their indexes after a
@@ -95,6 +97,9 @@ was not tested beyond 200 seeds. `no-joint-commit` is still rare, and `fence-bef
 26 to 609 as the fault mix changed. So 100 seeds in the build do not replace a long run.
 
 `local-copy-ignored`, the bug for zone-local commit, fails the two-zone check in each of seeds 1 to 3.
+
+On `701cf40`, with 100 s on 8 cores for each, 14 of the 15 patches failed by seed 211. `no-joint-commit` was not found in
+that time.
 
 ## Cost
 

@@ -1,0 +1,35 @@
+# Zone-local commit
+
+**Problem.** A producer outside the owner's zone paid two cross-zone round trips: to the owner and back, and the owner's
+own round trip to a second target. Two thirds of the producers, so the median, pay that.
+
+## The mechanism
+
+The starting design had the target pass each entry on to its zone's follower, with a flag on the entry. That also halves
+the owner's cross-zone bytes, but needs a second source of entries and a switch between the two when a target is slow.
+
+Built instead: followers still get entries from the owner, and only two small notices are new. A target copies `Synced`
+to the followers in its zone, and the owner sends `OwnerZoneSynced` while it writes to one confirmed segment. The notice
+plays the part of the flag. The Spin model's two concerns about flags do not arise: nothing is copied with an entry, and
+followers get entries only after a takeover is complete, so an epoch and an index identify an entry.
+
+Counting two notices as two zones needs the zones to be right. A target now counts as reachable only while the boot id
+in its probe reply matches the metadata that gives its zone.
+
+## Measurements
+
+`hot-stream.yaml` at half rate, 10 s, alternating, `25ea610` against `c20534c`. The host was contended in all runs but
+the last, whose figures are not comparable with the others.
+
+| Run | From the owner: p50, p99 | Zone-local: p50, p99 | Floor p50 in each |
+|---|---|---|---|
+| 1 | 7.43, 33.9 ms | 5.88, 42.8 ms | 2.78, 2.64 ms |
+| 2 | 7.29, 17.5 ms | 4.90, 12.3 ms | 2.96, 2.39 ms |
+| 3 | 5.29, 13.1 ms | 2.40, 7.1 ms | 2.49, 1.76 ms |
+
+At full rate on an uncontended host, the one run from the owner gave p50 3.62 ms, and six zone-local runs, made later,
+2.59 to 2.89 ms. The difference is about the 1 ms that one round trip predicts, but no clean alternating comparison
+exists yet. The simulation passed 100,000 seeds with it, and finds a planted follower that ignores its local copy.
+
+**A side effect.** With only the owner's inbound links from the targets cut, followers keep committing although the owner
+cannot. One scenario test had taken resumed writes as proof of a failover, and now waits for the new owner.
