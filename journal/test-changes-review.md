@@ -44,8 +44,8 @@ now ends only 100 ms after the last late acknowledgement. The test is unchanged,
 The figures above precede it. It changed the timing, and five cases then failed.
 
 - `replacesOwnerThatHeartbeatsButCannotCommit`, with inbound links cut: followers keep committing, so the test measured
-  latency across the failover (318 ms). It now waits for the new owner first, within the same 5 s. The reviewer wrote this
-  change, and nobody else has checked it.
+  latency across the failover (318 ms). It now waits for the new owner first, within the same 5 s. The first reviewer wrote
+  this change; the second review below checks it.
 - Four cases of `OverloadTest`. Three also fail with zone-local commit switched off, so the constants of admission control
   had fitted one timing. Those four cases on up to three seeds, by the target latency as a part of the write timeout:
 
@@ -63,3 +63,31 @@ The existing checks covered only the owner, at low rates. `BoundedMemoryTest` sa
 | Object store outage, 160 MB of backlog | The owner is level at 67 MiB from the fifth second | 72 MiB | No limit on a stream's uploads |
 
 Targets do not use the counting allocator, and heap objects are not counted.
+
+## Second review
+
+By a reviewer who wrote none of these changes, from the code and the journals. Nothing was run.
+
+**`ContentionIT` runs alone (2b5be5c): less strict, and it can hide needless backpressure.** The workload, seed and
+assertions are the same, and still check F3 without faults. But the other clusters caused the short delays that exposed a
+real defect, and the same commit removes them. No run of the fix beside other clusters is recorded, and no regression test
+was added. The simulated stalls of 300 ms and more did not detect that defect. So the fix is plausible, but unverified:
+
+- The annotation calls the failed run an overload. No order waited over 197 ms, so the record does not support that.
+- The threshold of 210 ms is just above that one run. A longer delay can still give a low measured rate, and the separate
+  limit for a write that has waited 50 ms is unchanged.
+- 210 ms failed one of 100 simulated cases, where 150 ms failed none. Which case failed is not recorded.
+
+Backpressure is explicit and loses no write. It is now a stated limit. Still needed: a simulated test with repeated delays
+of 100 to 200 ms below capacity, which fails without `minOverloadAgeNanos`.
+
+**`PartitionTest` waits for the new owner (eaddd50): the test was wrong, and the replacement is as strict.** It measured P7
+across a failover, which nothing promises. The 5 s still count from the fault, and every producer now needs an
+acknowledgement after the change of owner, which is stricter. The latency, epoch and history checks are the same.
+
+**A lasting delay uses the production send queue (5e85734): justified, but one weakness is no longer exercised.** No
+deployment has a queue of 1 to 20 KB. Timeouts and checks are the same, and the first phase still combines delays with small
+queues. The size is not restored, so the rest of such a run also has large queues. The scaled queue stood for a real case,
+though: an owner whose delay is under the 400 ms timeout keeps its streams, even if its links cannot carry the load. In seed
+36932, with a delay around that timeout, replacement took over 5 s, and the cause was not isolated. Seed 17087 had already
+diverged, so its pass says nothing about this change. Both cases of delay are now a stated limit.
