@@ -91,3 +91,6 @@ queues. The size is not restored, so the rest of such a run also has large queue
 though: an owner whose delay is under the 400 ms timeout keeps its streams, even if its links cannot carry the load. In seed
 36932, with a delay around that timeout, replacement took over 5 s, and the cause was not isolated. Seed 17087 had already
 diverged, so its pass says nothing about this change. Both cases of delay are now a stated limit.
+
+After that review, `AdmissionControlTest.refusesNothingWhileAcknowledgementsSlowDownBriefly` was added as the deterministic
+check of the defect that `ContentionIT` had exposed. It fails without the minimum age, and passes with it.

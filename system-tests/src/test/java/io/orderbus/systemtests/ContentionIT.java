@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Isolated;
 
 /** Many producers share one stream. */
-@Isolated("Beside other clusters this rate can be an overload, which rightly gives backpressure")
+@Isolated("Whether this rate meets backpressure must not depend on the load of other tests")
 class ContentionIT {
   @Test
   void commitsEveryOrderOfTwelveProducersWithoutAChangeOfOwner() throws IOException {
