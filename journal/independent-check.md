@@ -63,6 +63,9 @@ About 1,600 writes/s, on 18 cores shared with other builds at a load average of 
 | 2 | 3c9986d | 240 s | 20 | 336,170 | 3,125 | 5,698 | 1,751 | 3,826 | 2,384 | 485 | 0 |
 | 3 | dbeb96d, since rebased as ac5bff6 | 270 s | 23 | 412,605 | 1,180 | 3,285 | 1,498 | 1,349 | 1,191 | 233 | 0 |
 
+After the last product fix, seed 4 ran for 180 s on `baseline`: 286,762 writes sent, 157 unknown, 1,058 queries, answers
+within 1,496 ms, a longest write stall of 1,625 ms, and no violation.
+
 Seed 2 has two brokers and two targets per zone, and ran under the higher load. The cause of its 3.8 s stall was not
 investigated.
 
