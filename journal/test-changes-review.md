@@ -30,7 +30,8 @@ one simulated seed. No real-process test was run for this review.
 2. **A lost acknowledgement can need the object store.** A session replays acknowledgements from the log, and the client
    reports results in order. If the entry is offloaded and evicted, that producer waits for the whole outage: 30 s of 30 s
    in the new test. It takes a cut that outlasts offload and the cache, and then an outage. A fix needs the offsets of each
-   producer's last window in the checkpoint, or a result without an offset. Both change a format.
+   producer's last window in the checkpoint, or a result without an offset. Both change a format. (A third way needed
+   neither, and fixed it: [late-outcomes.md](late-outcomes.md).)
 
 ## A defect that was fixed
 

@@ -5,8 +5,13 @@ package io.orderbus.client;
  * Methods must not block. An exception is logged and otherwise ignored.
  *
  * <p>First results arrive in send order. {@link #handleUnknown} is followed by the final outcome,
- * {@link #handleCommitted} or {@link #handleRejected}, unless the producer is closed first. For a
- * batch, {@code offset} and {@code sequence} are those of its first record.
+ * {@link #handleCommitted} or {@link #handleRejected}, unless the producer is closed first.
+ *
+ * <p>A final outcome normally precedes the commit of any later write. It can follow the results of
+ * later writes, and the producer's fencing, if a broker is slow to read its offset from the log.
+ * The offsets of committed writes are always in send order.
+ *
+ * <p>For a batch, {@code offset} and {@code sequence} are those of its first record.
  */
 public interface AppendListener {
   /** The write is synced in two zones. */

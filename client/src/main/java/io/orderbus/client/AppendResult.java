@@ -20,8 +20,9 @@ public sealed interface AppendResult {
   /**
    * The write was transmitted, and may or may not commit.
    *
-   * @param outcome completes when a quorum is reachable again, and fails with {@link
-   *     OrderbusException} if the producer is closed first
+   * @param outcome completes when a quorum is reachable again and a broker has read the write's
+   *     offset, which can be after later writes have committed. It fails with {@link
+   *     OrderbusException} if the producer is closed first.
    */
   record Unknown(WriteId writeId, CompletableFuture<Outcome> outcome) implements AppendResult {}
 }

@@ -12,8 +12,8 @@ import java.util.concurrent.CompletableFuture;
  * once, in send order. Retries and failover are internal.
  *
  * <p>When a write is rejected or unknown, the writes queued behind it are rejected. The producer
- * then resolves the unknown writes and continues by itself, unless it has a cursor: see {@link
- * #tryResume}.
+ * then continues by itself, unless it has a cursor: see {@link #tryResume}. The final outcomes of
+ * unknown writes are not ordered with the results of later writes: see {@link AppendListener}.
  *
  * <p>An append copies its argument, and does not move a buffer's position. It throws {@link
  * IllegalArgumentException} for a record above {@link #MAX_RECORD_BYTES} or an empty batch.
@@ -73,8 +73,8 @@ public interface Producer extends AutoCloseable {
    *
    * <p>An instance that has appended a cursor halts after any result other than committed, so that
    * it cannot skip an output. Call this on the appending thread, and continue from the returned
-   * cursor. Every earlier write beyond that cursor is rejected, although its result may arrive
-   * after this call.
+   * cursor. Every earlier write up to that cursor is committed and every other one is rejected,
+   * although its result may arrive after this call.
    */
   Optional<ProducerPosition> tryResume();
 

@@ -55,6 +55,23 @@ class RandomFaultTest extends SimulatedClientTestBase {
   @MethodSource("getSeeds")
   void keepsEveryPromiseThroughRandomFaults(long seed) {
     SplittableRandom random = new SplittableRandom(seed);
+    runAndVerify(random, () -> injectFault(random));
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void keepsEveryPromiseWhileOldBatchesAreUnreadable(long seed) {
+    SplittableRandom random = new SplittableRandom(seed);
+    runAndVerify(
+        random,
+        () -> {
+          boolean isReadable = random.nextInt(8) == 0;
+          stream.setFirstReadableOffset(isReadable ? 0 : stream.getEndOffset() + random.nextInt(2));
+          injectFault(random);
+        });
+  }
+
+  private void runAndVerify(SplittableRandom random, Runnable faultInjector) {
     Producer gateway = await(client.openProducerAsync(ScriptedStream.NAME, "gateway", checker));
     Producer matcher = await(client.openProducerAsync(ScriptedStream.NAME, "matcher", listener));
     StreamReader reader = await(client.openReaderAsync(ScriptedStream.NAME, 0));
@@ -62,10 +79,11 @@ class RandomFaultTest extends SimulatedClientTestBase {
     stream.holdBatches();
     runLoad(gateway, matcher, reader, 160);
     for (int phase = 0; phase < 60; phase++) {
-      injectFault(random);
+      faultInjector.run();
       runLoad(gateway, matcher, reader, random.nextInt(1, random.nextBoolean() ? 10 : 150));
     }
     healFaults();
+    stream.setFirstReadableOffset(0);
     runLoad(gateway, matcher, reader, 500);
     runForMillis(100);
     readAvailableRecords(reader);

@@ -188,14 +188,21 @@ final class ScriptedBroker implements ConnectionHandler {
   private boolean updateSession(Key key, Session session) {
     ScriptedStream.Epoch epoch = stream.getEpoch(key.id());
     while (!isCutOff() && session.nextBatchIndex < epoch.batches.size()) {
-      ScriptedStream.CommittedBatch batch = epoch.batches.get(session.nextBatchIndex++);
+      ScriptedStream.CommittedBatch batch = epoch.batches.get(session.nextBatchIndex);
       if (batch.baseSequence() > session.ackedSequence) {
+        if (!stream.isReadable(batch)) {
+          break;
+        }
         key.connection()
             .send(
                 createAck(key.id(), batch.baseSequence(), batch.recordCount(), batch.baseOffset()));
       }
+      session.nextBatchIndex++;
     }
     if (!isCutOff() && !epoch.open) {
+      if (session.nextBatchIndex < epoch.batches.size()) {
+        return true;
+      }
       key.connection()
           .send(
               new ClientMessage.ProducerEnded(

@@ -54,12 +54,24 @@ final class ScriptedStream {
   private long lastIndex;
   private long endOffset;
 
+  /** No broker can read the batches below this offset, so none acknowledges them. */
+  private long firstReadableOffset;
+
   Epoch getEpoch(long producerEpoch) {
     return epochs.get(producerEpoch);
   }
 
   long getEndOffset() {
     return endOffset;
+  }
+
+  void setFirstReadableOffset(long offset) {
+    firstReadableOffset = offset;
+    updateBrokers();
+  }
+
+  boolean isReadable(CommittedBatch batch) {
+    return batch.baseOffset() >= firstReadableOffset;
   }
 
   /** Keeps the batches that arrive from now on uncommitted. */

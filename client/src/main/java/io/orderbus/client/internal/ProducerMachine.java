@@ -5,13 +5,15 @@ import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerPosition;
 import io.orderbus.client.RejectReason;
 import io.orderbus.protocol.InvariantViolationError;
-import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -20,11 +22,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The life cycle of a producer instance: its deadlines, its epochs, fencing and closing. */
-final class ProducerMachine implements SessionTable.Participant {
+final class ProducerMachine implements SessionTable.Participant, SessionTable.EpochHandler {
   private enum Phase {
     /** The epoch is open. A missed deadline or a close leads to ENDING. */
     ACTIVE,
-    /** The epoch is being ended. Its session then decides every transmitted write. */
+    /** The epoch is being ended. Its session or an {@link EndedEpoch} decides its writes. */
     ENDING,
     /** The epoch has ended, and the next is being opened. Leads to ACTIVE or FENCED. */
     REOPENING,
@@ -41,6 +43,12 @@ final class ProducerMachine implements SessionTable.Participant {
   private static final long RECOVERY_REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final long RECOVERY_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** How long an ended epoch's outcomes may delay the next epoch, to be reported before it. */
+  private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  /** With this many epochs that wait for outcomes, the producer waits instead of adding one. */
+  private static final int MAX_ENDED_EPOCH_COUNT = 8;
 
   /** How long a close waits for the end of the epoch, once every write has a first result. */
   private static final long CLOSE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
@@ -63,6 +71,7 @@ final class ProducerMachine implements SessionTable.Participant {
   private final ProducerSender sender;
   private final long resumeMarginNanos;
   private final ProducerHandle handle;
+  private final List<EndedEpoch> endedEpochs = new ArrayList<>();
 
   private Phase phase = Phase.ACTIVE;
   private Cancellable recoveryRequest = Cancellable.NONE;
@@ -101,10 +110,6 @@ final class ProducerMachine implements SessionTable.Participant {
     return handle;
   }
 
-  ProducerSender getSender() {
-    return sender;
-  }
-
   /** Handles an accepted write: the remaining bytes of {@code write}, in {@link WriteFormat}. */
   void handleWrite(ByteBuffer write) {
     idleTickCount = 0;
@@ -120,7 +125,18 @@ final class ProducerMachine implements SessionTable.Participant {
     }
   }
 
-  void handleAck(long baseSequence, int recordCount, long baseOffset) {
+  @Override
+  public void handleReady(BrokerLink broker) {
+    sender.handleReady(broker);
+  }
+
+  @Override
+  public void handleSuspended(BrokerLink broker, SuspendReason reason) {
+    sender.handleSuspended(broker, reason);
+  }
+
+  @Override
+  public void handleAck(long baseSequence, int recordCount, long baseOffset) {
     if (pipeline.commitBatch(baseSequence, recordCount, baseOffset)) {
       sender.handleAck();
       advanceClose();
@@ -128,35 +144,14 @@ final class ProducerMachine implements SessionTable.Participant {
   }
 
   /** The epoch has ended: at this instance's request, by an outcome query, or by a new instance. */
-  void handleEnded(long lastSequence, boolean superseded) {
-    if (lastSequence != pipeline.getAckedSequence()) {
-      throw new MalformedDataException(
-          "epoch ended at lastSequence=%d, but ackedSequence=%d: %s"
-              .formatted(lastSequence, pipeline.getAckedSequence(), reporter));
-    }
+  @Override
+  public void handleEnded(long lastSequence, boolean superseded) {
+    pipeline.checkEnd(lastSequence);
     leaveEpoch();
     if (superseded) {
       handleFenced();
-      return;
-    }
-    phase = Phase.REOPENING;
-    gate.markRecovering();
-    boolean failed = pipeline.hasUnansweredTransmission();
-    if (failed) {
-      gate.invalidateWrites();
-    }
-    pipeline.rejectTransmittedWrites(RejectReason.EPOCH_ENDED);
-    if (failed) {
-      pipeline.rejectQueuedWrites(RejectReason.EARLIER_WRITE_FAILED);
-    }
-    advanceClose();
-    if (phase == Phase.REOPENING) {
-      long startNanos = eventLoop.getTimeNanos();
-      long nonce = eventLoop.getRandom().nextLong();
-      callUntilAnswered(
-          new Command.OpenProducer(
-              route.getStreamId(), producerName, pipeline.getProducerEpoch(), nonce),
-          info -> handleReopened(info, startNanos));
+    } else {
+      reopenEpoch();
     }
   }
 
@@ -171,6 +166,7 @@ final class ProducerMachine implements SessionTable.Participant {
     if (++idleTickCount == IDLE_TICK_COUNT && pipeline.isEmpty()) {
       pipeline.clear();
     }
+    endedEpochs.removeIf(EndedEpoch::isStopped);
     advanceClose();
   }
 
@@ -237,10 +233,42 @@ final class ProducerMachine implements SessionTable.Participant {
       phase = Phase.ENDING;
       gate.markRecovering();
       sender.disableTransmission();
-      // The result is not needed: the session reports the end, after the last acknowledgement.
       callUntilAnswered(
           new Command.CloseProducer(route.getStreamId(), producerName, pipeline.getProducerEpoch()),
-          info -> {});
+          this::scheduleDetach);
+    }
+  }
+
+  /** Normally a session reports the outcomes and the end first, and that cancels the timer. */
+  private void scheduleDetach(Result.ProducerInfo info) {
+    recoveryRequest = eventLoop.schedule(OUTCOME_TIMEOUT_NANOS, () -> detachEpoch(info));
+  }
+
+  /**
+   * Continues without the outcomes of the ended epoch, whose transmitted writes are all unknown.
+   *
+   * @param info the producer's newest epoch after the end, which may be another instance's
+   */
+  private void detachEpoch(Result.ProducerInfo info) {
+    if (endedEpochs.size() >= MAX_ENDED_EPOCH_COUNT) {
+      scheduleDetach(info);
+      return;
+    }
+    leaveEpoch();
+    boolean superseded = info.producerEpoch() != pipeline.getProducerEpoch();
+    TransmittedWrites writes = pipeline.takeTransmittedWrites(info.lastSequence());
+    if (!superseded) {
+      writes.rejectWritesAbove(info.lastSequence(), RejectReason.EPOCH_ENDED);
+    }
+    if (writes.isEmpty()) {
+      writes.clear();
+    } else {
+      endedEpochs.add(new EndedEpoch(eventLoop, sessions, route, producerName, writes));
+    }
+    if (superseded) {
+      handleFenced();
+    } else {
+      reopenEpoch();
     }
   }
 
@@ -248,6 +276,28 @@ final class ProducerMachine implements SessionTable.Participant {
     recoveryRequest.cancel();
     sender.stop();
     sessions.removeEpoch(route.getStreamId(), pipeline.getProducerEpoch());
+  }
+
+  private void reopenEpoch() {
+    phase = Phase.REOPENING;
+    gate.markRecovering();
+    boolean failed = pipeline.hasUnansweredTransmission();
+    if (failed) {
+      gate.invalidateWrites();
+    }
+    pipeline.rejectTransmittedWrites(RejectReason.EPOCH_ENDED);
+    if (failed) {
+      pipeline.rejectQueuedWrites(RejectReason.EARLIER_WRITE_FAILED);
+    }
+    advanceClose();
+    if (phase == Phase.REOPENING && closeTimer == null) {
+      long startNanos = eventLoop.getTimeNanos();
+      long nonce = eventLoop.getRandom().nextLong();
+      callUntilAnswered(
+          new Command.OpenProducer(
+              route.getStreamId(), producerName, pipeline.getProducerEpoch(), nonce),
+          info -> handleReopened(info, startNanos));
+    }
   }
 
   private void handleReopened(Result.ProducerInfo info, long startNanos) {
@@ -302,12 +352,14 @@ final class ProducerMachine implements SessionTable.Participant {
     if (phase == Phase.CLOSED || !gate.isDrained() || pipeline.hasUnansweredTransmission()) {
       return;
     }
-    if (phase == Phase.REOPENING || phase == Phase.FENCED) {
+    if ((phase == Phase.REOPENING || phase == Phase.FENCED) && endedEpochs.isEmpty()) {
       finishClose();
-    } else if (closeTimer == null) {
-      closeTimer = eventLoop.schedule(CLOSE_GRACE_NANOS, this::finishClose);
-      endEpoch();
+      return;
     }
+    if (closeTimer == null) {
+      closeTimer = eventLoop.schedule(CLOSE_GRACE_NANOS, this::finishClose);
+    }
+    endEpoch();
   }
 
   private void finishClose() {
@@ -316,6 +368,7 @@ final class ProducerMachine implements SessionTable.Participant {
       closeTimer.cancel();
     }
     leaveEpoch();
+    endedEpochs.forEach(EndedEpoch::stop);
     sessions.removeProducer(producerId);
     pipeline.clear();
     reporter.reportTermination();

@@ -7,6 +7,7 @@ import io.netty.util.collection.LongObjectMap;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.SuspendReason;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Optional;
@@ -18,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * message for a session that has ended is dropped, since it may have been in flight.
  */
 final class SessionTable {
-  /** A producer or a reader. */
+  /** A producer, an ended epoch of one, or a reader. */
   interface Participant {
     void handleTick(long nowNanos);
 
@@ -31,8 +32,19 @@ final class SessionTable {
     void abort(String message);
   }
 
+  /** Receives the messages of one producer epoch's sessions. */
+  interface EpochHandler {
+    void handleAck(long baseSequence, int recordCount, long baseOffset);
+
+    void handleEnded(long lastSequence, boolean superseded);
+
+    default void handleReady(BrokerLink broker) {}
+
+    default void handleSuspended(BrokerLink broker, SuspendReason reason) {}
+  }
+
   private final IntObjectMap<ProducerMachine> producersById = new IntObjectHashMap<>();
-  private final IntObjectMap<LongObjectMap<ProducerMachine>> producersByStreamAndEpoch =
+  private final IntObjectMap<LongObjectMap<EpochHandler>> handlersByStreamAndEpoch =
       new IntObjectHashMap<>();
   private final IntObjectMap<ReaderMachine> readersBySubscriptionId = new IntObjectHashMap<>();
   private final ClientMessage.Acks.Handler ackHandler = this::handleAck;
@@ -68,14 +80,14 @@ final class SessionTable {
     removeParticipant(producersById.remove(producerId));
   }
 
-  void addEpoch(int streamId, long producerEpoch, ProducerMachine producer) {
-    producersByStreamAndEpoch
+  void addEpoch(int streamId, long producerEpoch, EpochHandler handler) {
+    handlersByStreamAndEpoch
         .computeIfAbsent(streamId, unused -> new LongObjectHashMap<>())
-        .put(producerEpoch, producer);
+        .put(producerEpoch, handler);
   }
 
   void removeEpoch(int streamId, long producerEpoch) {
-    producersByStreamAndEpoch.get(streamId).remove(producerEpoch);
+    handlersByStreamAndEpoch.get(streamId).remove(producerEpoch);
   }
 
   void addSubscription(int subscriptionId, ReaderMachine reader) {
@@ -122,14 +134,14 @@ final class SessionTable {
       Optional.ofNullable(readersBySubscriptionId.get(status.subscriptionId()))
           .ifPresent(reader -> reader.handleStatus(broker, status.available()));
     } else if (message instanceof ClientMessage.ProducerReady ready) {
-      Optional.ofNullable(findProducer(ready.streamId(), ready.producerEpoch()))
-          .ifPresent(producer -> producer.getSender().handleReady(broker));
+      Optional.ofNullable(findEpoch(ready.streamId(), ready.producerEpoch()))
+          .ifPresent(handler -> handler.handleReady(broker));
     } else if (message instanceof ClientMessage.ProducerSuspended suspended) {
-      Optional.ofNullable(findProducer(suspended.streamId(), suspended.producerEpoch()))
-          .ifPresent(producer -> producer.getSender().handleSuspended(broker, suspended.reason()));
+      Optional.ofNullable(findEpoch(suspended.streamId(), suspended.producerEpoch()))
+          .ifPresent(handler -> handler.handleSuspended(broker, suspended.reason()));
     } else if (message instanceof ClientMessage.ProducerEnded ended) {
-      Optional.ofNullable(findProducer(ended.streamId(), ended.producerEpoch()))
-          .ifPresent(producer -> producer.handleEnded(ended.lastSequence(), ended.superseded()));
+      Optional.ofNullable(findEpoch(ended.streamId(), ended.producerEpoch()))
+          .ifPresent(handler -> handler.handleEnded(ended.lastSequence(), ended.superseded()));
     } else {
       throw MalformedDataException.createUnexpected(message);
     }
@@ -137,14 +149,14 @@ final class SessionTable {
 
   private void handleAck(
       int streamId, long producerEpoch, long baseSequence, int recordCount, long baseOffset) {
-    ProducerMachine producer = findProducer(streamId, producerEpoch);
-    if (producer != null) {
-      producer.handleAck(baseSequence, recordCount, baseOffset);
+    EpochHandler handler = findEpoch(streamId, producerEpoch);
+    if (handler != null) {
+      handler.handleAck(baseSequence, recordCount, baseOffset);
     }
   }
 
-  private @Nullable ProducerMachine findProducer(int streamId, long producerEpoch) {
-    LongObjectMap<ProducerMachine> producers = producersByStreamAndEpoch.get(streamId);
-    return producers == null ? null : producers.get(producerEpoch);
+  private @Nullable EpochHandler findEpoch(int streamId, long producerEpoch) {
+    LongObjectMap<EpochHandler> handlers = handlersByStreamAndEpoch.get(streamId);
+    return handlers == null ? null : handlers.get(producerEpoch);
   }
 }

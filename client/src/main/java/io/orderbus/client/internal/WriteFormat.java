@@ -1,5 +1,7 @@
 package io.orderbus.client.internal;
 
+import io.netty.buffer.ByteBuf;
+
 /**
  * The layout of a write inside the client, from the {@link WriteRing} to its transmission.
  *
@@ -32,4 +34,16 @@ final class WriteFormat {
   static final int FUTURE_FLAG = 2;
 
   private WriteFormat() {}
+
+  static long getCorrelationId(ByteBuf writes, int index) {
+    return writes.getLong(index + CORRELATION_ID);
+  }
+
+  static int getFlags(ByteBuf writes, int index) {
+    return writes.getUnsignedShort(index + FLAGS);
+  }
+
+  static int getRecordCount(ByteBuf writes, int index) {
+    return writes.getUnsignedShort(index + RECORD_COUNT);
+  }
 }

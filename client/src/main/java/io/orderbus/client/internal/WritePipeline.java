@@ -15,6 +15,7 @@ import java.nio.ByteBuffer;
  * the queued ones. It turns queued writes into batches, and reports every result.
  */
 final class WritePipeline {
+  private final ByteBufAllocator allocator;
   private final int streamId;
   private final ProducerGate gate;
   private final ResultReporter reporter;
@@ -25,13 +26,11 @@ final class WritePipeline {
   /** Writes in {@link WriteFormat}. Those of one chunk become one batch. */
   private final ChunkQueue queuedWrites;
 
-  /** The {@link WriteFormat} headers of the writes in {@link #transmittedBatches}. */
-  private final ChunkQueue transmittedHeaders;
-
   private final ChunkQueue transmittedBatches;
-  private long producerEpoch;
-  private long ackedSequence;
-  private long transmittedSequence;
+
+  /** The writes in {@link #transmittedBatches}. */
+  private TransmittedWrites transmittedWrites;
+
   private int unacknowledgedBytes;
 
   // These count writes in WriteFormat, as the gate does.
@@ -43,37 +42,38 @@ final class WritePipeline {
 
   WritePipeline(
       ByteBufAllocator allocator, int streamId, ProducerGate gate, ResultReporter reporter) {
+    this.allocator = allocator;
     this.streamId = streamId;
     this.gate = gate;
     this.reporter = reporter;
     this.queuedWrites = new ChunkQueue(allocator);
-    this.transmittedHeaders = new ChunkQueue(allocator);
+    this.transmittedWrites = new TransmittedWrites(allocator, reporter, 0, 0);
     this.transmittedBatches = new ChunkQueue(allocator);
   }
 
   /** Starts an epoch. The previous one has no transmitted write left. */
   void beginEpoch(ProducerPosition position) {
-    producerEpoch = position.producerEpoch();
-    ackedSequence = position.lastSequence();
-    transmittedSequence = ackedSequence;
+    transmittedWrites =
+        new TransmittedWrites(
+            allocator, reporter, position.producerEpoch(), position.lastSequence());
     unknownReported = false;
   }
 
   long getProducerEpoch() {
-    return producerEpoch;
+    return transmittedWrites.getProducerEpoch();
   }
 
   long getAckedSequence() {
-    return ackedSequence;
+    return transmittedWrites.getAckedSequence();
   }
 
   boolean isEmpty() {
-    return queuedWrites.isEmpty() && transmittedHeaders.isEmpty();
+    return queuedWrites.isEmpty() && transmittedWrites.isEmpty();
   }
 
   /** Returns whether a transmitted write has no result at all yet. */
   boolean hasUnansweredTransmission() {
-    return !unknownReported && !transmittedHeaders.isEmpty();
+    return !unknownReported && !transmittedWrites.isEmpty();
   }
 
   /** Returns whether the oldest write without a result is due by {@code timeNanos}. */
@@ -83,11 +83,13 @@ final class WritePipeline {
 
   /** Returns the time until the oldest write without a result is due, or {@link Long#MAX_VALUE}. */
   long getRemainingNanos(long timeNanos) {
-    ChunkQueue oldest = hasUnansweredTransmission() ? transmittedHeaders : queuedWrites;
-    if (oldest.isEmpty()) {
+    if (!hasUnansweredTransmission() && queuedWrites.isEmpty()) {
       return Long.MAX_VALUE;
     }
-    ByteBuf chunk = oldest.getFirstChunk();
+    ByteBuf chunk =
+        hasUnansweredTransmission()
+            ? transmittedWrites.getFirstChunk()
+            : queuedWrites.getFirstChunk();
     return chunk.getLong(chunk.readerIndex() + WriteFormat.DEADLINE) - timeNanos;
   }
 
@@ -138,15 +140,16 @@ final class WritePipeline {
     // One write's header is as long as a batch's header and cursor, so the batch is no longer.
     ByteBuf output = transmittedBatches.reserve(writeBytes);
     int batchIndex = output.writerIndex();
-    batchWriter.begin(output, streamId, producerEpoch, transmittedSequence + 1);
+    batchWriter.begin(
+        output, streamId, getProducerEpoch(), transmittedWrites.getLastSequence() + 1);
     int cursorIndex = -1;
     for (int index = writes.readerIndex(); index < writes.writerIndex(); ) {
       int end = index + writes.getInt(index + WriteFormat.LENGTH);
       addRecords(writes, index + WriteFormat.HEADER_BYTES, end);
-      if ((getFlags(writes, index) & WriteFormat.CURSOR_FLAG) != 0) {
+      if ((WriteFormat.getFlags(writes, index) & WriteFormat.CURSOR_FLAG) != 0) {
         cursorIndex = index + WriteFormat.CURSOR;
       }
-      markTransmitted(writes, index);
+      transmittedWrites.addWrite(writes, index);
       index = end;
     }
     if (cursorIndex < 0) {
@@ -184,30 +187,17 @@ final class WritePipeline {
    * @throws MalformedDataException if the acknowledgement is for neither
    */
   boolean commitBatch(long baseSequence, int recordCount, long baseOffset) {
-    if (baseSequence + recordCount - 1 <= ackedSequence) {
+    if (!transmittedWrites.isNewAck(baseSequence, recordCount)) {
       return false;
     }
-    if (baseSequence != ackedSequence + 1
-        || transmittedBatches.isEmpty()
-        || !batchReader.reset(transmittedBatches.getFirstChunk()).nextBatch()
+    if (!batchReader.reset(transmittedBatches.getFirstChunk()).nextBatch()
         || batchReader.getRecordCount() != recordCount) {
-      throw new MalformedDataException(
-          "ack with baseSequence=%d and recordCount=%d is not for the batch after ackedSequence=%d: %s"
-              .formatted(baseSequence, recordCount, ackedSequence, reporter));
+      throw transmittedWrites.createAckError(baseSequence, recordCount);
     }
     unacknowledgedBytes -= batchReader.getLength();
     window.handleAck(batchReader.getLength());
     transmittedBatches.removeBytes(batchReader.getLength());
-    int writeBytes = 0;
-    while (ackedSequence < baseSequence + recordCount - 1) {
-      ByteBuf headers = transmittedHeaders.getFirstChunk();
-      int index = headers.readerIndex();
-      long offset = baseOffset + ackedSequence + 1 - baseSequence;
-      ackedSequence += getRecordCount(headers, index);
-      writeBytes += headers.getInt(index + WriteFormat.LENGTH);
-      reporter.reportCommitted(getCorrelationId(headers, index), getFlags(headers, index), offset);
-      transmittedHeaders.removeBytes(WriteFormat.HEADER_BYTES);
-    }
+    int writeBytes = transmittedWrites.commitWrites(recordCount, baseOffset);
     ackedWriteBytes += unknownReported ? 0 : writeBytes;
     transmittedWriteBytes -= writeBytes;
     gate.setTransmittedBytes(transmittedWriteBytes);
@@ -218,45 +208,54 @@ final class WritePipeline {
   void expireWrites(RejectReason reason) {
     if (!unknownReported) {
       unknownReported = true;
-      long sequence = ackedSequence + 1;
-      for (ByteBuf headers : transmittedHeaders.getChunks()) {
-        for (int index = headers.readerIndex();
-            index < headers.writerIndex();
-            index += WriteFormat.HEADER_BYTES) {
-          reporter.reportUnknown(
-              getCorrelationId(headers, index), getFlags(headers, index), producerEpoch, sequence);
-          sequence += getRecordCount(headers, index);
-        }
-      }
+      transmittedWrites.reportUnknown();
     }
     rejectQueuedWrites(reason);
   }
 
+  /** Checks a session's report of the epoch's end, which follows all its acknowledgements. */
+  void checkEnd(long lastSequence) {
+    transmittedWrites.checkEnd(lastSequence);
+  }
+
   /** Rejects the unacknowledged writes. Their epoch must have ended. */
   void rejectTransmittedWrites(RejectReason reason) {
-    while (!transmittedHeaders.isEmpty()) {
-      rejectFirstWrite(transmittedHeaders, WriteFormat.HEADER_BYTES, reason);
-    }
+    takeTransmittedWrites(getAckedSequence()).rejectWritesAbove(getAckedSequence(), reason);
+  }
+
+  /**
+   * Removes the unacknowledged writes, which the caller then owns. Their epoch must have ended.
+   *
+   * @param lastSequence the last sequence that the producer has committed
+   */
+  TransmittedWrites takeTransmittedWrites(long lastSequence) {
+    TransmittedWrites writes = transmittedWrites;
+    transmittedWrites =
+        new TransmittedWrites(allocator, reporter, getProducerEpoch(), lastSequence);
     transmittedBatches.clear();
     unacknowledgedBytes = 0;
     transmittedWriteBytes = 0;
     gate.setTransmittedBytes(0);
     window.rewind();
+    return writes;
   }
 
   void rejectQueuedWrites(RejectReason reason) {
     while (!queuedWrites.isEmpty()) {
       ByteBuf writes = queuedWrites.getFirstChunk();
-      int length = writes.getInt(writes.readerIndex() + WriteFormat.LENGTH);
+      int index = writes.readerIndex();
+      int length = writes.getInt(index + WriteFormat.LENGTH);
       gate.releaseBytes(length);
-      rejectFirstWrite(queuedWrites, length, reason);
+      reporter.reportRejected(
+          WriteFormat.getCorrelationId(writes, index), WriteFormat.getFlags(writes, index), reason);
+      queuedWrites.removeBytes(length);
     }
   }
 
   /** Releases all memory, and forgets any write that is left. */
   void clear() {
     queuedWrites.clear();
-    transmittedHeaders.clear();
+    transmittedWrites.clear();
     transmittedBatches.clear();
   }
 
@@ -266,36 +265,5 @@ final class WritePipeline {
       batchWriter.addRecord(writes, index + BatchFormat.RECORD_HEADER_BYTES, length);
       index += BatchFormat.RECORD_HEADER_BYTES + length;
     }
-  }
-
-  private void markTransmitted(ByteBuf writes, int index) {
-    transmittedHeaders
-        .reserve(WriteFormat.HEADER_BYTES)
-        .writeBytes(writes.internalNioBuffer(index, WriteFormat.HEADER_BYTES));
-    reporter.reportTransmit(
-        getCorrelationId(writes, index),
-        getFlags(writes, index),
-        producerEpoch,
-        transmittedSequence + 1);
-    transmittedSequence += getRecordCount(writes, index);
-  }
-
-  private void rejectFirstWrite(ChunkQueue queue, int length, RejectReason reason) {
-    ByteBuf chunk = queue.getFirstChunk();
-    int index = chunk.readerIndex();
-    reporter.reportRejected(getCorrelationId(chunk, index), getFlags(chunk, index), reason);
-    queue.removeBytes(length);
-  }
-
-  private static long getCorrelationId(ByteBuf chunk, int index) {
-    return chunk.getLong(index + WriteFormat.CORRELATION_ID);
-  }
-
-  private static int getFlags(ByteBuf chunk, int index) {
-    return chunk.getUnsignedShort(index + WriteFormat.FLAGS);
-  }
-
-  private static int getRecordCount(ByteBuf chunk, int index) {
-    return chunk.getUnsignedShort(index + WriteFormat.RECORD_COUNT);
   }
 }

@@ -10,7 +10,6 @@ import io.orderbus.simulation.cluster.RecordingReader;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
-import io.orderbus.simulation.history.Write;
 import io.orderbus.storage.StorageConfig;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
@@ -174,30 +173,17 @@ final class RandomRun {
                 || isInFaultyObjectStore(stream, offset));
   }
 
-  /** Requires that each producer resumes within 5 s, unless it {@link #needsObjectStore}. */
+  /** Requires that each producer resumes within 5 s, unless storage has filled up. */
   private void waitForRecovery(String description) {
     long startNanos = cluster.getTimeNanos();
     cluster.runUntil(() -> findStalledProducers(startNanos, _ -> true).isEmpty(), RESUME_TIMEOUT);
-    waitForAcks(description, startNanos, RESUME_TIMEOUT, producer -> !needsObjectStore(producer));
-    waitForAcks(description, startNanos, OFFLOAD_TIMEOUT, _ -> true);
-  }
-
-  /**
-   * Returns whether a limit in docs/guarantees.md may apply: storage has filled up, or the offset
-   * of an unacknowledged write is only in the object store. That includes an offset that no client
-   * knows.
-   */
-  private boolean needsObjectStore(RecordingProducer producer) {
-    return reachedSpillLimit
-        || producer.getWrites().stream()
-            .filter(write -> write.wasReportedUnknown() && !write.isRejected())
-            .filter(write -> write.getAckNanos() == Write.NONE)
-            .anyMatch(write -> isInFaultyObjectStore(producer.getStream(), write.getOffset()));
+    waitForAcks(
+        description, startNanos, reachedSpillLimit ? OFFLOAD_TIMEOUT : RESUME_TIMEOUT, _ -> true);
   }
 
   private boolean isInFaultyObjectStore(StreamHistory stream, long offset) {
     return cluster.getObjectStore().getFaultCount() > 0
-        && Math.max(offset, 0) < cluster.getMetadata(stream).offloadedOffset();
+        && offset < cluster.getMetadata(stream).offloadedOffset();
   }
 
   /** Requires of each {@code expected} producer an acknowledged write since {@code startNanos}. */

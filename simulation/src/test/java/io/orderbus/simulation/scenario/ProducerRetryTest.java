@@ -13,6 +13,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.client.AppendResult;
+import io.orderbus.client.RejectReason;
 import io.orderbus.client.WriteId;
 import io.orderbus.client.internal.DefaultClient;
 import io.orderbus.node.disk.SimulatedDisk;
@@ -221,26 +222,46 @@ final class ProducerRetryTest {
     cluster.verifyHistories();
   }
 
-  /** Pins a limit in docs/guarantees.md: only the log has the offset of a lost acknowledgement. */
-  @Test
-  void stallsOnlyProducerWhoseLostAckIsOffloadedUntilObjectStoreReturns() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void commitsDuringObjectStoreOutageAlthoughLostAcksAreOffloaded(boolean killsOwner) {
     venue.runFor(ofMillis(20));
     Cancellable cut = venue.network.cutOneWay(hasRole(BROKER), client::equals);
-    Write write = producer.append(1, RECORD_BYTES);
+    List<Write> committedWrites =
+        List.of(producer.append(1, RECORD_BYTES), producer.append(3, RECORD_BYTES));
+    venue.runFor(ofMillis(20));
+    Cancellable reverseCut = venue.network.cutOneWay(client::equals, hasRole(BROKER));
+    Write lostWrite = producer.append(1, RECORD_BYTES);
     // The tail cache holds 1 MiB.
     venue.commitBulkData(2);
     venue.waitForOffload();
     venue.setObjectStoreDown(true);
+    long faultNanos = venue.getTimeNanos();
+    venue.network.resetConnections(client::equals, hasRole(BROKER));
     cut.cancel();
+    reverseCut.cancel();
     producer.startLoad(ofMillis(100), 1, RECORD_BYTES);
 
+    venue.verifyWritesResume(List.of(producer), faultNanos);
+    assertThat(lostWrite.wasReportedUnknown()).isTrue();
+    assertThat(lostWrite.getRejectReason()).isEqualTo(RejectReason.EPOCH_ENDED);
+    long resumeNanos = venue.getTimeNanos();
     venue.verifyLatencyIsOnTarget(ofSeconds(30));
-    assertThat(write.isCommitted()).isTrue();
-    assertThat(producer.hasAckSince(write.getAppendNanos())).isFalse();
+    venue.verifyAckLatency(List.of(producer), resumeNanos, ofMillis(50));
+    if (killsOwner) {
+      venue.getOwner().kill();
+      venue.verifyWritesResume(List.of(producer), venue.getTimeNanos());
+    }
+    assertThat(committedWrites)
+        .allMatch(write -> write.isCommitted() && write.wasReportedUnknown())
+        .allMatch(write -> write.getAckNanos() == Write.NONE);
 
+    // The history checks each offset against the one at which the readers saw the write.
     venue.setObjectStoreDown(false);
-    cluster.waitUntil("the lost ack", ofSeconds(20), () -> write.getAckNanos() != Write.NONE);
-    venue.verifyWritesResume(List.of(producer), venue.getTimeNanos());
+    cluster.waitUntil(
+        "the lost acks",
+        ofSeconds(20),
+        () -> committedWrites.stream().allMatch(write -> write.getAckNanos() != Write.NONE));
     cluster.verifyHistories();
   }
 
