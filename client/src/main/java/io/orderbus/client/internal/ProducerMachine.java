@@ -69,7 +69,6 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private final ResultReporter reporter;
   private final WritePipeline pipeline;
   private final ProducerSender sender;
-  private final long resumeMarginNanos;
   private final ProducerHandle handle;
   private final List<EndedEpoch> endedEpochs = new ArrayList<>();
 
@@ -98,8 +97,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     this.reporter = new ResultReporter(route.getStreamName(), producerName, listener);
     this.pipeline =
         new WritePipeline(eventLoop.getAllocator(), route.getStreamId(), gate, reporter);
-    this.sender = new ProducerSender(eventLoop, route, producerName, pipeline, this::handleResume);
-    this.resumeMarginNanos = context.getConfig().writeTimeout().toNanos() / 4;
+    Runnable onResume = () -> rejectBacklogIfDue(writeTimeoutNanos / 4, RejectReason.UNAVAILABLE);
+    this.sender = new ProducerSender(eventLoop, route, producerName, pipeline, onResume);
     this.handle =
         new ProducerHandle(context, producerId, position, gate, reporter, this::beginClose);
     sessions.addProducer(producerId, this);
@@ -212,13 +211,13 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   }
 
   /**
-   * Rejects the backlog of an outage if it is nearly due. Once transmitted, its expiry would make
-   * every later write unknown too.
+   * Rejects the queued writes if the oldest is due within {@code marginNanos}. Once transmitted,
+   * its expiry would make every later write unknown too.
    */
-  private void handleResume() {
+  private void rejectBacklogIfDue(long marginNanos, RejectReason reason) {
     if (!pipeline.hasUnansweredTransmission()
-        && pipeline.isDue(eventLoop.getTimeNanos() + resumeMarginNanos)) {
-      expireWrites(RejectReason.UNAVAILABLE);
+        && pipeline.isDue(eventLoop.getTimeNanos() + marginNanos)) {
+      expireWrites(reason);
     }
   }
 
@@ -306,13 +305,11 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
           "reopened at lastSequence=%d, but ackedSequence=%d: %s"
               .formatted(info.lastSequence(), pipeline.getAckedSequence(), reporter));
     }
-    // On a slow stream, the writes that waited for this epoch would miss their deadlines after
-    // their transmission, and end it, again and again.
-    long nowNanos = eventLoop.getTimeNanos();
-    long latencyNanos = Math.min(nowNanos - startNanos, admission.getLatencyNanos());
-    if (latencyNanos > 0 && pipeline.isDue(nowNanos + 2 * latencyNanos)) {
-      gate.invalidateWrites();
-      pipeline.rejectQueuedWrites(RejectReason.OVERLOADED);
+    // On a slow stream, the writes that waited for each new epoch would otherwise end it again.
+    long latencyNanos =
+        Math.min(eventLoop.getTimeNanos() - startNanos, admission.getLatencyNanos());
+    if (latencyNanos > 0) {
+      rejectBacklogIfDue(2 * latencyNanos, RejectReason.OVERLOADED);
     }
     beginEpoch(toPosition(info));
   }
