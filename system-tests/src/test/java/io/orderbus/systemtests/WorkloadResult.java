@@ -41,8 +41,7 @@ record WorkloadResult(Path directory, JsonNode report, TargetDiskUsage diskUsage
             MODULE_DIRECTORY.resolve("src/test/resources/workloads/" + name + ".yaml").toString(),
             "--report=" + reportFile,
             "--keep-directory=" + directory,
-            "--work-directory=" + workDirectory,
-            "--object-store-in-memory");
+            "--work-directory=" + workDirectory);
     Launcher.Result result;
     TargetDiskUsage diskUsage = new TargetDiskUsage(workDirectory);
     try (diskUsage) {

@@ -8,13 +8,6 @@ import java.nio.file.Path;
 
 /** Controls the process built from {@code delay_line.c}. Not thread-safe. */
 final class DelayLine {
-  /** The TUN device to which delayed packets must be routed. */
-  static final String DEVICE = "tun0";
-
-  // A thread forwards about 50,000 packets per second; see journal/rig-environment.md.
-  private static final int CORES_PER_THREAD = 5;
-  private static final int MAX_THREAD_COUNT = 12;
-
   /** Covers the wake-up of an idle virtual core. A small machine has no core to spare for it. */
   private static final long SPIN_NANOS = 100_000;
 
@@ -28,11 +21,10 @@ final class DelayLine {
     Path program =
         Commands.compileResource("delay_line.c", directory.resolve("delay_line"), "-pthread");
     int coreCount = Runtime.getRuntime().availableProcessors();
-    int threadCount = Math.clamp(coreCount / CORES_PER_THREAD, 1, MAX_THREAD_COUNT);
     long spinNanos = coreCount < MIN_CORES_TO_SPIN ? 0 : SPIN_NANOS;
     try {
       Process started =
-          new ProcessBuilder(program.toString(), DEVICE, "" + threadCount, "" + spinNanos)
+          new ProcessBuilder(program.toString(), "" + spinNanos)
               .redirectError(Redirect.INHERIT)
               .start();
       commands = new PrintWriter(started.outputWriter());
@@ -41,6 +33,19 @@ final class DelayLine {
     } catch (IOException e) {
       throw new EnvironmentException("cannot start " + program, e);
     }
+    flushCommands();
+  }
+
+  /** Returns the TUN device to which delayed packets for {@code destination} must be routed. */
+  static String getDevice(Host destination) {
+    return "tun" + destination.index();
+  }
+
+  /**
+   * Gives {@code destination} its own device and thread, so that no other host's load delays it.
+   */
+  void addDestination(Host destination) {
+    commands.println("device " + getDevice(destination));
     flushCommands();
   }
 

@@ -60,8 +60,6 @@ public final class VirtualNetwork {
         """
             .formatted(ROUTER_ADDRESS));
     delayLine = new DelayLine(directory);
-    runIpCommands(
-        "link set %s mtu %s txqueuelen %s up\n".formatted(DelayLine.DEVICE, MTU, TUN_QUEUE_LENGTH));
   }
 
   /** Adds a connected host with direct links to all others. */
@@ -73,6 +71,10 @@ public final class VirtualNetwork {
     Host host = new Host(name, hosts.size() + 1, directory.resolve(name + ".netns"));
     Commands.runCommand("touch", host.namespaceFile().toString());
     runIpCommands("rule add iif " + getVethDevice(host) + " table " + host.index() + "\n");
+    delayLine.addDestination(host);
+    runIpCommands(
+        "link set %s mtu %s txqueuelen %s up\n"
+            .formatted(DelayLine.getDevice(host), MTU, TUN_QUEUE_LENGTH));
     connectHost(host);
     hosts.add(host);
     return host;
@@ -154,7 +156,7 @@ public final class VirtualNetwork {
       return "route replace blackhole " + route + "\n";
     }
     delayLine.setLink(source, destination, condition);
-    return "route replace " + route + " dev " + DelayLine.DEVICE + "\n";
+    return "route replace " + route + " dev " + DelayLine.getDevice(destination) + "\n";
   }
 
   private static String getVethDevice(Host host) {

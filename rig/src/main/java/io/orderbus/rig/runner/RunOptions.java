@@ -44,11 +44,6 @@ final class RunOptions {
   Path workDirectory = Path.of(System.getProperty("orderbus.home", "."), "target", "runs");
 
   @Option(
-      names = "--object-store-in-memory",
-      description = "Keeps objects on a tmpfs, so that uploads do not share the WALs' disk.")
-  boolean objectStoreInMemory;
-
-  @Option(
       names = "--emulated-sync-micros",
       paramLabel = "N",
       description =

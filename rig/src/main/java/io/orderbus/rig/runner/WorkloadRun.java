@@ -43,6 +43,9 @@ final class WorkloadRun {
   /** Startup may also take this long for each byte of WAL that a zone preallocates. */
   private static final long WAL_FORMAT_NANOS_PER_BYTE = 50;
 
+  /** The tmpfs holds each record's object bytes, and its rows in the clients' histories. */
+  private static final double MEMORY_BYTES_PER_PAYLOAD_BYTE = 1.6;
+
   private static final List<String> OBJECT_STORE_JVM_OPTIONS =
       List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-Xmx1g");
   private static final List<String> WORKER_JVM_OPTIONS =
@@ -50,6 +53,8 @@ final class WorkloadRun {
           "-XX:+UseZGC",
           "-Xms512m",
           "-Xmx4g",
+          "-XX:+AlwaysPreTouch",
+          "-XX:CICompilerCount=2",
           "-XX:MaxDirectMemorySize=16g",
           "-XX:+ExitOnOutOfMemoryError",
           "-Dio.netty.leakDetection.level=disabled");
@@ -115,7 +120,7 @@ final class WorkloadRun {
   }
 
   private Deployment buildTopology(LoadSession load) throws IOException {
-    Path storeParent = options.objectStoreInMemory ? memoryDirectory : runDirectory;
+    Path storeParent = chooseObjectStoreDirectory();
     Machine store =
         testbed.addMachine(
             Testbed.OBJECT_STORE_NAME, null, storeParent, DiskRequirements.NONE, _ -> false);
@@ -153,6 +158,16 @@ final class WorkloadRun {
         URI.create("http://" + store.getHost().getAddress() + ":" + OBJECT_STORE_PORT),
         ObjectStoreServer.BUCKET_NAME,
         workload.getWalCapacityBytes(options.rateFactor));
+  }
+
+  /** A real object store has its own disks, so this one shares the servers' only if it must. */
+  private Path chooseObjectStoreDirectory() throws IOException {
+    if (workload.getPayloadBytes(options.rateFactor) * MEMORY_BYTES_PER_PAYLOAD_BYTE
+        < Files.getFileStore(memoryDirectory).getUsableSpace()) {
+      return memoryDirectory;
+    }
+    log.printProgress("the objects do not fit in memory, so uploads share the servers' disk");
+    return runDirectory;
   }
 
   private ClusterState startCluster(

@@ -18,7 +18,16 @@ public record Workload(
 
   /** Returns {@code wal_capacity} as payload bytes of one copy, with every rate scaled. */
   public long getWalCapacityBytes(double rateFactor) {
+    return getPayloadBytes(rateFactor, topology.walCapacityNanos());
+  }
+
+  /** Returns the payload bytes of the whole run, without ramps. */
+  public long getPayloadBytes(double rateFactor) {
+    return getPayloadBytes(rateFactor, warmupNanos + durationNanos);
+  }
+
+  private long getPayloadBytes(double rateFactor, long periodNanos) {
     double bytesPerSecond = streamGroups.stream().mapToDouble(StreamGroup::getBytesPerSecond).sum();
-    return Math.round(bytesPerSecond * rateFactor * topology.walCapacityNanos() / 1e9);
+    return Math.round(bytesPerSecond * rateFactor * periodNanos / 1e9);
   }
 }

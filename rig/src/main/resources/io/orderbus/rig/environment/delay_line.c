@@ -1,14 +1,14 @@
 // Delays and drops IPv4 packets in user space, for kernels without netem.
 //
-// Usage: delay_line DEVICE THREAD_COUNT SPIN_NANOS
+// Usage: delay_line SPIN_NANOS
 //
-// It creates the TUN device DEVICE with one queue per thread; the kernel keeps a connection on one
-// queue. A thread reads a packet, holds it until its deadline, and writes it back, after which the
-// kernel forwards it. A packet is never delivered early. A thread busy-polls for the last
-// SPIN_NANOS before a deadline, and otherwise sleeps.
+// Each TUN device has a thread, which reads a packet, holds it until its deadline, and writes it
+// back, after which the kernel forwards it. A packet is never delivered early. A thread busy-polls
+// for the last SPIN_NANOS before a deadline, and otherwise sleeps.
 //
 // Commands arrive on standard input, one per line. End of input ends the process. SOURCE and
 // DESTINATION are the last byte of an address.
+//   device NAME                               creates a TUN device and its thread
 //   link SOURCE DESTINATION DELAY_NANOS LOSS  sets one direction; LOSS is a probability
 //   sync                                      prints the number of packets dropped by full queues
 #define _GNU_SOURCE
@@ -18,6 +18,7 @@
 #include <inttypes.h>
 #include <linux/if_tun.h>
 #include <linux/virtio_net.h>
+#include <malloc.h>
 #include <net/if.h>
 #include <poll.h>
 #include <pthread.h>
@@ -160,7 +161,7 @@ static void start_queue(const char *device, int index) {
   queue->tun_fd = open("/dev/net/tun", O_RDWR | O_NONBLOCK);
   if (queue->tun_fd < 0) err(1, "cannot open /dev/net/tun");
   // The virtio header lets a packet pass without a computed checksum, as on loopback.
-  struct ifreq request = {.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR | IFF_MULTI_QUEUE};
+  struct ifreq request = {.ifr_flags = IFF_TUN | IFF_NO_PI | IFF_VNET_HDR};
   snprintf(request.ifr_name, sizeof request.ifr_name, "%s", device);
   if (ioctl(queue->tun_fd, TUNSETIFF, &request) < 0 ||
       ioctl(queue->tun_fd, TUNSETOFFLOAD, TUN_F_CSUM) < 0) {
@@ -172,18 +173,22 @@ static void start_queue(const char *device, int index) {
 }
 
 int main(int argument_count, char **arguments) {
-  if (argument_count != 4) errx(1, "usage: delay_line DEVICE THREAD_COUNT SPIN_NANOS");
-  spin_nanos = atoll(arguments[3]);
-  for (int index = 0; index < atoi(arguments[2]); index++) start_queue(arguments[1], index);
+  if (argument_count != 2) errx(1, "usage: delay_line SPIN_NANOS");
+  mallopt(M_TRIM_THRESHOLD, MAX_QUEUED_BYTES);  // Returned memory would cost page faults.
+  spin_nanos = atoll(arguments[1]);
+  int device_count = 0;
   char line[128];
   while (fgets(line, sizeof line, stdin)) {
     unsigned char source, destination;
     int64_t delay_nanos;
     double loss;
+    char device[IFNAMSIZ];
     if (sscanf(line, "link %hhu %hhu %" SCNd64 " %lf", &source, &destination, &delay_nanos,
                &loss) == 4) {
       links[source][destination].delay_nanos = delay_nanos;
       links[source][destination].loss = loss;
+    } else if (sscanf(line, "device %15s", device) == 1) {
+      start_queue(device, device_count++);
     } else if (strcmp(line, "sync\n") == 0) {
       printf("%" PRIu64 "\n", overflow_count);
       fflush(stdout);
