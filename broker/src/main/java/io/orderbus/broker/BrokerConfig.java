@@ -20,4 +20,12 @@ public record BrokerConfig(NodeConfig node, long cacheBytes, BrokerTuning tuning
       throw new IllegalArgumentException("cache_size=%d is not positive".formatted(cacheBytes));
     }
   }
+
+  /**
+   * Returns the memory of a loaded broker's buffers: the cache, in sizes that the allocator rounds
+   * up, plus the uncommitted entries and the uploads in progress.
+   */
+  public long getExpectedBufferBytes() {
+    return cacheBytes + cacheBytes / 4 + 2 * tuning.uncommittedBytes();
+  }
 }

@@ -32,15 +32,15 @@ public final class NodeLauncher {
             .directory(node.directory().toFile())
             .redirectError(ProcessBuilder.Redirect.appendTo(node.getLogFile().toFile()));
     shell.environment().put("ORDERBUS_SKIP_BUILD", "1");
-    if (Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_C2) {
-      // The optimizing compilers of ten JVMs would starve their event loops.
-      shell
-          .environment()
-          .merge(
-              "ORDERBUS_JAVA_OPTS",
-              "-XX:TieredStopAtLevel=1",
-              (userFlags, flag) -> flag + " " + userFlags);
-    }
+    // Ten JVMs share this machine's memory, and their optimizing compilers could starve their
+    // loops.
+    boolean hasFewCores = Runtime.getRuntime().availableProcessors() < MIN_CORES_FOR_C2;
+    shell
+        .environment()
+        .merge(
+            "ORDERBUS_JAVA_OPTS",
+            hasFewCores ? "-Xms64m -XX:TieredStopAtLevel=1" : "-Xms64m",
+            (userFlags, flags) -> flags + " " + userFlags);
     String pid;
     try (var output = shell.start().getInputStream()) {
       pid = new String(output.readAllBytes(), StandardCharsets.US_ASCII).strip();

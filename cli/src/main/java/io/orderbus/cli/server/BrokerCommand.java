@@ -4,6 +4,8 @@ import io.orderbus.broker.BrokerNode;
 import io.orderbus.broker.archive.S3ObjectStore;
 import io.orderbus.cli.config.ConfigFiles;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.netty.MemoryReserve;
+import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -17,8 +19,11 @@ public final class BrokerCommand extends ServerCommand {
     return runNode(
         Role.BROKER,
         config.broker().node(),
-        (loop, network) ->
-            BrokerNode.start(
-                config.broker(), loop, network, new S3ObjectStore(config.objectStore(), loop)));
+        (loop, network) -> {
+          var objectStore =
+              CompletableFuture.supplyAsync(() -> new S3ObjectStore(config.objectStore(), loop));
+          MemoryReserve.reserveBytes(loop.getAllocator(), config.broker().getExpectedBufferBytes());
+          return BrokerNode.start(config.broker(), loop, network, objectStore.join());
+        });
   }
 }

@@ -28,6 +28,9 @@ abstract class ServerCommand implements Callable<Void> {
   /** Long enough for another controller to restart, which a controller's drain waits for. */
   private static final Duration CONTROLLER_DRAIN_TIMEOUT = Duration.ofSeconds(20);
 
+  /** About one group commit, which is the longest gap in the input of a loaded target. */
+  private static final Duration MAX_POLL_TIME = Duration.ofNanos(400_000);
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -47,7 +50,11 @@ abstract class ServerCommand implements Callable<Void> {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
     // Many message types are first used in a failover, which must not wait for their codecs.
     Thread.ofPlatform().name("codec-derivation").daemon().start(Message.CODEC::deriveVariants);
-    NettyRuntime runtime = NettyRuntime.start(config.nodeId(), ServerCommand::haltOnFailure);
+    NettyRuntime runtime =
+        NettyRuntime.start(
+            config.nodeId(),
+            role == Role.CONTROLLER ? Duration.ZERO : MAX_POLL_TIME,
+            ServerCommand::haltOnFailure);
     EventLoop loop = runtime.getEventLoop();
     Network network =
         runtime.createNetwork(

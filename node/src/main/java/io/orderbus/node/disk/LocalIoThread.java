@@ -1,9 +1,12 @@
 package io.orderbus.node.disk;
 
+import io.orderbus.transport.BusyPoll;
 import io.orderbus.transport.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.ExecutorService;
-import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A platform thread. It is never interrupted, because that would close the file that it uses. */
@@ -15,7 +18,13 @@ final class LocalIoThread implements IoThread {
   LocalIoThread(String name, EventLoop eventLoop) {
     this.eventLoop = eventLoop;
     this.executor =
-        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(name).daemon().factory());
+        new ThreadPoolExecutor(
+            1,
+            1,
+            0,
+            TimeUnit.SECONDS,
+            new PollingQueue(),
+            Thread.ofPlatform().name(name).daemon().factory());
   }
 
   @Override
@@ -57,5 +66,24 @@ final class LocalIoThread implements IoThread {
             callback.run();
           }
         });
+  }
+
+  /** Saves the wake-up between the tasks of a busy thread, such as the WAL's group commits. */
+  @SuppressWarnings("serial")
+  private static final class PollingQueue extends LinkedBlockingQueue<Runnable> {
+    private static final long MAX_POLL_NANOS = 200_000;
+
+    private final BusyPoll busyPoll = new BusyPoll(MAX_POLL_NANOS);
+
+    @Override
+    public Runnable take() throws InterruptedException {
+      busyPoll.startIdlePeriod();
+      while (isEmpty() && busyPoll.shouldPoll()) {
+        Thread.onSpinWait();
+      }
+      Runnable task = super.take();
+      busyPoll.endIdlePeriod();
+      return task;
+    }
   }
 }

@@ -10,10 +10,11 @@ import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Identity;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one connection's frames back to back into direct buffers, until they are written to the
- * socket. Holds no buffer while it is empty.
+ * socket. It reuses the last buffer that it wrote, which is probably still in the CPU cache.
  */
 final class FrameWriter {
   private static final int MIN_BUFFER_BYTES = 1 << 10;
@@ -26,7 +27,7 @@ final class FrameWriter {
   private final ByteBufAllocator allocator;
   private final Deque<ByteBuf> buffers = new ArrayDeque<>(2);
   private int queuedBytes;
-  private int nextBufferBytes = MIN_BUFFER_BYTES;
+  private @Nullable ByteBuf spareBuffer;
 
   FrameWriter(ByteBufAllocator allocator) {
     this.allocator = allocator;
@@ -76,16 +77,24 @@ final class FrameWriter {
 
   /** Passes all queued frames, at least one, to {@code channel} for one gathering write. */
   ChannelFuture writeTo(Channel channel) {
-    // The next iteration probably sends about as much. A surplus costs nothing: it is not touched.
-    nextBufferBytes = Math.max(MIN_BUFFER_BYTES, 2 * Math.min(queuedBytes, FULL_BUFFER_BYTES));
     queuedBytes = 0;
     while (buffers.size() > 1) {
       channel.write(buffers.removeFirst());
     }
-    return channel.writeAndFlush(buffers.removeFirst());
+    releaseSpareBuffer();
+    spareBuffer = buffers.removeFirst().retain();
+    return channel.writeAndFlush(spareBuffer);
+  }
+
+  void releaseSpareBuffer() {
+    if (spareBuffer != null) {
+      spareBuffer.release();
+      spareBuffer = null;
+    }
   }
 
   void release() {
+    releaseSpareBuffer();
     while (!buffers.isEmpty()) {
       buffers.removeFirst().release();
     }
@@ -95,7 +104,13 @@ final class FrameWriter {
   private ByteBuf getOutput() {
     ByteBuf output = buffers.peekLast();
     if (output == null || output.writerIndex() >= FULL_BUFFER_BYTES) {
-      output = allocator.directBuffer(output == null ? nextBufferBytes : 2 * FULL_BUFFER_BYTES);
+      // The channel releases its reference once the socket has taken all bytes.
+      if (spareBuffer != null && spareBuffer.refCnt() == 1) {
+        output = spareBuffer.clear();
+        spareBuffer = null;
+      } else {
+        output = allocator.directBuffer(output == null ? MIN_BUFFER_BYTES : 2 * FULL_BUFFER_BYTES);
+      }
       buffers.addLast(output);
     }
     return output;

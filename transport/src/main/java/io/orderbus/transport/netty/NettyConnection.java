@@ -168,6 +168,7 @@ final class NettyConnection implements Connection {
   private void handleInput(ByteBuf input) {
     if (isReading()) {
       ticksSinceRead = 0;
+      eventLoop.markWorking();
       try {
         reader.read(input);
       } catch (MalformedDataException e) {
@@ -201,6 +202,7 @@ final class NettyConnection implements Connection {
   }
 
   private void handleTick() {
+    writer.releaseSpareBuffer();
     // The first tick comes at any time after the read, so it does not count.
     if (ticksSinceRead++ * TICK_NANOS >= idleTimeoutNanos) {
       reset(

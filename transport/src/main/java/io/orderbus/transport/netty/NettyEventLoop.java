@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import io.orderbus.transport.BusyPoll;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.security.SecureRandom;
@@ -37,14 +38,18 @@ final class NettyEventLoop implements EventLoop {
   private final ByteBufAllocator allocator;
   private final SharedReadBuffer readBuffer;
   private final Consumer<Throwable> fatalErrorHandler;
+  private final BusyPoll busyPoll;
   private final IoLoop ioLoop;
+  private boolean working;
   private volatile boolean stopped;
 
   NettyEventLoop(
       String threadName,
       SocketDriver driver,
       ByteBufAllocator allocator,
+      long maxPollNanos,
       Consumer<Throwable> fatalErrorHandler) {
+    this.busyPoll = new BusyPoll(maxPollNanos);
     this.allocator = allocator;
     this.readBuffer = new SharedReadBuffer(allocator);
     this.fatalErrorHandler = fatalErrorHandler;
@@ -147,6 +152,14 @@ final class NettyEventLoop implements EventLoop {
     return ioLoop.register(channel);
   }
 
+  /** Notes that this iteration has input or tasks. */
+  void markWorking() {
+    if (!working) {
+      working = true;
+      busyPoll.endIdlePeriod();
+    }
+  }
+
   SharedReadBuffer getReadBuffer() {
     return readBuffer;
   }
@@ -173,6 +186,7 @@ final class NettyEventLoop implements EventLoop {
 
   private void finishIteration() {
     if (!tasks.isEmpty()) {
+      markWorking();
       tasks.add(END_OF_TASKS);
       for (Runnable task = tasks.remove(); !END_OF_TASKS.equals(task); task = tasks.remove()) {
         runTask(task);
@@ -180,6 +194,10 @@ final class NettyEventLoop implements EventLoop {
     }
     runAll(deferredTasks);
     runAll(flushTasks);
+    if (working) {
+      working = false;
+      busyPoll.startIdlePeriod();
+    }
   }
 
   private void runAll(Queue<Runnable> queue) {
@@ -203,7 +221,7 @@ final class NettyEventLoop implements EventLoop {
 
     @Override
     protected boolean hasTasks() {
-      return super.hasTasks() || !tasks.isEmpty();
+      return super.hasTasks() || !tasks.isEmpty() || busyPoll.shouldPoll();
     }
 
     @Override

@@ -2,9 +2,11 @@ package io.orderbus.transport.netty;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.orderbus.transport.BusyPoll;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -23,8 +25,10 @@ public final class NettyRuntime implements AutoCloseable {
       String threadName,
       SocketDriver driver,
       ByteBufAllocator allocator,
+      long maxPollNanos,
       Consumer<Throwable> fatalErrorHandler) {
-    this.eventLoop = new NettyEventLoop(threadName, driver, allocator, fatalErrorHandler);
+    this.eventLoop =
+        new NettyEventLoop(threadName, driver, allocator, maxPollNanos, fatalErrorHandler);
     this.driver = driver;
     this.resolver = new HostResolver(threadName + "-resolver", eventLoop);
   }
@@ -36,8 +40,20 @@ public final class NettyRuntime implements AutoCloseable {
    *     loop's thread. No callback runs and no byte is written after it, and the sockets close.
    */
   public static NettyRuntime start(String threadName, Consumer<Throwable> fatalErrorHandler) {
+    return start(threadName, Duration.ZERO, fatalErrorHandler);
+  }
+
+  /**
+   * Starts a thread that, under load, polls for up to {@code maxPollTime}; see {@link BusyPoll}.
+   */
+  public static NettyRuntime start(
+      String threadName, Duration maxPollTime, Consumer<Throwable> fatalErrorHandler) {
     return new NettyRuntime(
-        threadName, SocketDriver.getDefault(), PooledByteBufAllocator.DEFAULT, fatalErrorHandler);
+        threadName,
+        SocketDriver.getDefault(),
+        PooledByteBufAllocator.DEFAULT,
+        maxPollTime.toNanos(),
+        fatalErrorHandler);
   }
 
   public EventLoop getEventLoop() {

@@ -30,7 +30,7 @@ final class TestRuntime implements AutoCloseable {
   private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
 
   TestRuntime(SocketDriver driver) {
-    runtime = new NettyRuntime("test-loop", driver, allocator, fatalErrors::add);
+    runtime = new NettyRuntime("test-loop", driver, allocator, 100_000, fatalErrors::add);
     eventLoop = runtime.getEventLoop();
   }
 

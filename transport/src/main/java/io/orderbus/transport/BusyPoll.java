@@ -1,0 +1,69 @@
+package io.orderbus.transport;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Decides whether a thread that has run out of work polls for more before it sleeps. Waking a
+ * sleeping thread delays both it and its waker. So a thread polls while its idle periods are short,
+ * unless threads compete for the cores. See journal/latency.md. Confined to one thread.
+ */
+public final class BusyPoll {
+  /** Linux only. Its second field is the time for which the thread has waited for a core. */
+  private static final Path SCHEDULER_STATISTICS = Path.of("/proc/thread-self/schedstat");
+
+  private static final long CONTENTION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final int MAX_WAIT_PERCENT = 5;
+  private static final int MIN_CORE_COUNT = 4;
+
+  private final long maxPollNanos;
+  private long idleStartNanos;
+  private long meanIdleNanos;
+  private long intervalStartNanos = System.nanoTime();
+  private long totalWaitNanos;
+  private boolean contended;
+
+  /** Polls for at most {@code maxPollNanos} at a time; 0 disables polling. */
+  public BusyPoll(long maxPollNanos) {
+    boolean isSupported =
+        Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT
+            && Files.exists(SCHEDULER_STATISTICS);
+    this.maxPollNanos = isSupported ? maxPollNanos : 0;
+    this.meanIdleNanos = maxPollNanos;
+  }
+
+  public void startIdlePeriod() {
+    idleStartNanos = System.nanoTime();
+    long intervalNanos = idleStartNanos - intervalStartNanos;
+    if (isLoaded() && intervalNanos >= CONTENTION_INTERVAL_NANOS) {
+      long waitNanos = readWaitNanos() - totalWaitNanos;
+      contended = waitNanos > intervalNanos / 100 * MAX_WAIT_PERCENT;
+      totalWaitNanos += waitNanos;
+      intervalStartNanos = idleStartNanos;
+    }
+  }
+
+  public void endIdlePeriod() {
+    long idleNanos = Math.min(System.nanoTime() - idleStartNanos, 2 * maxPollNanos);
+    meanIdleNanos += (idleNanos - meanIdleNanos) / 16;
+  }
+
+  public boolean shouldPoll() {
+    return isLoaded() && !contended && System.nanoTime() - idleStartNanos < maxPollNanos;
+  }
+
+  private boolean isLoaded() {
+    return meanIdleNanos < maxPollNanos / 2;
+  }
+
+  private long readWaitNanos() {
+    try {
+      return Long.parseLong(Files.readString(SCHEDULER_STATISTICS).split(" ", -1)[1]);
+    } catch (IOException e) {
+      // The process can be out of file descriptors, which must not stop the thread.
+      return totalWaitNanos;
+    }
+  }
+}
