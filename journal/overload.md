@@ -71,3 +71,20 @@ to a target, are detected later. A process that is starved for over 400 ms still
 
 `workloads/overload.yaml`, one run on shared cores, shortly before the final constants: 98,150 committed, 61,850 refused,
 no unknown, no change of owner.
+
+## A second fit
+
+Relaying entries through the targets changed the timing again, and broke two of these tests. One was a real defect: at
+the end of a catch-up, one slow group commit gave a low rate for one interval, and 68 writes met backpressure at a
+latency of 216 ms. Overload must now show in two intervals in a row, unless the backlog would take 60% of the write
+timeout to drain. A sweep of 20 combinations on three seeds (66 cases each):
+
+| Change | Failed cases |
+|---|---|
+| None | 7 |
+| Target 10% instead of 7% | 4 |
+| Two intervals, unless severe | 7 |
+| Both (chosen) | 3, all on one seed that the tests do not use |
+| Both, and the limit averaged over intervals | 4 |
+
+No test was changed. The controller remains sensitive to timing at ten times the capacity.

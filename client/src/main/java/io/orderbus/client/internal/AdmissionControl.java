@@ -50,6 +50,7 @@ final class AdmissionControl {
   private long lastLateAckNanos;
   private boolean hadReadyBroker = true;
   private boolean failingOver;
+  private boolean overloadSuspected;
 
   // The state at the last tick. During an update, that is the state before the acknowledgements.
   private long backlogBytes;
@@ -70,7 +71,7 @@ final class AdmissionControl {
   AdmissionControl(long writeTimeoutNanos, long nowNanos) {
     this.writeTimeoutNanos = writeTimeoutNanos;
     this.lateLatencyNanos = writeTimeoutNanos / 30;
-    this.targetLatencyNanos = writeTimeoutNanos * 7 / 100;
+    this.targetLatencyNanos = writeTimeoutNanos / 10;
     this.overloadLatencyNanos = writeTimeoutNanos / 4;
     this.minOverloadAgeNanos = writeTimeoutNanos * 14 / 100;
     this.maxIntervalNanos = writeTimeoutNanos * 4 / 10;
@@ -140,6 +141,7 @@ final class AdmissionControl {
     if (ageNanos < lateLatencyNanos) {
       latencyNanos = 0;
       failingOver = false;
+      overloadSuspected = false;
       // The first writes of a refilled backlog are prompt too, so a limit in use only grows.
       if (backlogBytes >= overloadLimitBytes / 4) {
         overloadLimitBytes = overloadLimitBytes * 9 / 8 + 1;
@@ -173,6 +175,11 @@ final class AdmissionControl {
           hasGrown
               && ageNanos >= minOverloadAgeNanos
               && backlogBytes > Math.max(rate * overloadLatencyNanos, MIN_OVERLOAD_BYTES);
+      // One slow group commit lowers the rate of an interval, so a mild overload must show in two.
+      boolean isSevere = !failingOver && backlogBytes > rate * writeTimeoutNanos * 6 / 10;
+      boolean wasSuspected = overloadSuspected;
+      overloadSuspected = isOverloaded;
+      isOverloaded &= wasSuspected || isSevere;
     } else {
       isOverloaded = backlogBytes > Math.min(overloadLimitBytes, limitBytes) / 2;
     }
