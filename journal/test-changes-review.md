@@ -95,3 +95,22 @@ diverged, so its pass says nothing about this change. Both cases of delay are no
 
 After that review, `AdmissionControlTest.refusesNothingWhileAcknowledgementsSlowDownBriefly` was added as the deterministic
 check of the defect that `ContentionIT` had exposed. It fails without the minimum age, and passes with it.
+
+## Third review
+
+By a reviewer who did not write the change, from the diff. The new test was run; the original was not run again.
+
+**`commitsDuringObjectStoreOutageAlthoughLostAcksAreOffloaded` replaces
+`stallsOnlyProducerWhoseLostAckIsOffloadedUntilObjectStoreReturns` (120225e): the original was wrong, and the replacement
+is stricter, but it had dropped two checks.** The original required a stall that P3 and P6 forbid. The replacement has the
+same outage of 30 s, the same eviction, the same 20 s for the lost acknowledgement, and the same history check. It adds
+that the producer resumes within 5 s and then stays under 50 ms, a write of three records, a write that must be rejected,
+and a failover. It still proves its precondition: the committed writes have no acknowledgement until the object store
+returns. Its added connection reset discards what the cuts held back, and makes no check easier.
+
+| Dropped check | Now |
+|---|---|
+| The other producers' latency counted from the start of the outage. The replacement began once the subject had resumed, which is when the new code has already run. | Under 50 ms from the start of the outage again. |
+| The producer commits after the object store returns, and so after its late outcomes. | Checked again. |
+
+Both restored checks pass, so the gap hid no defect.

@@ -2,6 +2,7 @@ package io.orderbus.broker;
 
 import io.orderbus.broker.archive.Archive;
 import io.orderbus.broker.archive.ObjectStore;
+import io.orderbus.broker.follower.Follower;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.owner.Owner;
@@ -16,6 +17,7 @@ import io.orderbus.node.ControllerClient;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.ClusterMetadata;
@@ -128,6 +130,13 @@ public final class BrokerNode implements Node {
       StreamRole role = streams.findRole(synced.streamId());
       if (role != null) {
         role.handleSynced(target, synced);
+      }
+    }
+
+    @Override
+    public void handleRelayedEntry(StoreEntry relayed) {
+      if (streams.findRole(relayed.streamId()) instanceof Follower follower) {
+        follower.handleRelayedEntry(relayed);
       }
     }
 

@@ -6,6 +6,7 @@ import io.orderbus.protocol.Address;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
@@ -233,7 +234,11 @@ final class ScriptedBroker implements ConnectionHandler {
     int subscriptionId = (int) key.id();
     if (subscription.reportedAvailable == isCutOff()) {
       subscription.reportedAvailable = !isCutOff();
-      key.connection().send(new ClientMessage.SubscriptionStatus(subscriptionId, !isCutOff()));
+      key.connection()
+          .send(
+              new ClientMessage.SubscriptionStatus(
+                  subscriptionId,
+                  isCutOff() ? SubscriptionState.UNAVAILABLE : SubscriptionState.AVAILABLE));
     }
     while (!isCutOff()
         && subscription.creditBytes > 0

@@ -17,6 +17,7 @@ import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.message.TargetMessage.WatchStream;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.storage.index.StoredSegment;
@@ -61,8 +62,8 @@ final class TargetService implements ConnectionHandler {
       }
       case Request(long requestId, PingTarget _) ->
           createResponder(connection, requestId, this::getTargetStatus).handleCompletion(true);
-      case WatchStream(int streamId, boolean enabled) ->
-          store.getIndex().getOrCreateStream(streamId).setWatching(connection, enabled);
+      case WatchStream(int streamId, WatchLevel level) ->
+          store.getIndex().getOrCreateStream(streamId).setWatchLevel(connection, level);
       case Request(long requestId, ProbeTarget _) ->
           store
               .getWriter()
@@ -120,11 +121,11 @@ final class TargetService implements ConnectionHandler {
       }
       segment = stream.getOrCreateSegment(request.segmentId(), store.getRunNumber());
     }
-    return appendEntry(connection, segment, request);
+    return appendEntry(connection, stream, segment, request);
   }
 
   private @Nullable RejectReason appendEntry(
-      Connection connection, StoredSegment segment, StoreEntry request) {
+      Connection connection, StoredStream stream, StoredSegment segment, StoreEntry request) {
     if (segment.getRunNumber() != store.getRunNumber()) {
       return RejectReason.WRONG_BOOT_ID;
     }
@@ -148,6 +149,7 @@ final class TargetService implements ConnectionHandler {
     RejectReason reason = store.getWriter().appendEntry(segment, request);
     if (reason == null) {
       segment.setAcceptedIndex(index);
+      stream.relayEntry(request);
     }
     return reason;
   }

@@ -115,7 +115,7 @@ public final class TargetBenchmark {
       Entry entry = createEntry(sentCount / STREAM_COUNT);
       target
           .getLink()
-          .send(new StoreEntry(streamId, SEGMENT_ID, target.getBootId(), 0, 0, 0, entry));
+          .send(new StoreEntry(streamId, SEGMENT_ID, target.getBootId(), 0, 0, 0, true, entry));
       entry.bytes().release();
     }
   }

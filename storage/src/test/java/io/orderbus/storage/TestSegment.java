@@ -54,7 +54,7 @@ public record TestSegment(int streamId, long segmentId, long firstIndex, int max
   public StoreEntry createMessage(long bootId, Entry entry) {
     long commitIndex = Math.max(0, entry.getIndex() - 1);
     return new StoreEntry(
-        streamId, segmentId, bootId, firstIndex, commitIndex, commitIndex / 10 * 10, entry);
+        streamId, segmentId, bootId, firstIndex, commitIndex, commitIndex / 10 * 10, true, entry);
   }
 
   public ReadEntries createRead(LogPosition position, long lastIndex, int maxBytes) {

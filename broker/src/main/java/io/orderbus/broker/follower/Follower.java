@@ -2,7 +2,6 @@ package io.orderbus.broker.follower;
 
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
-import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.Target;
@@ -16,14 +15,13 @@ import io.orderbus.protocol.message.ReplicationMessage.Commit;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
 import io.orderbus.protocol.message.ReplicationMessage.InstallCheckpoint;
 import io.orderbus.protocol.message.ReplicationMessage.OwnerStatus;
-import io.orderbus.protocol.message.ReplicationMessage.OwnerZoneSynced;
 import io.orderbus.protocol.message.ReplicationMessage.Replicate;
 import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.Synced;
-import io.orderbus.protocol.message.TargetMessage.WatchStream;
-import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
@@ -45,14 +43,13 @@ public final class Follower implements StreamRole {
   private final PeerPool peers;
   private final BooleanSupplier isNeeded;
   private final int epoch;
-  private final LocalQuorum localQuorum = new LocalQuorum();
-
-  /** Whether the owner is in another zone, so that a local copy is a second one. */
-  private final boolean isRemote;
+  private final EntrySource source;
 
   /** The link to the owner, while this broker follows it. */
   private @Nullable Peer owner;
 
+  private @Nullable EnsembleWatch watch;
+  private long knownCommitIndex;
   private Availability availability = Availability.UNAVAILABLE;
 
   /** Creates a follower that replicates only while {@code isNeeded}. */
@@ -62,17 +59,7 @@ public final class Follower implements StreamRole {
     this.peers = peers;
     this.isNeeded = isNeeded;
     this.epoch = stream.getMetadata().epoch();
-    BrokerContext broker = stream.broker();
-    this.isRemote =
-        broker
-            .metadata()
-            .findNode(stream.getMetadata().ownerId())
-            .map(NodeMetadata::info)
-            .filter(
-                node ->
-                    stream.getMetadata().isOwnedBy(node)
-                        && !node.zone().equals(broker.self().zone()))
-            .isPresent();
+    this.source = new EntrySource(stream, this::sendFollow);
   }
 
   @Override
@@ -111,23 +98,44 @@ public final class Follower implements StreamRole {
       if (peer != null) {
         peer.addFollower(log.getStreamId(), this);
         sendFollow();
-        watchLocalTargets(true);
       }
+    }
+    if (owner != null && (watch == null || watch.getSegmentId() != metadata.getOpenSegmentId())) {
+      watchSegment(metadata.findOpenSegment().orElseThrow());
     }
   }
 
   @Override
   public void handleSynced(Target target, Synced synced) {
-    if (isRemote && stream.broker().targets().isLocal(target)) {
-      localQuorum.handleLocalSynced(synced);
-      commit(localQuorum.getCommitIndex());
+    if (watch != null && synced.segmentId() == watch.getSegmentId()) {
+      watch.handleSynced(target, synced);
+      source.expectIndex(synced.syncedIndex());
+      commit(watch.getCommitIndex());
     }
+  }
+
+  /** Handles an entry that the owner sent to the target in this broker's zone. */
+  public void handleRelayedEntry(StoreEntry relayed) {
+    EnsembleWatch currentWatch = watch;
+    long index = relayed.entry().getIndex();
+    // A segment's header has the index of an entry that it stands for.
+    if (currentWatch == null
+        || availability == Availability.UNAVAILABLE
+        || index == relayed.firstIndex()
+        || Segment.getEpoch(relayed.segmentId()) != epoch
+        || !(relayed.soleSegment() || relayed.segmentId() == currentWatch.getSegmentId())) {
+      return;
+    }
+    appendEntry(relayed.entry());
+    source.handleRelayedIndex(index, Math.max(knownCommitIndex, currentWatch.getQuorumIndex()));
+    currentWatch.handleRelayedEntry(relayed);
+    commit(Math.max(relayed.commitIndex(), currentWatch.getCommitIndex()));
   }
 
   @Override
   public void handleTargetConnect(Target target) {
-    if (owner != null && target.getZone().equals(stream.broker().self().zone())) {
-      watchLocalTargets(true);
+    if (watch != null) {
+      watch.subscribe();
     }
   }
 
@@ -136,18 +144,21 @@ public final class Follower implements StreamRole {
     if (owner != null) {
       owner.removeFollower(log.getStreamId());
       owner = null;
-      watchLocalTargets(false);
+      watchSegment(null);
     }
     handleDisconnect();
   }
 
   void sendFollow() {
     if (owner != null) {
-      owner.getLink().send(new Follow(log.getStreamId(), epoch, log.getCommitIndex() + 1));
+      owner
+          .getLink()
+          .send(new Follow(log.getStreamId(), epoch, log.getCommitIndex() + 1, source.isRelayed()));
     }
   }
 
   void handleDisconnect() {
+    source.reset();
     log.discardUncommitted();
     setAvailability(Availability.UNAVAILABLE);
   }
@@ -156,38 +167,37 @@ public final class Follower implements StreamRole {
     switch (message) {
       case Replicate replicate when replicate.epoch() == epoch -> appendEntry(replicate.entry());
       case Commit commit when commit.epoch() == epoch -> commit(commit.commitIndex());
-      case OwnerZoneSynced synced when synced.epoch() == epoch -> {
-        localQuorum.handleOwnerZoneSynced(synced);
-        commit(localQuorum.getCommitIndex());
-      }
       case InstallCheckpoint install when install.epoch() == epoch ->
           skipTo(install.checkpoint().verify());
       case OwnerStatus status when status.epoch() == epoch ->
           setAvailability(Availability.of(status.hasQuorum(), status.hasSpace()));
       case AppendRefused refused -> stream.listener().handleAppendRefused(refused.producerEpoch());
-      case Replicate _,
-          Commit _,
-          OwnerZoneSynced _,
-          InstallCheckpoint _,
-          OwnerStatus _ -> {} // Of an earlier epoch.
+      case Replicate _, Commit _, InstallCheckpoint _, OwnerStatus _ -> {} // Of an earlier epoch.
+
       case Follow _, Unfollow _ -> throw MalformedDataException.createUnexpected(message);
     }
   }
 
-  private void watchLocalTargets(boolean enabled) {
-    if (isRemote) {
-      stream.broker().targets().sendToLocalTargets(new WatchStream(log.getStreamId(), enabled));
+  private void watchSegment(@Nullable Segment segment) {
+    if (watch != null) {
+      watch.close();
     }
+    watch = segment == null ? null : new EnsembleWatch(stream, segment);
   }
 
-  /** Commits what the log has of the entries up to {@code commitIndex}. */
+  /**
+   * Commits the entries up to {@code commitIndex}: those in the log now, and the others in a later
+   * call.
+   */
   private void commit(long commitIndex) {
-    log.commit(Math.min(commitIndex, log.getLastIndex()));
+    knownCommitIndex = Math.max(knownCommitIndex, commitIndex);
+    source.expectIndex(knownCommitIndex);
+    log.commit(Math.min(knownCommitIndex, log.getLastIndex()));
   }
 
   private void appendEntry(Entry entry) {
-    if (entry.verify().getIndex() == log.getLastIndex() + 1) {
-      log.append(entry.copy(stream.broker().eventLoop().getAllocator()));
+    if (entry.getIndex() == log.getLastIndex() + 1) {
+      log.append(entry.verify());
     }
   }
 

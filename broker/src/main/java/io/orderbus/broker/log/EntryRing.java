@@ -1,14 +1,39 @@
 package io.orderbus.broker.log;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.log.Entry;
-import java.util.Objects;
-import org.jspecify.annotations.Nullable;
+import java.util.Arrays;
 
-/** A run of consecutive entries, with access by index. It owns their buffers. */
+/**
+ * A run of consecutive entries, with access by index. Small entries are packed into shared chunks,
+ * so that the allocator and the garbage collector have no work per entry.
+ */
 final class EntryRing {
-  private @Nullable Entry[] slots = new Entry[16];
+  private static final int MAX_CHUNK_BYTES = 256 << 10;
+
+  /** A new chunk is this fraction of the ring, and an entry at most this fraction of a chunk. */
+  private static final int SIZE_DIVISOR = 8;
+
+  /** The heap memory of a slot, of which up to half are unused. */
+  static final int SLOT_BYTES = 32;
+
+  private final ByteBufAllocator allocator;
+
+  // One slot per entry. Each slot holds a reference count of its chunk.
+  private ByteBuf[] chunks = {Unpooled.EMPTY_BUFFER};
+  private int[] starts = new int[1];
+  private int[] lengths = new int[1];
+
+  private ByteBuf openChunk = Unpooled.EMPTY_BUFFER;
   private long firstIndex = 1;
   private long nextIndex = 1;
+  private long chunkBytes;
+
+  EntryRing(ByteBufAllocator allocator) {
+    this.allocator = allocator;
+  }
 
   long getFirstIndex() {
     return firstIndex;
@@ -19,19 +44,32 @@ final class EntryRing {
     return nextIndex - 1;
   }
 
+  /** Returns a view that is valid until the entry is removed. */
   Entry get(long index) {
-    return Objects.requireNonNull(slots[getSlot(index, slots.length)]);
+    int slot = getSlot(index);
+    return new Entry(chunks[slot].slice(starts[slot], lengths[slot]));
   }
 
+  long getMemoryBytes() {
+    return chunkBytes + (nextIndex - firstIndex) * SLOT_BYTES;
+  }
+
+  int getLength(long index) {
+    return lengths[getSlot(index)];
+  }
+
+  /** Adds a copy of {@code entry}. */
   void addLast(Entry entry) {
-    if (nextIndex - firstIndex == slots.length) {
-      @Nullable Entry[] grown = new Entry[2 * slots.length];
-      for (long index = firstIndex; index < nextIndex; index++) {
-        grown[getSlot(index, grown.length)] = get(index);
-      }
-      slots = grown;
+    if (nextIndex - firstIndex == chunks.length) {
+      doubleSlots();
     }
-    slots[getSlot(nextIndex++, slots.length)] = entry;
+    int length = entry.getLength();
+    ByteBuf chunk = retainChunk(length);
+    int slot = getSlot(nextIndex++);
+    chunks[slot] = chunk;
+    starts[slot] = chunk.writerIndex();
+    lengths[slot] = length;
+    chunk.writeBytes(entry.bytes(), entry.bytes().readerIndex(), length);
   }
 
   void removeFirst() {
@@ -48,12 +86,49 @@ final class EntryRing {
     nextIndex = index;
   }
 
-  private void release(long index) {
-    get(index).bytes().release();
-    slots[getSlot(index, slots.length)] = null;
+  private ByteBuf retainChunk(int length) {
+    if (openChunk.writableBytes() < length) {
+      int capacity =
+          Integer.highestOneBit((int) Math.min(chunkBytes / SIZE_DIVISOR, MAX_CHUNK_BYTES));
+      if (length > capacity / SIZE_DIVISOR) {
+        return allocateChunk(length);
+      }
+      releaseChunk(openChunk);
+      openChunk = allocateChunk(capacity);
+    }
+    return openChunk.retain();
   }
 
-  private static int getSlot(long index, int slotCount) {
-    return (int) (index & (slotCount - 1));
+  private ByteBuf allocateChunk(int capacity) {
+    chunkBytes += capacity;
+    return allocator.buffer(capacity, capacity);
+  }
+
+  private void releaseChunk(ByteBuf chunk) {
+    int capacity = chunk.capacity();
+    chunkBytes -= chunk.release() ? capacity : 0;
+  }
+
+  private void release(long index) {
+    releaseChunk(chunks[getSlot(index)]);
+    if (openChunk.refCnt() == 1) {
+      releaseChunk(openChunk);
+      openChunk = Unpooled.EMPTY_BUFFER;
+    }
+  }
+
+  /** An entry's new slot is its old one or that plus the old count, so both halves get a copy. */
+  private void doubleSlots() {
+    int count = chunks.length;
+    chunks = Arrays.copyOf(chunks, 2 * count);
+    starts = Arrays.copyOf(starts, 2 * count);
+    lengths = Arrays.copyOf(lengths, 2 * count);
+    System.arraycopy(chunks, 0, chunks, count, count);
+    System.arraycopy(starts, 0, starts, count, count);
+    System.arraycopy(lengths, 0, lengths, count, count);
+  }
+
+  private int getSlot(long index) {
+    return (int) (index & (chunks.length - 1));
   }
 }

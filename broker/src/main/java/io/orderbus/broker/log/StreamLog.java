@@ -33,14 +33,11 @@ public final class StreamLog {
     void handleCommit(boolean producersChanged);
   }
 
-  /** An estimate of the heap and allocator memory that an entry needs besides its bytes. */
-  private static final int ENTRY_OVERHEAD_BYTES = 192;
-
   private final int streamId;
   private final TailCache cache;
   private final ByteBufAllocator allocator;
   private final Listener listener;
-  private final EntryRing entries = new EntryRing();
+  private final EntryRing entries;
   private final BatchReader batchReader = new BatchReader();
 
   private ProducerTable producers = new ProducerTable(new Checkpoint(List.of()));
@@ -49,6 +46,7 @@ public final class StreamLog {
   private long commitTimestampMicros;
   private long checkpointIndex;
   private long committedBytes;
+  private long uncommittedBytes;
   private boolean owned;
 
   public StreamLog(int streamId, TailCache cache, ByteBufAllocator allocator, Listener listener) {
@@ -56,6 +54,7 @@ public final class StreamLog {
     this.cache = cache;
     this.allocator = allocator;
     this.listener = listener;
+    this.entries = new EntryRing(allocator);
     cache.addLog(this);
   }
 
@@ -90,6 +89,10 @@ public final class StreamLog {
     return getLastIndex() == commitIndex
         ? commitOffset
         : entries.get(getLastIndex()).getEndOffset();
+  }
+
+  public long getFirstCachedIndex() {
+    return entries.getFirstIndex();
   }
 
   /** Returns the first offset that can be read from memory. */
@@ -133,7 +136,7 @@ public final class StreamLog {
     return entries.get(low);
   }
 
-  /** Adds the next entry as uncommitted, and takes ownership of its buffer. */
+  /** Adds a copy of the next entry as uncommitted. */
   public void append(Entry entry) {
     if (entry.getIndex() != getLastIndex() + 1 || entry.getBaseOffset() != getEndOffset()) {
       throw new InvariantViolationError(
@@ -146,7 +149,7 @@ public final class StreamLog {
                   streamId));
     }
     entries.addLast(entry);
-    cache.addBytes(0, getOwnedFootprint(entry));
+    updateFootprint(entry.getLength());
   }
 
   /** Commits the entries up to {@code index}. An index that is committed already has no effect. */
@@ -164,8 +167,7 @@ public final class StreamLog {
       Entry entry = entries.get(commitIndex + 1);
       producersChanged |= apply(entry);
       setCommitted(entry);
-      committedBytes += getFootprint(entry);
-      cache.addBytes(getFootprint(entry), -getOwnedFootprint(entry));
+      updateFootprint(-entry.getLength());
     }
     listener.handleCommit(producersChanged);
     cache.evictExcess();
@@ -182,8 +184,9 @@ public final class StreamLog {
 
   public void discardUncommitted() {
     while (getLastIndex() > commitIndex) {
-      cache.addBytes(0, -getOwnedFootprint(entries.get(getLastIndex())));
+      int length = entries.getLength(getLastIndex());
       entries.removeLast();
+      updateFootprint(-length);
     }
   }
 
@@ -222,17 +225,24 @@ public final class StreamLog {
 
   /** Evicts the oldest committed entries, until more than {@code byteCount} are freed. */
   void evict(long byteCount) {
-    long evictedBytes = 0;
-    while (evictedBytes <= byteCount && entries.getFirstIndex() <= commitIndex) {
-      evictedBytes += getFootprint(entries.get(entries.getFirstIndex()));
+    long startBytes = entries.getMemoryBytes();
+    while (startBytes - entries.getMemoryBytes() <= byteCount
+        && entries.getFirstIndex() <= commitIndex) {
       entries.removeFirst();
     }
-    committedBytes -= evictedBytes;
-    cache.addBytes(-evictedBytes, 0);
+    updateFootprint(0);
   }
 
-  private long getOwnedFootprint(Entry entry) {
-    return owned ? getFootprint(entry) : 0;
+  /** Reports a change of the entries, or of the commit index, to the cache. */
+  private void updateFootprint(long uncommittedDelta) {
+    uncommittedBytes += uncommittedDelta;
+    long oldBytes = committedBytes;
+    long uncommittedSlotBytes = (getLastIndex() - commitIndex) * EntryRing.SLOT_BYTES;
+    committedBytes =
+        entries.getFirstIndex() > commitIndex
+            ? 0
+            : entries.getMemoryBytes() - uncommittedBytes - uncommittedSlotBytes;
+    cache.addBytes(committedBytes - oldBytes, owned ? uncommittedDelta : 0);
   }
 
   /** Returns whether {@code entry} opened or closed a producer. */
@@ -268,9 +278,5 @@ public final class StreamLog {
     commitIndex = entry.getIndex();
     commitOffset = entry.getEndOffset();
     commitTimestampMicros = entry.getTimestampMicros();
-  }
-
-  private static long getFootprint(Entry entry) {
-    return (long) entry.getLength() + ENTRY_OVERHEAD_BYTES;
   }
 }

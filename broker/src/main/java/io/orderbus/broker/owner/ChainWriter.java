@@ -83,10 +83,10 @@ final class ChainWriter {
   /** Sends the log's new entries to the targets. */
   void sendEntries() {
     if (current != null) {
-      current.sendEntries();
+      current.sendEntries(/* soleSegment= */ next == null);
     }
     if (next != null) {
-      next.sendEntries();
+      next.sendEntries(/* soleSegment= */ false);
     }
   }
 
@@ -96,14 +96,6 @@ final class ChainWriter {
       member.handleSynced(synced.syncedIndex());
       advanceCommitIndex();
     }
-  }
-
-  /**
-   * Returns whether any two members of {@code segmentId} commit an entry that exists now. It holds
-   * for the open segment outside a roll, and stays true for that entry: a later roll copies it.
-   */
-  boolean isSoleSegment(long segmentId) {
-    return next == null && current != null && current.getSegmentId() == segmentId;
   }
 
   void handleRejected(Target target, StoreRejected rejected) {
@@ -149,7 +141,7 @@ final class ChainWriter {
     phase = Phase.COPYING;
     copyEndIndex = log.getLastIndex();
     rollStartNanos = clock.getTimeNanos();
-    next.sendEntries();
+    next.sendEntries(/* soleSegment= */ false);
   }
 
   private void advanceCommitIndex() {

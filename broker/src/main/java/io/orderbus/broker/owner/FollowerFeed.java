@@ -18,6 +18,7 @@ final class FollowerFeed {
   private final int epoch;
   private final int maxLagEntries;
 
+  private final boolean relayed;
   private long nextIndex;
   private long sentCommitIndex;
 
@@ -26,6 +27,7 @@ final class FollowerFeed {
     this.log = stream.log();
     this.maxLagEntries = stream.broker().tuning().maxLagEntries();
     this.epoch = follow.epoch();
+    this.relayed = follow.relayed();
     this.nextIndex = follow.nextIndex();
   }
 
@@ -40,7 +42,7 @@ final class FollowerFeed {
 
   /** Sends what the follower lacks, as far as the connection takes it. */
   void sendEntries() {
-    while (nextIndex <= log.getLastIndex() && connection.isWritable()) {
+    while (!relayed && nextIndex <= log.getLastIndex() && connection.isWritable()) {
       Entry entry = log.findEntry(nextIndex);
       if (entry == null || log.getCommitIndex() - nextIndex > maxLagEntries) {
         sendCheckpoint();
@@ -49,7 +51,14 @@ final class FollowerFeed {
         nextIndex++;
       }
     }
-    long commitIndex = Math.min(log.getCommitIndex(), nextIndex - 1);
+    // While a stream is busy, the relayed entries carry its commit index.
+    if (!relayed || log.getCommitIndex() == log.getLastIndex()) {
+      sendCommitIndex();
+    }
+  }
+
+  void sendCommitIndex() {
+    long commitIndex = Math.min(log.getCommitIndex(), relayed ? Long.MAX_VALUE : nextIndex - 1);
     if (commitIndex > sentCommitIndex) {
       sentCommitIndex = commitIndex;
       connection.send(new Commit(log.getStreamId(), epoch, commitIndex));

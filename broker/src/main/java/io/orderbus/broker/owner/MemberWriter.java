@@ -73,7 +73,7 @@ final class MemberWriter {
   }
 
   /** Sends the entries that the member lacks, as far as its link takes them. */
-  void sendEntries() {
+  void sendEntries(boolean soleSegment) {
     if (connectionCount != target.getConnectionCount()) {
       connectionCount = target.getConnectionCount();
       nextIndex = syncedIndex + 1;
@@ -95,6 +95,7 @@ final class MemberWriter {
                   header.getIndex(),
                   log.getCommitIndex(),
                   Math.max(log.getCheckpointIndex(), header.getIndex()),
+                  soleSegment,
                   entry));
       nextIndex++;
     }

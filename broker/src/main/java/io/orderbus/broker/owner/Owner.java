@@ -7,7 +7,6 @@ import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
-import io.orderbus.protocol.message.ReplicationMessage.OwnerZoneSynced;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
@@ -113,6 +112,7 @@ public final class Owner implements StreamRole {
       serving.sequencer.update();
       serving.repair.update();
       publishCommit();
+      feeds.values().forEach(FollowerFeed::sendCommitIndex);
     }
     setAvailability(chain.getAvailability());
   }
@@ -136,13 +136,6 @@ public final class Owner implements StreamRole {
       publishCommit();
     } else if (serving != null) {
       serving.repair.handleSynced(target, synced);
-    }
-    if (synced.syncedIndex() > stream.log().getCommitIndex()
-        && chain.isSoleSegment(synced.segmentId())
-        && stream.broker().targets().isLocal(target)) {
-      var notice =
-          new OwnerZoneSynced(getStreamId(), epoch, synced.segmentId(), synced.syncedIndex());
-      feeds.keySet().forEach(connection -> connection.send(notice));
     }
   }
 

@@ -80,6 +80,7 @@ final class SegmentCopy {
               segment.startIndex(),
               0,
               0,
+              /* soleSegment= */ false,
               entry);
       stream.broker().targets().getTarget(member.targetId()).getLink().send(store);
     }

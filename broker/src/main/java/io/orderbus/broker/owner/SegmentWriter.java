@@ -45,15 +45,8 @@ final class SegmentWriter {
     return null;
   }
 
-  /** Returns the highest index that two members have synced: the second highest of them all. */
   long getQuorumIndex() {
-    long highest = Long.MIN_VALUE;
-    long secondHighest = Long.MIN_VALUE;
-    for (MemberWriter member : members) {
-      secondHighest = Math.max(secondHighest, Math.min(highest, member.getSyncedIndex()));
-      highest = Math.max(highest, member.getSyncedIndex());
-    }
-    return secondHighest;
+    return segment.getQuorumIndex(memberIndex -> members[memberIndex].getSyncedIndex());
   }
 
   boolean hasQuorum() {
@@ -70,9 +63,9 @@ final class SegmentWriter {
     return segment.ensemble().equals(ensemble) && countMembers(MemberWriter::hasFailed) == 0;
   }
 
-  void sendEntries() {
+  void sendEntries(boolean soleSegment) {
     for (MemberWriter member : members) {
-      member.sendEntries();
+      member.sendEntries(soleSegment);
     }
   }
 

@@ -1,7 +1,6 @@
 package io.orderbus.broker.owner;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.orderbus.broker.log.Producer;
 import io.orderbus.broker.log.ProducerTable;
 import io.orderbus.broker.log.StreamLog;
@@ -20,7 +19,6 @@ import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Orders a stream: turns batches and producer changes into entries at the end of the log. All
@@ -49,7 +47,9 @@ final class Sequencer {
   /** The producer table after all entries and pending batches, committed or not. */
   private final ProducerTable producers;
 
-  private @Nullable ByteBuf pendingBatches;
+  /** Space for a header, and then the body so far: the pending batches. */
+  private final ByteBuf nextEntry;
+
   private int pendingRecordCount;
   private long endOffset;
   private long timestampMicros;
@@ -71,6 +71,8 @@ final class Sequencer {
     this.tuning = stream.broker().tuning();
     this.onAppended = onAppended;
     this.flushTask = new DeferredTask(eventLoop, this::flush);
+    this.nextEntry =
+        eventLoop.getAllocator().buffer(Entry.HEADER_BYTES).writerIndex(Entry.HEADER_BYTES);
     if (log.getCommitIndex() != log.getLastIndex()) {
       throw new InvariantViolationError(
           "takeover ended with commitIndex=%d below lastIndex=%d: streamId=%d"
@@ -107,15 +109,12 @@ final class Sequencer {
     if (!isWithinFairShare(producer, batch)) {
       return false;
     }
-    if (pendingBatches == null) {
-      pendingBatches = eventLoop.getAllocator().buffer(Math.max(batch.getLength(), 16 << 10));
-      flushTask.request();
-    }
-    batch.copyBatchTo(pendingBatches);
+    flushTask.request();
+    batch.copyBatchTo(nextEntry);
     producer.applyBatch(batch, endOffset);
     endOffset += batch.getRecordCount();
     pendingRecordCount += batch.getRecordCount();
-    if (pendingBatches.readableBytes() >= tuning.entryBytes()) {
+    if (nextEntry.readableBytes() >= tuning.entryBytes()) {
       sealBatches();
     }
     return true;
@@ -125,10 +124,8 @@ final class Sequencer {
   void appendProducerState(ProducerState state) {
     sealBatches();
     producers.put(state);
-    appendEntry(
-        state.open() ? EntryType.PRODUCER_OPENED : EntryType.PRODUCER_CLOSED,
-        0,
-        ProducerState.CODEC.encode(state));
+    ProducerState.CODEC.encode(state, nextEntry);
+    appendEntry(state.open() ? EntryType.PRODUCER_OPENED : EntryType.PRODUCER_CLOSED);
   }
 
   boolean hasBarrierCapacity() {
@@ -153,6 +150,7 @@ final class Sequencer {
   void update() {
     if (clock.hasElapsed(tuning.checkpointInterval().toNanos(), checkpointNanos)) {
       orderCheckpoint();
+      nextEntry.capacity(Entry.HEADER_BYTES); // An idle stream holds no large buffer.
     }
   }
 
@@ -164,10 +162,7 @@ final class Sequencer {
 
   void close() {
     closed = true;
-    if (pendingBatches != null) {
-      pendingBatches.release();
-      pendingBatches = null;
-    }
+    nextEntry.release();
   }
 
   private boolean isWithinFairShare(Producer producer, BatchReader batch) {
@@ -188,19 +183,14 @@ final class Sequencer {
     }
     sealBatches();
     if (!waiters.isEmpty() && waiters.getLast().index > log.getLastIndex()) {
-      appendEntry(EntryType.BARRIER, 0, Unpooled.EMPTY_BUFFER);
+      appendEntry(EntryType.BARRIER);
     }
     onAppended.run();
   }
 
   private void sealBatches() {
-    ByteBuf batches = pendingBatches;
-    if (batches != null) {
-      int recordCount = pendingRecordCount;
-      pendingBatches = null;
-      pendingRecordCount = 0;
-      appendEntry(EntryType.DATA, recordCount, batches);
-      batches.release();
+    if (pendingRecordCount > 0) {
+      appendEntry(EntryType.DATA);
     }
   }
 
@@ -208,25 +198,22 @@ final class Sequencer {
   private void appendCheckpoint() {
     checkpointNanos = clock.getTimeNanos();
     if (log.getLastIndex() > checkpointIndex) {
-      appendEntry(EntryType.CHECKPOINT, 0, Checkpoint.CODEC.encode(producers.toCheckpoint()));
+      Checkpoint.CODEC.encode(producers.toCheckpoint(), nextEntry);
+      appendEntry(EntryType.CHECKPOINT);
       checkpointIndex = log.getLastIndex();
       bytesSinceCheckpoint = 0;
     }
   }
 
-  private void appendEntry(EntryType type, int recordCount, ByteBuf body) {
+  private void appendEntry(EntryType type) {
     timestampMicros = Math.max(timestampMicros, eventLoop.getWallTimeMicros());
-    Entry entry =
-        Entry.create(
-            eventLoop.getAllocator(),
-            type,
-            log.getLastIndex() + 1,
-            endOffset - recordCount,
-            recordCount,
-            timestampMicros,
-            body);
-    log.append(entry);
-    bytesSinceCheckpoint += entry.getLength();
+    long index = log.getLastIndex() + 1;
+    long baseOffset = endOffset - pendingRecordCount;
+    log.append(
+        Entry.fillHeader(nextEntry, type, index, baseOffset, pendingRecordCount, timestampMicros));
+    bytesSinceCheckpoint += nextEntry.readableBytes();
+    nextEntry.writerIndex(Entry.HEADER_BYTES);
+    pendingRecordCount = 0;
     if (type != EntryType.CHECKPOINT && bytesSinceCheckpoint >= tuning.checkpointBytes()) {
       appendCheckpoint();
     }

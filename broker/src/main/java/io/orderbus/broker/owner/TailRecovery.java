@@ -163,7 +163,7 @@ final class TailRecovery {
       if (entry.getIndex() == checkpointIndex) {
         log.installCheckpoint(entry);
       } else {
-        log.append(entry.copy(stream.broker().eventLoop().getAllocator()));
+        log.append(entry);
       }
     }
     log.commit(Math.min(commitIndex, log.getLastIndex()));

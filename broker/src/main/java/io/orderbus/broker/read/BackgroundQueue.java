@@ -6,12 +6,17 @@ import java.util.Deque;
 
 /**
  * Runs the steps of catch-up reads, searches and offload in turn, between the event loop's other
- * work. Each iteration gives them one step, and more for as long as that other work took. So they
- * add little to the latency of an append, however many there are, and still keep up when the loop
- * is saturated.
+ * work. Each iteration gives them one step, and more for a quarter of the time that the other work
+ * took. So they add little to the latency of an append, however many there are, and still keep up
+ * when the loop is saturated.
  */
 public final class BackgroundQueue {
   private static final int MAX_STEPS_PER_ITERATION = 16;
+
+  /**
+   * The other work includes the socket writes that the steps cause, which cost more than they do.
+   */
+  private static final int BUDGET_DIVISOR = 4;
 
   private final EventLoop eventLoop;
   private final Deque<Runnable> steps = new ArrayDeque<>();
@@ -38,7 +43,7 @@ public final class BackgroundQueue {
 
   private void runSteps() {
     long startNanos = eventLoop.getTimeNanos();
-    long budgetNanos = startNanos - scheduleNanos;
+    long budgetNanos = (startNanos - scheduleNanos) / BUDGET_DIVISOR;
     int stepCount = 0;
     do {
       steps.remove().run();

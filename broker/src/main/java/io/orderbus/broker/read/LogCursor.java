@@ -22,6 +22,9 @@ public final class LogCursor implements Cancellable {
   /** How much a cursor reads before it lets the event loop do other work. */
   private static final int STEP_BYTES = 256 << 10;
 
+  /** A long read fetches up to this multiple of the first size, to outrun a busy stream. */
+  private static final int MAX_FETCH_SCALE = 4;
+
   private final StreamLog log;
   private final LogReader reader;
   private final BackgroundQueue backgroundQueue;
@@ -30,12 +33,17 @@ public final class LogCursor implements Cancellable {
   private LogPosition position;
   private ByteBuf fetchedEntries = Unpooled.EMPTY_BUFFER;
   private Cancellable fetch = Cancellable.NONE;
+  private int fetchScale = 1;
   private boolean paused = true;
 
   /** Whether a fetch or a queued step will continue this cursor. */
   private boolean waiting;
 
   private boolean fetching;
+
+  /** Whether the last step left committed entries unvisited. Then all steps are background work. */
+  private boolean behind;
+
   private boolean cancelled;
 
   LogCursor(
@@ -57,7 +65,9 @@ public final class LogCursor implements Cancellable {
    */
   public void resume() {
     paused = false;
-    if (!waiting) {
+    if (behind) {
+      resumeLater();
+    } else if (!waiting) {
       runStep();
     }
   }
@@ -85,6 +95,7 @@ public final class LogCursor implements Cancellable {
 
   private void runStep() {
     waiting = false;
+    behind = true;
     int visitedBytes = 0;
     while (!paused && !waiting && !cancelled && log.isCommitted(position)) {
       if (visitedBytes >= STEP_BYTES) {
@@ -96,7 +107,8 @@ public final class LogCursor implements Cancellable {
       if (entry == null) {
         waiting = true;
         fetching = true;
-        fetch = reader.fetch(position, this::handleFetched);
+        fetch = reader.fetch(position, fetchScale, this::handleFetched);
+        fetchScale = Math.min(2 * fetchScale, MAX_FETCH_SCALE);
         return;
       }
       visitedBytes += entry.getLength();
@@ -110,6 +122,7 @@ public final class LogCursor implements Cancellable {
         releaseFetchedEntries();
       }
     }
+    behind = log.isCommitted(position);
   }
 
   private void handleFetched(ByteBuf entries) {

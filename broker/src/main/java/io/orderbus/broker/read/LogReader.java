@@ -58,6 +58,11 @@ public final class LogReader {
     return new LogCursor(log, this, backgroundQueue, position, visitor);
   }
 
+  /** Returns whether the record at {@code offset} can be read only from the object store. */
+  public boolean isCold(long offset) {
+    return offset < Math.min(log.getFirstCachedOffset(), metadata.get().offloadedOffset());
+  }
+
   /**
    * Raises {@code offset} to the start of the fastest tier (cache, targets, object store) that
    * holds the record before {@code endOffset}.
@@ -73,19 +78,23 @@ public final class LogReader {
   /**
    * Fetches entries from the committed {@code position} on, retrying until it succeeds. {@code
    * onEntries} runs in a later task, and releases the buffer.
+   *
+   * @param scale multiplies the size of a read from a target
    */
-  Cancellable fetch(LogPosition position, Consumer<ByteBuf> onEntries) {
-    Fetch fetch = new Fetch(position, onEntries);
+  Cancellable fetch(LogPosition position, int scale, Consumer<ByteBuf> onEntries) {
+    Fetch fetch = new Fetch(position, scale * fetchBytes, onEntries);
     fetch.start();
     return fetch;
   }
 
   private final class Fetch implements Cancellable {
     private final LogPosition position;
+    private final int targetReadBytes;
     private final Consumer<ByteBuf> onEntries;
     private Cancellable pending = Cancellable.NONE;
 
-    Fetch(LogPosition position, Consumer<ByteBuf> onEntries) {
+    Fetch(LogPosition position, int targetReadBytes, Consumer<ByteBuf> onEntries) {
+      this.targetReadBytes = targetReadBytes;
       this.position = position;
       this.onEntries = onEntries;
     }
@@ -101,13 +110,18 @@ public final class LogReader {
         pending = archive.read(stream.streamId(), position, fetchBytes, this::complete);
         return;
       }
-      long lastIndex = log.getCommitIndex();
+      long lastIndex = log.getFirstCachedIndex() - 1;
       for (Segment segment : stream.chain().reversed()) {
         if (!position.isWithin(segment.startIndex() - 1, segment.startOffset())) {
           readFromNext(
               targets.sortForReading(segment.ensemble()).iterator(),
               new ReadEntries(
-                  stream.streamId(), segment.segmentId(), position, lastIndex, fetchBytes, false));
+                  stream.streamId(),
+                  segment.segmentId(),
+                  position,
+                  lastIndex,
+                  targetReadBytes,
+                  false));
           return;
         }
         lastIndex = Math.min(lastIndex, segment.startIndex() - 1);

@@ -18,6 +18,9 @@ public final class OffsetSearch implements Cancellable {
   /** A range of at most this many records is scanned instead of divided. */
   private static final long SCAN_RECORDS = 1024;
 
+  /** Small, because the entries of a slow stream are spread over much of a target's WAL. */
+  private static final long FIRST_STEP_RECORDS = 64;
+
   private final LogReader reader;
   private final long producerEpoch;
   private final long sequence;
@@ -28,7 +31,7 @@ public final class OffsetSearch implements Cancellable {
   private long lowOffset;
   private long highOffset;
   private long probeOffset;
-  private long stepRecords = SCAN_RECORDS;
+  private long stepRecords = FIRST_STEP_RECORDS;
   private Cancellable cursor = Cancellable.NONE;
 
   /** Prepares a search for {@code sequence}, which {@code epoch} must have committed. */
@@ -52,7 +55,7 @@ public final class OffsetSearch implements Cancellable {
         rangeRecords <= SCAN_RECORDS
             ? lowOffset
             : highOffset - Math.min(stepRecords, rangeRecords / 2);
-    stepRecords = Math.min(2 * stepRecords, rangeRecords);
+    stepRecords = Math.min(4 * stepRecords, rangeRecords);
     probeOffset = reader.clampToTier(offset, highOffset);
     LogCursor opened = reader.openCursor(LogPosition.atOffset(probeOffset), this::visit);
     cursor = opened;

@@ -41,6 +41,13 @@ final class ProducerSession {
   /** What the client was last told; null means ready. */
   private @Nullable SuspendReason suspendReason = SuspendReason.UNAVAILABLE;
 
+  /**
+   * False at first, and during a replay that starts while this session is unavailable, so that the
+   * client keeps a session that acknowledges.
+   */
+  private boolean caughtUp;
+
+  private boolean searchingObjects;
   private @Nullable Cancellable throttleTimer;
   private @Nullable Cancellable search;
 
@@ -118,8 +125,11 @@ final class ProducerSession {
           case NO_SPACE -> SuspendReason.NO_SPACE;
           case AVAILABLE -> throttleTimer == null ? null : SuspendReason.OVERLOADED;
         };
-    if (log.getProducers().findOpen(producerEpoch) == null) {
-      reason = SuspendReason.UNAVAILABLE;
+    if (!caughtUp || log.getProducers().findOpen(producerEpoch) == null) {
+      reason =
+          searchingObjects && reason != SuspendReason.UNAVAILABLE
+              ? SuspendReason.SEARCHING
+              : SuspendReason.UNAVAILABLE;
     }
     if (reason != suspendReason) {
       suspendReason = reason;
@@ -138,10 +148,13 @@ final class ProducerSession {
     }
     EpochSummary epoch = found.get();
     if (ackedSequence < epoch.lastSequence()) {
+      caughtUp &= suspendReason != SuspendReason.UNAVAILABLE;
       OffsetSearch offsetSearch =
           new OffsetSearch(
               getReader(), epoch, ackedSequence + 1, offset -> replayAcks(offset, epoch));
       search = offsetSearch;
+      searchingObjects = getReader().isCold(epoch.endOffset() - 1);
+      updateReadiness();
       offsetSearch.start();
     } else if (!isOpen) {
       Producer producer = Objects.requireNonNull(log.getProducers().findByName(producerName));
@@ -149,6 +162,10 @@ final class ProducerSession {
       client.send(
           new ProducerEnded(getStreamId(), producerEpoch, epoch.lastSequence(), isSuperseded));
       client.removeSession(this);
+    } else {
+      caughtUp = true;
+      searchingObjects = false;
+      updateReadiness();
     }
   }
 
@@ -167,7 +184,7 @@ final class ProducerSession {
               }
             }
           }
-          if (entry.getEndOffset() < epoch.endOffset()) {
+          if (entry.getEndOffset() < epoch.endOffset() || isBehindOpenEpoch(epoch)) {
             return true;
           }
           finishReplay(epoch);
@@ -176,6 +193,14 @@ final class ProducerSession {
     LogCursor cursor = getReader().openCursor(LogPosition.atOffset(offset), visitor);
     search = cursor;
     cursor.resume();
+  }
+
+  /** Returns whether batches have committed during a replay. A new search would never catch up. */
+  private boolean isBehindOpenEpoch(EpochSummary replayed) {
+    Producer producer = log.getProducers().findOpen(producerEpoch);
+    return producer != null
+        && ackedSequence >= replayed.lastSequence()
+        && ackedSequence < producer.getLastSequence();
   }
 
   private void finishReplay(EpochSummary epoch) {

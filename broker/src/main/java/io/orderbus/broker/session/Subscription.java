@@ -8,6 +8,7 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.ClientMessage.Deliver;
 import io.orderbus.protocol.message.ClientMessage.Subscribe;
+import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionStatus;
 import io.orderbus.transport.Connection;
 import java.util.concurrent.TimeUnit;
@@ -22,22 +23,20 @@ final class Subscription {
   private final StreamClients clients;
   private final int subscriptionId;
   private final LogCursor cursor;
+  private final boolean startsCold;
   private long creditBytes;
-  private boolean available;
+  private SubscriptionState state = SubscriptionState.UNAVAILABLE;
+  private boolean hasRead;
 
-  /**
-   * When the current fetch is overdue. The first one is overdue at once, so that a reader does not
-   * return to this broker before it has read something.
-   */
   private long fetchDeadlineNanos;
 
   Subscription(Connection connection, ServedStream stream, Subscribe subscribe) {
     this.connection = connection;
     this.clock = stream.getContext().broker().clock();
-    this.fetchDeadlineNanos = clock.getTimeNanos();
     this.clients = stream.getClients();
     this.subscriptionId = subscribe.subscriptionId();
     this.creditBytes = subscribe.creditBytes();
+    this.startsCold = stream.getContext().reader().isCold(subscribe.fromOffset());
     this.cursor =
         stream
             .getContext()
@@ -59,10 +58,10 @@ final class Subscription {
 
   /** Tells the reader if the availability has changed. A subscription starts as unavailable. */
   void updateStatus() {
-    boolean isStalled = cursor.isFetching() && clock.getTimeNanos() >= fetchDeadlineNanos;
-    if (available != (clients.getAvailability() != Availability.UNAVAILABLE && !isStalled)) {
-      available = !available;
-      connection.send(new SubscriptionStatus(subscriptionId, available));
+    SubscriptionState newState = computeState();
+    if (state != newState) {
+      state = newState;
+      connection.send(new SubscriptionStatus(subscriptionId, state));
     }
   }
 
@@ -71,7 +70,24 @@ final class Subscription {
     clients.removeSubscription(this);
   }
 
+  private SubscriptionState computeState() {
+    if (clients.getAvailability() == Availability.UNAVAILABLE) {
+      return SubscriptionState.UNAVAILABLE;
+    }
+    if (!cursor.isFetching()) {
+      return SubscriptionState.AVAILABLE;
+    }
+    // A reader must not return to this broker before it has read something.
+    if (!hasRead) {
+      return startsCold ? SubscriptionState.FETCHING : SubscriptionState.UNAVAILABLE;
+    }
+    return clock.getTimeNanos() < fetchDeadlineNanos
+        ? SubscriptionState.AVAILABLE
+        : SubscriptionState.UNAVAILABLE;
+  }
+
   private boolean sendEntry(Entry entry) {
+    hasRead = true;
     fetchDeadlineNanos = clock.getTimeNanos() + FETCH_TIMEOUT_NANOS;
     if (entry.getType() == EntryType.DATA) {
       connection.send(new Deliver(subscriptionId, entry));

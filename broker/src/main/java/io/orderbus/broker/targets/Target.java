@@ -7,6 +7,7 @@ import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.TargetStatus;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
@@ -237,6 +238,7 @@ public final class Target {
     public void handleMessage(Message message) {
       switch (message) {
         case Synced synced -> listener.handleSynced(Target.this, synced);
+        case StoreEntry relayed -> listener.handleRelayedEntry(relayed);
         case StoreRejected rejected -> listener.handleStoreRejected(Target.this, rejected);
         case SpaceLow _ -> markFull();
         default -> throw MalformedDataException.createUnexpected(message);

@@ -1,7 +1,7 @@
 package io.orderbus.broker.targets;
 
 import io.orderbus.node.NodeConfig;
-import io.orderbus.protocol.message.TargetMessage;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.ClusterMetadata;
@@ -24,6 +24,8 @@ public final class TargetPool {
   /** Receives the targets' messages and state changes. */
   public interface Listener {
     void handleSynced(Target target, Synced synced);
+
+    void handleRelayedEntry(StoreEntry relayed);
 
     void handleStoreRejected(Target target, StoreRejected rejected);
 
@@ -84,18 +86,6 @@ public final class TargetPool {
                 .thenComparing(member -> !member.zone().equals(config.zone())))
         .map(member -> getTarget(member.targetId()))
         .toList();
-  }
-
-  /** Sends {@code message} to each target in this broker's zone. */
-  public void sendToLocalTargets(TargetMessage message) {
-    targetsById.values().stream()
-        .filter(target -> target.getZone().equals(config.zone()))
-        .forEach(target -> target.getLink().send(message));
-  }
-
-  /** Returns whether {@code target} is known to run in this broker's zone. */
-  public boolean isLocal(Target target) {
-    return target.isReachable() && target.getZone().equals(config.zone());
   }
 
   public List<String> getReachableTargetIds() {

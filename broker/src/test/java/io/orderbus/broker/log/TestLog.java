@@ -49,9 +49,11 @@ public final class TestLog implements StreamLog.Listener {
   }
 
   public void appendEntry(EntryType type, int recordCount, ByteBuf body) {
-    log.append(
+    Entry entry =
         Entry.create(
-            allocator, type, log.getLastIndex() + 1, log.getEndOffset(), recordCount, 0, body));
+            allocator, type, log.getLastIndex() + 1, log.getEndOffset(), recordCount, 0, body);
+    log.append(entry);
+    entry.bytes().release();
   }
 
   public void commitAll() {

@@ -17,6 +17,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>With a selected session, it also waits on the brokers that rank higher, and on no other.
  *   <li>Without one, it waits on the first connected broker. That one normally becomes available by
  *       itself, but it may be cut off, so further brokers are added one at a time.
+ *   <li>While a broker reads the object store for a session, no lower-ranked broker is asked to do
+ *       the same.
  * </ul>
  */
 final class BrokerSelector {
@@ -34,7 +36,9 @@ final class BrokerSelector {
 
   private static final class Session {
     final long attachNanos;
+    long readStartNanos;
     boolean available;
+    boolean reading;
 
     Session(long attachNanos) {
       this.attachNanos = attachNanos;
@@ -43,6 +47,10 @@ final class BrokerSelector {
 
   private static final long SECOND_BROKER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long NEXT_BROKER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Covers a listing and a few downloads from the object store. */
+  private static final long READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
   private static final long DEMOTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   /** Each return to a flapping broker would cost one idle timeout at its next failure. */
@@ -94,6 +102,18 @@ final class BrokerSelector {
     Session session = sessions.get(broker);
     if (session != null) {
       session.available = available;
+      session.reading = false;
+      updateSessions();
+    }
+  }
+
+  /** Records that {@code broker} is unavailable only until it has read the object store. */
+  void setReading(BrokerLink broker) {
+    Session session = sessions.get(broker);
+    if (session != null) {
+      session.available = false;
+      session.reading = true;
+      session.readStartNanos = eventLoop.getTimeNanos();
       updateSessions();
     }
   }
@@ -178,9 +198,16 @@ final class BrokerSelector {
     if (overdueNanos >= 0) {
       route.markStale();
     }
-    for (int rank = 0; rank < ranked.size() && remainingCount > 0; rank++) {
+    for (int rank = 0; rank < ranked.size(); rank++) {
       BrokerLink broker = ranked.get(rank);
-      if (broker.isConnected() && !sessions.containsKey(broker)) {
+      Session session = sessions.get(broker);
+      if (session != null
+          && session.reading
+          && nowNanos - session.readStartNanos < READ_TIMEOUT_NANOS) {
+        detachBelow(ranked, rank);
+        return;
+      }
+      if (remainingCount > 0 && broker.isConnected() && session == null) {
         attachSession(broker, nowNanos);
       }
       if (broker.isConnected() || broker.isStarting(nowNanos)) {
@@ -198,7 +225,11 @@ final class BrokerSelector {
         attachSession(broker, nowNanos);
       }
     }
-    for (int rank = selectedRank + 1; rank < ranked.size(); rank++) {
+    detachBelow(ranked, selectedRank);
+  }
+
+  private void detachBelow(List<BrokerLink> ranked, int lastRank) {
+    for (int rank = lastRank + 1; rank < ranked.size(); rank++) {
       detachSession(ranked.get(rank));
     }
   }

@@ -2,6 +2,7 @@ package io.orderbus.client.internal;
 
 import io.orderbus.client.RejectReason;
 import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.EventLoop;
 
 /**
@@ -54,6 +55,13 @@ final class EndedEpoch
       if (writes.isEmpty()) {
         stop();
       }
+    }
+  }
+
+  @Override
+  public void handleSuspended(BrokerLink broker, SuspendReason reason) {
+    if (reason == SuspendReason.SEARCHING) {
+      selector.setReading(broker);
     }
   }
 

@@ -101,6 +101,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
   }
 
   void handleSuspended(BrokerLink broker, SuspendReason reason) {
+    if (reason == SuspendReason.SEARCHING) {
+      selector.setReading(broker);
+      return;
+    }
     boolean overloaded = reason == SuspendReason.OVERLOADED;
     if (overloaded) {
       overloadedBrokers.add(broker);

@@ -8,6 +8,7 @@ import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -71,8 +72,12 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     return handle;
   }
 
-  void handleStatus(BrokerLink broker, boolean available) {
-    selector.setAvailable(broker, available);
+  void handleStatus(BrokerLink broker, SubscriptionState state) {
+    if (state == SubscriptionState.FETCHING) {
+      selector.setReading(broker);
+    } else {
+      selector.setAvailable(broker, state == SubscriptionState.AVAILABLE);
+    }
   }
 
   void handleEntry(BrokerLink broker, Entry entry) {

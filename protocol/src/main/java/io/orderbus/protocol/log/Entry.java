@@ -49,9 +49,24 @@ public record Entry(ByteBuf bytes) {
       ByteBuf body) {
     int length = HEADER_BYTES + body.readableBytes();
     ByteBuf bytes = allocator.buffer(length, length);
-    bytes.writeInt(length).writeInt(0).writeByte(FORMAT_VERSION).writeByte(type.ordinal());
-    bytes.writeShort(0).writeInt(recordCount).writeLong(index).writeLong(baseOffset);
-    bytes.writeLong(timestampMicros).writeBytes(body, body.readerIndex(), body.readableBytes());
+    bytes.writerIndex(HEADER_BYTES).writeBytes(body, body.readerIndex(), body.readableBytes());
+    return fillHeader(bytes, type, index, baseOffset, recordCount, timestampMicros);
+  }
+
+  /** Returns a view of {@code bytes}, whose body starts at {@link #HEADER_BYTES}, as an entry. */
+  public static Entry fillHeader(
+      ByteBuf bytes,
+      EntryType type,
+      long index,
+      long baseOffset,
+      int recordCount,
+      long timestampMicros) {
+    bytes
+        .setInt(0, bytes.writerIndex())
+        .setByte(VERSION, FORMAT_VERSION)
+        .setByte(TYPE, type.ordinal());
+    bytes.setShort(RESERVED, 0).setInt(RECORD_COUNT, recordCount).setLong(INDEX, index);
+    bytes.setLong(BASE_OFFSET, baseOffset).setLong(TIMESTAMP, timestampMicros);
     Entry entry = new Entry(bytes);
     bytes.setInt(CHECKSUM, entry.computeChecksum());
     return entry;

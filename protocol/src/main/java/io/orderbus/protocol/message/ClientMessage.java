@@ -142,5 +142,16 @@ public sealed interface ClientMessage extends Message {
    * has, and the client should try another broker.
    */
   @TypeId(21)
-  record SubscriptionStatus(int subscriptionId, boolean available) implements ClientMessage {}
+  record SubscriptionStatus(int subscriptionId, SubscriptionState state) implements ClientMessage {}
+
+  /** Whether a broker can deliver a subscription. */
+  enum SubscriptionState {
+    UNAVAILABLE,
+    /**
+     * The broker receives new commits, and is fetching the subscription's first entry from the
+     * object store.
+     */
+    FETCHING,
+    AVAILABLE
+  }
 }

@@ -9,10 +9,15 @@ public sealed interface ReplicationMessage extends Message {
 
   /**
    * Follower to owner: replicate from {@code nextIndex}; the follower has committed all earlier
-   * entries. The owner answers once it has a quorum in {@code epoch}.
+   * entries. The owner answers once it has a quorum in {@code epoch}. It replaces an earlier {@code
+   * Follow}.
+   *
+   * @param relayed whether the follower gets its entries from a target, so that the owner sends
+   *     none
    */
   @TypeId(30)
-  record Follow(int streamId, int epoch, long nextIndex) implements ReplicationMessage {}
+  record Follow(int streamId, int epoch, long nextIndex, boolean relayed)
+      implements ReplicationMessage {}
 
   /** Follower to owner: stop replicating. */
   @TypeId(31)
@@ -35,18 +40,9 @@ public sealed interface ReplicationMessage extends Message {
   @TypeId(34)
   record Replicate(int streamId, int epoch, Entry entry) implements ReplicationMessage {}
 
-  /** Owner to follower: entries up to {@code commitIndex}, all of them sent, are committed. */
+  /** Owner to follower: entries up to {@code commitIndex} are committed. */
   @TypeId(35)
   record Commit(int streamId, int epoch, long commitIndex) implements ReplicationMessage {}
-
-  /**
-   * Owner to follower: the member of {@code segmentId} in the owner's zone has synced the entries
-   * up to {@code syncedIndex}. Each of them is committed as soon as a member in another zone has
-   * synced it in that segment too: the owner promises that any later segment will hold it.
-   */
-  @TypeId(37)
-  record OwnerZoneSynced(int streamId, int epoch, long segmentId, long syncedIndex)
-      implements ReplicationMessage {}
 
   /** Owner to follower: a forwarded batch was dropped, and its producer must retransmit. */
   @TypeId(36)

@@ -7,5 +7,7 @@ public enum SuspendReason {
   /** The stream has too many uncommitted bytes, and this producer has had its share. */
   OVERLOADED,
   /** Fewer than two zones have storage space. */
-  NO_SPACE
+  NO_SPACE,
+  /** The broker is reading the object store for acknowledgements that the session lacks. */
+  SEARCHING
 }

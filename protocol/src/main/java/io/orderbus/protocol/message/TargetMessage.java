@@ -9,11 +9,14 @@ public sealed interface TargetMessage extends Message {
   /**
    * Owner to target: stores the next entry of a segment. The entry at {@code firstIndex} creates
    * the segment. An entry that the target already has is not stored again, and is answered with the
-   * segment's synced index, if any: an owner resends after it reconnects.
+   * segment's synced index, if any: an owner resends after it reconnects. The target relays a new
+   * entry, in this message, to the followers that watch the entries of its stream.
    *
    * @param targetBootId the target's boot id in the ensemble; the target rejects any other
    * @param commitIndex the owner's commit index, which may be above the entry's index
    * @param checkpointIndex the index of a checkpoint entry or header, at most {@code commitIndex}
+   * @param soleSegment whether the owner writes to no other segment, and this one is in the chain.
+   *     Any later segment will then hold the entry, so it is committed once two members sync it.
    */
   @TypeId(40)
   record StoreEntry(
@@ -23,6 +26,7 @@ public sealed interface TargetMessage extends Message {
       long firstIndex,
       long commitIndex,
       long checkpointIndex,
+      boolean soleSegment,
       Entry entry)
       implements TargetMessage {}
 
@@ -45,12 +49,18 @@ public sealed interface TargetMessage extends Message {
   @TypeId(43)
   record SpaceLow() implements TargetMessage {}
 
-  /**
-   * Follower to a target in its zone: starts or stops a copy of the stream's {@link Synced} notices
-   * on this connection.
-   */
+  /** Follower to target: sets which of the stream's messages this connection gets a copy of. */
   @TypeId(44)
-  record WatchStream(int streamId, boolean enabled) implements TargetMessage {}
+  record WatchStream(int streamId, WatchLevel level) implements TargetMessage {}
+
+  /** The messages of a stream that a follower gets from a target. */
+  enum WatchLevel {
+    NONE,
+    /** Each {@link Synced}. */
+    NOTICES,
+    /** Also each {@link StoreEntry}, unless the connection is congested. */
+    ENTRIES
+  }
 
   /** Why a target did not store an entry. */
   enum RejectReason {

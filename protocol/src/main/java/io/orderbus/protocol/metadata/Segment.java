@@ -1,6 +1,7 @@
 package io.orderbus.protocol.metadata;
 
 import java.util.List;
+import java.util.function.IntToLongFunction;
 
 /**
  * A write-once run of a stream's entries. It ends where the next segment of the chain starts.
@@ -42,5 +43,21 @@ public record Segment(long segmentId, long startIndex, long startOffset, List<Me
   /** Returns {@code segmentId} as {@code EPOCH.ORDINAL}. */
   public static String formatId(long segmentId) {
     return getEpoch(segmentId) + "." + (int) segmentId;
+  }
+
+  /**
+   * Returns the highest index that two members have synced.
+   *
+   * @param syncedIndexes maps a member's index in the ensemble to its synced index
+   */
+  public long getQuorumIndex(IntToLongFunction syncedIndexes) {
+    long highest = Long.MIN_VALUE;
+    long secondHighest = Long.MIN_VALUE;
+    for (int memberIndex = 0; memberIndex < ensemble.size(); memberIndex++) {
+      long syncedIndex = syncedIndexes.applyAsLong(memberIndex);
+      secondHighest = Math.max(secondHighest, Math.min(highest, syncedIndex));
+      highest = Math.max(highest, syncedIndex);
+    }
+    return secondHighest;
   }
 }

@@ -66,12 +66,14 @@ class SchemaTest {
       lines.add(schemaType + " " + HexFormat.of().formatHex(sample));
     }
     Stream.of(
+            ClientMessage.SubscriptionState.class,
             EntryType.class,
             ErrorCode.class,
             NodeStatus.class,
             Role.class,
             SuspendReason.class,
-            TargetMessage.RejectReason.class)
+            TargetMessage.RejectReason.class,
+            TargetMessage.WatchLevel.class)
         .forEach(
             type ->
                 lines.add(type.getSimpleName() + " " + Arrays.toString(type.getEnumConstants())));

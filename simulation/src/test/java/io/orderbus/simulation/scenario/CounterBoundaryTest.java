@@ -128,6 +128,7 @@ final class CounterBoundaryTest {
                   count,
                   count,
                   count,
+                  false,
                   header));
     }
     header.bytes().release();

@@ -248,6 +248,7 @@ final class ProducerRetryTest {
     long resumeNanos = venue.getTimeNanos();
     venue.verifyLatencyIsOnTarget(ofSeconds(30));
     venue.verifyAckLatency(List.of(producer), resumeNanos, ofMillis(50));
+    venue.verifyAckLatency(venue.getProducers(), faultNanos, ofMillis(50));
     if (killsOwner) {
       venue.getOwner().kill();
       venue.verifyWritesResume(List.of(producer), venue.getTimeNanos());
@@ -262,6 +263,7 @@ final class ProducerRetryTest {
         "the lost acks",
         ofSeconds(20),
         () -> committedWrites.stream().allMatch(write -> write.getAckNanos() != Write.NONE));
+    venue.verifyWritesResume(List.of(producer), venue.getTimeNanos());
     cluster.verifyHistories();
   }
 

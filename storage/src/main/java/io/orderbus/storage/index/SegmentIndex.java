@@ -3,6 +3,7 @@ package io.orderbus.storage.index;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.storage.file.Catalog;
 import io.orderbus.transport.Connection;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ public final class SegmentIndex {
   }
 
   public void removeWatcher(Connection connection) {
-    streams.values().forEach(stream -> stream.setWatching(connection, false));
+    streams.values().forEach(stream -> stream.setWatchLevel(connection, WatchLevel.NONE));
   }
 
   /** Records, for this run and for later ones, that an entry of {@code segment} is corrupt. */

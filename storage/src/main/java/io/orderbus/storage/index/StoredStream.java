@@ -2,18 +2,20 @@ package io.orderbus.storage.index;
 
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's fence and segments. */
 public final class StoredStream {
   private final int streamId;
   private final LongObjectMap<StoredSegment> segments = new LongObjectHashMap<>();
-  private final Set<Connection> watchers = new LinkedHashSet<>();
+  private final Map<Connection, WatchLevel> watchers = new LinkedHashMap<>();
   private @Nullable StreamMetadata metadata;
   private int fenceEpoch;
 
@@ -26,13 +28,22 @@ public final class StoredStream {
     return fenceEpoch;
   }
 
-  /** Sets whether {@code connection} gets a copy of the sync notices of this stream's segments. */
-  public void setWatching(Connection connection, boolean enabled) {
-    if (enabled) {
-      watchers.add(connection);
-    } else {
+  public void setWatchLevel(Connection connection, WatchLevel level) {
+    if (level == WatchLevel.NONE) {
       watchers.remove(connection);
+    } else {
+      watchers.put(connection, level);
     }
+  }
+
+  /** Passes a new entry on to its watchers. One that misses it gets it from the owner. */
+  public void relayEntry(StoreEntry message) {
+    watchers.forEach(
+        (connection, level) -> {
+          if (level == WatchLevel.ENTRIES && connection.isWritable()) {
+            connection.send(message);
+          }
+        });
   }
 
   public void raiseFence(int epoch) {
@@ -60,7 +71,7 @@ public final class StoredStream {
   public StoredSegment getOrCreateSegment(long segmentId, int runNumber) {
     StoredSegment segment = segments.get(segmentId);
     if (segment == null) {
-      segment = new StoredSegment(streamId, segmentId, runNumber, watchers);
+      segment = new StoredSegment(streamId, segmentId, runNumber, watchers.keySet());
       segment.trim(metadata == null ? 0 : metadata.offloadedIndex());
       segments.put(segmentId, segment);
     }

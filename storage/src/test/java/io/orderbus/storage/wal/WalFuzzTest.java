@@ -84,6 +84,7 @@ class WalFuzzTest {
             0,
             frame.getCommitIndex(),
             frame.getCheckpointIndex(),
+            true,
             frame.getEntry()));
   }
 

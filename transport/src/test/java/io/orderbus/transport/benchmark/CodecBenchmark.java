@@ -34,7 +34,7 @@ public final class CodecBenchmark {
         List.of(
             new Synced(1, 2, 3),
             new ClientMessage.Append(createBytes(ONE_ORDER_BATCH_BYTES)),
-            new StoreEntry(1, 2, 3, 4, 5, 6, entry));
+            new StoreEntry(1, 2, 3, 4, 5, 6, true, entry));
     // The first pass makes the call sites polymorphic, as they are in a server.
     messages.forEach(message -> measure(message, encoder, decoder));
     messages.forEach(message -> System.out.println(measure(message, encoder, decoder)));
@@ -81,6 +81,7 @@ public final class CodecBenchmark {
       output.writeByte(2).writeInt(store.streamId()).writeLong(store.segmentId());
       output.writeLong(store.targetBootId()).writeLong(store.firstIndex());
       output.writeLong(store.commitIndex()).writeLong(store.checkpointIndex());
+      output.writeBoolean(store.soleSegment());
       writeBytes(store.entry().bytes(), output);
     }
   }
@@ -101,6 +102,7 @@ public final class CodecBenchmark {
               input.readLong(),
               input.readLong(),
               input.readLong(),
+              input.readBoolean(),
               new Entry(input.readSlice(input.readInt())));
     };
   }

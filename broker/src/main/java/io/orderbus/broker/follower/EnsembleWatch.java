@@ -1,0 +1,77 @@
+package io.orderbus.broker.follower;
+
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.message.TargetMessage.WatchLevel;
+import io.orderbus.protocol.message.TargetMessage.WatchStream;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.Segment;
+
+/**
+ * Zone-local commit: a follower's subscription to the members of the open segment. All of them send
+ * their sync notices, and the one in the follower's zone also relays the entries. So the follower
+ * sees a quorum one cross-zone round trip before the owner could report it.
+ */
+final class EnsembleWatch {
+  private final StreamContext stream;
+  private final Segment segment;
+  private final long[] syncedIndexes;
+
+  /** The last entry that the owner sent with {@link StoreEntry#soleSegment}. */
+  private long soleSegmentIndex;
+
+  EnsembleWatch(StreamContext stream, Segment segment) {
+    this.stream = stream;
+    this.segment = segment;
+    this.syncedIndexes = new long[segment.ensemble().size()];
+    subscribe();
+  }
+
+  long getSegmentId() {
+    return segment.segmentId();
+  }
+
+  /** Returns an index that is committed, or 0. */
+  long getCommitIndex() {
+    return Math.min(soleSegmentIndex, getQuorumIndex());
+  }
+
+  /** Returns the highest index that two members have reported as synced, or 0. */
+  long getQuorumIndex() {
+    return segment.getQuorumIndex(memberIndex -> syncedIndexes[memberIndex]);
+  }
+
+  /** Subscribes again. A target forgets a subscription when its connection closes. */
+  void subscribe() {
+    for (Member member : segment.ensemble()) {
+      boolean isLocal = member.zone().equals(stream.broker().self().zone());
+      setLevel(member, isLocal ? WatchLevel.ENTRIES : WatchLevel.NOTICES);
+    }
+  }
+
+  void handleRelayedEntry(StoreEntry relayed) {
+    if (relayed.soleSegment() && relayed.segmentId() == segment.segmentId()) {
+      soleSegmentIndex = Math.max(soleSegmentIndex, relayed.entry().getIndex());
+    }
+  }
+
+  /** Handles a notice that names the watched segment. */
+  void handleSynced(Target target, Synced synced) {
+    for (int memberIndex = 0; memberIndex < syncedIndexes.length; memberIndex++) {
+      if (target.isReachableAs(segment.ensemble().get(memberIndex))) {
+        syncedIndexes[memberIndex] = synced.syncedIndex();
+      }
+    }
+  }
+
+  void close() {
+    segment.ensemble().forEach(member -> setLevel(member, WatchLevel.NONE));
+  }
+
+  private void setLevel(Member member, WatchLevel level) {
+    Target target = stream.broker().targets().getTarget(member.targetId());
+    target.getLink().send(new WatchStream(stream.getStreamId(), level));
+  }
+}
