@@ -22,8 +22,7 @@ is a third slower makes it the bottleneck. Aeron Cluster, with more threads, deg
 | 6% | Applying commits |
 | 5% | Offload and catch-up steps |
 
-Not built yet, in order of expected gain: let targets pass entries to followers (two of seven sends); send large entries
-without a copy; build an entry in place; keep pooled chunks (the loop takes 3,500 page faults a second).
+The section "Tuning" has what came of this.
 
 ## What failed
 
@@ -50,5 +49,50 @@ without a copy; build an entry in place; keep pooled chunks (the loop takes 3,50
 | 2 compiler threads, 1 concurrent GC thread, 2 carriers | 31 | 0.87 s | 8.9 ms |
 
 The three flags were not measured separately. In `hot-stream.yaml`, ack p99.99 went from 21.5, 24.7 and 40.6 ms to 12.2,
-12.9 and 14.9 ms, in runs twenty minutes apart. Brokers are still suspected wrongly when 48 readers start at offset 0 on
-a saturated machine; a failure timeout that grows after a false suspicion is the next thing to try.
+12.9 and 14.9 ms, in runs twenty minutes apart. Brokers were still suspected wrongly when 48 readers started at offset 0 on
+a saturated machine; see [failover-stalls.md](failover-stalls.md).
+
+## Tuning
+
+`hot-stream.yaml` for 10 or 15 s, one run for each step unless noted, so only large differences are evidence. Runs with
+over 30 s of steal time are left out. [comparison.md](comparison.md) has the alternating runs of the result.
+
+| Step | Ack p50, p99, p99.99 (ms) | Floor p50, p99 |
+|---|---|---|
+| Relay through targets, reused send buffers | 3.06, 8.5, 16.9 | 1.94, 6.2 |
+| Loops and the WAL writer poll under load | 2.44, 6.8, 26.6 | 2.01, 6.4 |
+| Resident heap, and malloc that keeps its memory | 2.28, 6.1, 13.2 | 1.90, 6.1 |
+| Objects off the WALs' disk, one delay thread for each host (two runs) | 1.75, 23.9, 45 and 1.79, 5.1, 28 | 1.79, 2.3 and 1.81, 2.6 |
+
+- **The floor's p99 was the rig's.** A block trace showed the object store's files being flushed in 2 MB writes through
+  the one queue that the WALs use. With objects in memory, the synced write's p99 fell from 4.6 to 0.7 ms.
+- **So was part of the median.** The kernel steered the heavy flows to one of six delay threads, which ran at 99% and
+  queued packets for up to 100 ms. Both changes apply to the peers too.
+- **The remaining spikes were page faults.** Of 18 loop iterations over 4 ms in 14 s, 14 were mostly in the kernel's
+  zeroing of a new page: 13 to 25 ms for one 4 MiB chunk of Netty's pool, because the host backs a guest's memory on
+  first touch. The wrong guesses were the garbage collector and delayed TCP acknowledgements. A broker now touches its
+  buffers at startup and pins the chunks, which replaced the malloc settings.
+- **That made a kill slower to detect.** A killed process closes its sockets after it frees its memory: 80 ms with small
+  pages. The buffers now use huge pages; the effect on detection was not measured.
+- **One object for each cached entry** cost about a fifth of a broker's time at venue peak, in cache misses at eviction
+  and in the allocator. Entries now share chunks. The profile lost the allocator's and the collector's share, but not the
+  misses, and no run shows a gain in latency.
+- **A heap of 256 MiB** was a mistake: cold reads then kept the collector running, and the stall after a heal was 2.2 s
+  against 0.57 s with 768 MiB. It is 512 MiB.
+
+## Many streams: the machine is the limit
+
+`venue-peak.yaml` has 19 processes and about 60 busy threads. They use 22 to 25 of 32 cores at a quarter of the rate and
+at half of it alike, because each loop batches less when it has less to do. A socket write costs about 25 µs here, most
+of it in the virtual network and in waking the receiver. Every thread then waits for a core for 20 to 40% of the time.
+
+| Tried | Rate factor | Ack p50, p99 (ms) |
+|---|---|---|
+| Always polling | 0.25 | 9.3, 31 |
+| Never polling | 0.25 | 6.7, 24 |
+| Never polling, and clients at most one iteration in 0.7 ms | 0.25 | 7.6, 24 |
+| Always polling | 0.5 | 13.7, 199 |
+| The same, each server loop pinned to a core | 0.5 | 13.2, 155 |
+
+So a thread now stops polling when its own run-queue wait exceeds 5%. Pacing, pinning, and ten cores for each zone were
+not kept. A paced broker ran only on a contended host (12.0, 29 ms), which shows nothing.

@@ -33,3 +33,21 @@ exists yet. The simulation passed 100,000 seeds with it, and finds a planted fol
 
 **A side effect.** With only the owner's inbound links from the targets cut, followers keep committing although the owner
 cannot. One scenario test had taken resumed writes as proof of a failover, and now waits for the new owner.
+
+## Second version: the target relays
+
+The owner's loop was the bottleneck of a hot stream: seven socket writes per entry, and in bursts more bytes than one
+core copies. So the starting design's relay was built after all, and `OwnerZoneSynced` was removed. A follower now
+watches all members, which also takes the owner's loop off the path of the sync notice. `baseline` has the first version.
+
+The switch between the two sources was the expected difficulty, and took three attempts:
+
+1. After a relay timeout of 10 ms, the owner sent entries for 1 s. On a saturated machine 9% of a broker's time went to
+   such entries: overload made followers ask for more bytes. The hold-down is now 100 ms.
+2. A gap in the relay waited for the timeout. A roll to another local target always makes one, so it now switches at once.
+3. A review found that a steady delay of 8 ms to the local target never reached the timeout, and slowed that zone for
+   good. A relay that is late for 100 ms is now left too.
+
+Its gain alone was not measured on a quiet host: the first quiet run with it, and without polling, gave p50 3.06 ms at a
+floor of 1.94, against 2.81 at 1.8 before. That is no gain at p50 by itself; the rig's delay line was then the limit, see
+[latency.md](latency.md). It halves the owner's cross-zone bytes, which `RelayTest` checks.

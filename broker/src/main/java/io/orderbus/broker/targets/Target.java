@@ -220,6 +220,10 @@ public final class Target {
   }
 
   private void setStatus(@Nullable TargetStatus newStatus) {
+    if (newStatus != null && !newStatus.hasSpace()) {
+      // Each roll back to it copies the uncommitted tail, which would fill it again at once.
+      reportFailure("it has only its reserve of space");
+    }
     if (!Objects.equals(status, newStatus)) {
       status = newStatus;
       onHealthChange.run();

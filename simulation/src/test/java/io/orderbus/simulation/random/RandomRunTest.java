@@ -26,8 +26,8 @@ final class RandomRunTest {
   @ParameterizedTest
   @ValueSource(
       longs = {
-        107, 154, 206, 227, 337, 731, 1010, 1711, 4448, 17087, 19251, 27956, 36932, 46343, 72731,
-        75542
+        107, 154, 206, 227, 337, 731, 1010, 1711, 4448, 14823, 17087, 19251, 27956, 36932, 46343,
+        72731, 75542
       })
   void passesSeedsThatOnceFailed(long seed) {
     assertThat(RandomRun.runSeed(seed).recordCount()).isPositive();

@@ -1,0 +1,41 @@
+# Stalls after a failover or a heal
+
+**Problem.** In `broker-kill.yaml` at half rate the takeover ended after 64 to 200 ms, yet some producers stalled for
+2 s. In `zone-cut.yaml` the heal caused 200 false changes of owner. The simulation showed neither, because computation
+and reads take almost no time there. Each figure is from one run, on hosts with varying contention.
+
+| Cause | How it showed | Change |
+|---|---|---|
+| A replay of acknowledgements stopped at the end that it saw at its start, and then searched again. A producer that kept writing through another broker was always ahead. | The latency fell by 250 ms every 250 ms: all were released at once. | The replay continues to the log's end. |
+| A session was ready during its replay, so the client left a broker that could acknowledge. | The same. | It is ready afterwards. |
+| A search began 1,024 records back, and each fetch ran to the commit index. For a slow stream that is much of the shared WAL. | Found by reading. | It begins 64 back, and a fetch ends at the cache. |
+| A cold read counted as unavailable, so after 100 ms a client asked every broker, and each downloaded the same objects. | Iterations of 100 to 200 ms in the brokers of the zones that were never cut. | A broker says that it is reading objects, and the client waits 600 ms. |
+| Credit and commits ran a catch-up step outside the background budget, and that budget counted the steps' own socket writes as other work. | Stack samples in `writev`. | All catch-up steps are background work, with a quarter of the other work's time. |
+| A target read was 256 KiB for each round trip, below a hot stream's rate. | Read p99 of 6 s. | It grows to 1 MiB. |
+
+**A wrong turn.** The client first waited for any search, also one on targets. That kept it from the warm broker of
+another zone, and the stall stayed at 1.9 s. Waiting only for the object store brought it to 1.0 s.
+
+| Workload | Before | After |
+|---|---|---|
+| `broker-kill.yaml` at 0.35, longest stall | 1,955 ms (after the first two changes) | 999 ms |
+| `heal-flapping.yaml`, stall from 20 s | 2,000 ms at full rate; 1,511 ms at 0.8 | 262 ms at full rate |
+| `zone-cut.yaml`, changes of owner (16 are needed) | 227 at 0.5 | 16 at 0.35 |
+
+With the loops no longer blocked, these runs had no false suspicion, so the failure timeout was left fixed.
+
+**Still open.** A first takeover runs cold code: 50 to 100 ms, and then the owner's append path is interpreted. On the hot
+stream a kill stalled for 352 ms, a pause for 441 ms and a graceful stop for 160 ms. A warm-up at startup was not built.
+
+## A full target flapped
+
+One of 100,000 seeds (14823) stalled with every target at its spill limit. A target left the ensemble when it was full,
+returned as soon as one file was free, and the copy of the tail filled it again: eight rolls in 0.8 s. A full target now
+gets the same hold-down as a slow one.
+
+## A process test failed in CI
+
+`OffloadIT` reported an infinite stall: the last orders of a producer met backpressure. Four such tests at once used 26 of
+32 cores, and with four copies here, 600 to 2,300 orders were refused in each run, beside false failovers. The causes above
+and the second fit in [overload.md](overload.md) address the product's part. Three tests now run at once, not four; no
+workload, seed or limit changed.
