@@ -22,7 +22,10 @@ another zone, and the stall stayed at 1.9 s. Waiting only for the object store b
 | `heal-flapping.yaml`, stall from 20 s | 2,000 ms at full rate; 1,511 ms at 0.8 | 262 ms at full rate |
 | `zone-cut.yaml`, changes of owner (16 are needed) | 227 at 0.5 | 16 at 0.35 |
 
-With the loops no longer blocked, these runs had no false suspicion, so the failure timeout was left fixed.
+One more run of `zone-cut.yaml` still had two false suspicions at the heal. A safepoint log of a shorter run showed a
+broker that took 165 ms to reach a safepoint during cold reads. The probable cause is heap growth: downloads were garbage
+at up to 1 GB/s, and a new 32 MiB page takes that long to touch here. Downloads now use pooled arrays. The failure timeout
+was left fixed.
 
 **Still open.** A first takeover runs cold code: 50 to 100 ms, and then the owner's append path is interpreted. On the hot
 stream a kill stalled for 352 ms, a pause for 441 ms and a graceful stop for 160 ms. A warm-up at startup was not built.

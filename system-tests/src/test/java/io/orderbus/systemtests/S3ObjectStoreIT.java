@@ -3,6 +3,7 @@ package io.orderbus.systemtests;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.orderbus.broker.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.broker.archive.ObjectStore.Page;
@@ -146,7 +147,7 @@ class S3ObjectStoreIT {
 
   private static CompletableFuture<byte[]> getObject(Summary object) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
-    store.get(object, bytes -> bytes, result::complete, result::completeExceptionally);
+    store.get(object, ByteBufUtil::getBytes, result::complete, result::completeExceptionally);
     return result;
   }
 

@@ -41,6 +41,7 @@ final class ArchivedObject {
   private ArchivedObject(ObjectKey key, ByteBuf entries) {
     this.entries = entries;
     this.entryStarts = verifyEntries(key, entries.slice());
+    retain();
   }
 
   /**
@@ -58,26 +59,28 @@ final class ArchivedObject {
   }
 
   /**
-   * Verifies {@code content}, and keeps it.
+   * Verifies {@code content}, and retains it until {@link #release}.
    *
    * @throws MalformedDataException if it is not the intact object of {@code key}
    */
-  static ArchivedObject decode(ObjectKey key, byte[] content) {
-    ByteBuf input = Unpooled.wrappedBuffer(content);
+  static ArchivedObject decode(ObjectKey key, ByteBuf content) {
+    ByteBuf input = content.slice();
     int headerBytes = FIXED_HEADER_BYTES + key.toString().length();
-    if (content.length < headerBytes || input.getInt(0) != MAGIC) {
+    if (content.readableBytes() < headerBytes || input.getInt(0) != MAGIC) {
       throw new MalformedDataException(
-          "content of %d bytes has no object header".formatted(content.length));
+          "content of %d bytes has no object header".formatted(content.readableBytes()));
     }
     int version = input.getUnsignedShort(Integer.BYTES);
     if (version != FORMAT_VERSION) {
       throw new MalformedDataException("unsupported object format version=" + version);
     }
-    if (!input.readSlice(headerBytes).equals(createHeader(key, content.length - headerBytes))) {
+    if (!input
+        .readSlice(headerBytes)
+        .equals(createHeader(key, content.readableBytes() - headerBytes))) {
       throw new MalformedDataException(
-          "object header does not match its key and size=" + content.length);
+          "object header does not match its key and size=" + content.readableBytes());
     }
-    return new ArchivedObject(key, Unpooled.unreleasableBuffer(input.slice()));
+    return new ArchivedObject(key, input.slice());
   }
 
   /**
@@ -101,6 +104,14 @@ final class ArchivedObject {
       end++;
     }
     return new Range(sliceEntries(first, end), end == entryCount);
+  }
+
+  void retain() {
+    entries.retain();
+  }
+
+  void release() {
+    entries.release();
   }
 
   /** Consecutive entries, and whether they include the object's last. */

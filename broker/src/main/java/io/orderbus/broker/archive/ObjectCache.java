@@ -114,12 +114,14 @@ final class ObjectCache {
 
   private void serveRequests(Slot slot, ArchivedObject content) {
     admittedSlots.putLast(slot.object.key(), slot);
+    content.retain(); // A handler can cause its eviction.
     while (!slot.requests.isEmpty()) {
       Request request = slot.requests.removeFirst();
       ArchivedObject.Range range = content.findRange(request.getPosition(), request.getMaxBytes());
       slot.isReadToEnd = range.includesLastEntry();
       request.handleEntries(range.entries());
     }
+    content.release();
   }
 
   private void admitWaitingSlots() {
@@ -206,7 +208,10 @@ final class ObjectCache {
   private void removeSlot(Slot slot) {
     admittedSlots.remove(slot.object.key());
     usedBytes -= slot.chargedBytes;
-    slot.content = null;
+    if (slot.content != null) {
+      slot.content.release();
+      slot.content = null;
+    }
   }
 
   private void handleDownload(Slot slot, ArchivedObject content) {

@@ -30,11 +30,12 @@ public interface ObjectStore {
   /**
    * Reads a listed object. Fails with {@link NoSuchObjectException} if it does not exist.
    *
-   * @param decoder receives at most {@code object.sizeBytes()} bytes, and may keep the array
+   * @param decoder receives at most {@code object.sizeBytes()} bytes. They are released when it
+   *     returns, unless it retains them.
    */
   <T> void get(
       Summary object,
-      Function<byte[], T> decoder,
+      Function<ByteBuf, T> decoder,
       Consumer<T> onDecoded,
       Consumer<RuntimeException> onFailure);
 

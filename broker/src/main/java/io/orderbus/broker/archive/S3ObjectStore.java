@@ -1,12 +1,11 @@
 package io.orderbus.broker.archive;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.orderbus.transport.EventLoop;
-import java.io.IOException;
-import java.io.InputStream;
 import java.time.Duration;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -43,6 +42,25 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /** A transfer extends the request's timeout by the time that it takes at this rate. */
   private static final long MIN_TRANSFER_BYTES_PER_MILLISECOND = 2_000;
 
+  private static final int PAGE_BYTES = 8 << 10;
+
+  /** The base-2 logarithm of the pages in a chunk, which holds about three objects. */
+  private static final int CHUNK_ORDER = 11;
+
+  /**
+   * Pooled, since garbage at the rate of cold reads grows the heap, which stalls the event loop.
+   */
+  private final ByteBufAllocator downloadAllocator =
+      new PooledByteBufAllocator(
+          /* preferDirect= */ false,
+          /* nHeapArena= */ 1,
+          /* nDirectArena= */ 0,
+          PAGE_BYTES,
+          CHUNK_ORDER,
+          /* smallCacheSize= */ 0,
+          /* normalCacheSize= */ 0,
+          /* useCacheForAllThreads= */ false);
+
   private final String bucket;
   private final S3Client client;
   private final RequestPool uploads;
@@ -67,10 +85,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   @Override
   public <T> void get(
       Summary object,
-      Function<byte[], T> decoder,
+      Function<ByteBuf, T> decoder,
       Consumer<T> onDecoded,
       Consumer<RuntimeException> onFailure) {
-    reads.submitRequest(() -> decoder.apply(getObject(object)), onDecoded, onFailure);
+    reads.submitRequest(() -> getObject(object, decoder), onDecoded, onFailure);
   }
 
   @Override
@@ -109,24 +127,25 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
-  private byte[] getObject(Summary object) {
+  private <T> T getObject(Summary object, Function<ByteBuf, T> decoder) {
+    int maxBytes = Math.toIntExact(object.sizeBytes());
+    ByteBuf content = downloadAllocator.heapBuffer(maxBytes, maxBytes);
     try {
-      return client.getObject(
+      client.getObject(
           GetObjectRequest.builder()
               .bucket(bucket)
               .key(object.key())
               .overrideConfiguration(createTimeout(object.sizeBytes()))
               .build(),
-          (_, body) -> readBody(body, Math.toIntExact(object.sizeBytes())));
+          (_, body) ->
+              content.writerIndex(
+                  body.readNBytes(content.array(), content.arrayOffset(), maxBytes)));
+      return decoder.apply(content);
     } catch (NoSuchKeyException _) {
       throw new NoSuchObjectException(object.key());
+    } finally {
+      content.release();
     }
-  }
-
-  private static byte[] readBody(InputStream body, int maxBytes) throws IOException {
-    byte[] content = new byte[maxBytes];
-    int length = body.readNBytes(content, 0, maxBytes);
-    return length == maxBytes ? content : Arrays.copyOf(content, length);
   }
 
   private Page listObjects(String prefix, String startAfter, int maxKeyCount) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.code_intelligence.jazzer.junit.FuzzTest;
 import com.code_intelligence.jazzer.mutation.annotation.NotNull;
+import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
 import java.nio.ByteBuffer;
@@ -33,7 +34,7 @@ class ArchivedObjectFuzzTest {
     for (byte[] content : List.of(input, repairChecksums(input))) {
       ArchivedObject object;
       try {
-        object = ArchivedObject.decode(KEY, content);
+        object = ArchivedObject.decode(KEY, Unpooled.wrappedBuffer(content));
       } catch (MalformedDataException _) {
         continue;
       }

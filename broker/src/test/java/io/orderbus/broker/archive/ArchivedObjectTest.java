@@ -60,7 +60,7 @@ class ArchivedObjectTest {
   }
 
   private static void assertRejected(byte[] content) {
-    assertThatThrownBy(() -> ArchivedObject.decode(KEY, content))
+    assertThatThrownBy(() -> ArchivedObject.decode(KEY, Unpooled.wrappedBuffer(content)))
         .isInstanceOf(MalformedDataException.class);
   }
 }

@@ -2,6 +2,7 @@ package io.orderbus.broker.archive;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.transport.EventLoop;
 import java.util.Arrays;
@@ -156,7 +157,7 @@ public final class InMemoryObjectStore {
     @Override
     public <T> void get(
         Summary object,
-        Function<byte[], T> decoder,
+        Function<ByteBuf, T> decoder,
         Consumer<T> onDecoded,
         Consumer<RuntimeException> onFailure) {
       getCount++;
@@ -164,7 +165,7 @@ public final class InMemoryObjectStore {
       maxDownloadingBytes = Math.max(maxDownloadingBytes, downloadingBytes);
       scheduleRequest(
           drawFault(),
-          () -> decoder.apply(readObject(object)),
+          () -> decoder.apply(Unpooled.wrappedBuffer(readObject(object))),
           result -> {
             downloadingBytes -= object.sizeBytes();
             onDecoded.accept(result);
