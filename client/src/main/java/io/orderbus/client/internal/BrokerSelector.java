@@ -205,6 +205,8 @@ final class BrokerSelector {
           && session.reading
           && nowNanos - session.readStartNanos < READ_TIMEOUT_NANOS) {
         detachBelow(ranked, rank);
+        // After the timeout, brokers are again added one at a time.
+        unavailableSinceNanos = nowNanos - SECOND_BROKER_DELAY_NANOS;
         return;
       }
       if (remainingCount > 0 && broker.isConnected() && session == null) {
