@@ -114,3 +114,23 @@ returns. Its added connection reset discards what the cuts held back, and makes 
 | The producer commits after the object store returns, and so after its late outcomes. | Checked again. |
 
 Both restored checks pass, so the gap hid no defect.
+
+## Fourth review
+
+By a reviewer who wrote none of the changes from 7ee1864 to 596ceb5, from the diff. No test was run.
+
+**Three process tests at once instead of four (b3f3e32): less strict, and not justified under the rules.** It followed the
+failure of `OffloadIT`, and removes part of the load under which that test failed. Workloads, seeds and assertions are the
+same, but the timing is easier for `OffloadIT`, `DiskFaultsIT`, `NetworkFaultsIT` and `ProcessFaultsIT`. The load of other
+tests is no stated part of their workloads, but it exposed real defects, so the test was not shown to be wrong. The journal
+records no run of the fixed product with four at once. A pass with three therefore does not show that the failure is fixed.
+Restore the factor of 0.125, or add an equally strict test with a stated CPU load. Until then, that failure is open.
+
+| Other change | Verdict |
+|---|---|
+| Objects in memory by default (be9df19) | Not less strict. The process tests already passed `--object-store-in-memory`. Benchmarks that did not pass it get a quieter disk, so their earlier results are not comparable. |
+| A delay thread for each host (be9df19) | Acceptable. The configured delays, losses and cuts are the same; only the rig's own queueing is lower. That, and the load workers' new JVM options, also confound a comparison with the failed run. |
+| `RandomRun` | Stricter: an offloaded lost acknowledgement no longer excuses a stall. Seed 14823 was added, and none was removed. |
+| `RandomFaultTest`, `ProducerRetryTest` | Stricter: an added fault, and the replacement of the third review. |
+| Planted bug `local-copy-ignored` | Its class was deleted. `follower-quorum-of-one` plants the equivalent defect. |
+| The remaining edits of existing tests | They follow changed signatures and messages. No assertion was weakened. |
