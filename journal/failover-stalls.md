@@ -8,7 +8,7 @@ and reads take almost no time there. Each figure is from one run, on hosts with 
 |---|---|---|
 | A replay of acknowledgements stopped at the end that it saw at its start, and then searched again. A producer that kept writing through another broker was always ahead. | The latency fell by 250 ms every 250 ms: all were released at once. | The replay continues to the log's end. |
 | A session was ready during its replay, so the client left a broker that could acknowledge. | The same. | It is ready afterwards. |
-| A search began 1,024 records back, and each fetch ran to the commit index. For a slow stream that is much of the shared WAL. | Found by reading. | It begins 64 back, and a fetch ends at the cache. |
+| A search began 1,024 records back, and each fetch ran to the commit index. For a slow stream that is much of the shared WAL. | Found by reading. | It begins 64 back, and the first fetch ends at the cache. |
 | A cold read counted as unavailable, so after 100 ms a client asked every broker, and each downloaded the same objects. | Iterations of 100 to 200 ms in the brokers of the zones that were never cut. | A broker says that it is reading objects, and the client waits 600 ms. |
 | Credit and commits ran a catch-up step outside the background budget, and that budget counted the steps' own socket writes as other work. | Stack samples in `writev`. | All catch-up steps are background work, with a quarter of the other work's time. |
 | A target read was 256 KiB for each round trip, below a hot stream's rate. | Read p99 of 6 s. | It grows to 1 MiB. |
@@ -34,11 +34,12 @@ stream a kill stalled for 352 ms, a pause for 441 ms and a graceful stop for 160
 
 One of 100,000 seeds (14823) stalled with every target at its spill limit. A target left the ensemble when it was full,
 returned as soon as one file was free, and the copy of the tail filled it again: eight rolls in 0.8 s. A full target now
-gets the same hold-down as a slow one.
+gets the same hold-down as a slow one. A review noted that this helps only while two other targets are healthy: when all
+are held down, they tie, and the flapping can recur. So the seed may pass only because its trace changed.
 
 ## A process test failed in CI
 
 `OffloadIT` reported an infinite stall: the last orders of a producer met backpressure. Four such tests at once used 26 of
 32 cores, and with four copies here, 600 to 2,300 orders were refused in each run, beside false failovers. The causes above
-and the second fit in [overload.md](overload.md) address the product's part. Three tests now run at once, not four; no
-workload, seed or limit changed.
+and the second fit in [overload.md](overload.md) address the product's part. I also ran three tests at once instead
+of four. The [review](test-changes-review.md) judged that less strict, so it is reverted.

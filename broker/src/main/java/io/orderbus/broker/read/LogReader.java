@@ -82,19 +82,19 @@ public final class LogReader {
    * @param scale multiplies the size of a read from a target
    */
   Cancellable fetch(LogPosition position, int scale, Consumer<ByteBuf> onEntries) {
-    Fetch fetch = new Fetch(position, scale * fetchBytes, onEntries);
+    Fetch fetch = new Fetch(position, scale, onEntries);
     fetch.start();
     return fetch;
   }
 
   private final class Fetch implements Cancellable {
     private final LogPosition position;
-    private final int targetReadBytes;
+    private final int scale;
     private final Consumer<ByteBuf> onEntries;
     private Cancellable pending = Cancellable.NONE;
 
-    Fetch(LogPosition position, int targetReadBytes, Consumer<ByteBuf> onEntries) {
-      this.targetReadBytes = targetReadBytes;
+    Fetch(LogPosition position, int scale, Consumer<ByteBuf> onEntries) {
+      this.scale = scale;
       this.position = position;
       this.onEntries = onEntries;
     }
@@ -110,7 +110,8 @@ public final class LogReader {
         pending = archive.read(stream.streamId(), position, fetchBytes, this::complete);
         return;
       }
-      long lastIndex = log.getFirstCachedIndex() - 1;
+      // A first fetch stops at the cache. If later ones did, they would chase its eviction forever.
+      long lastIndex = scale == 1 ? log.getFirstCachedIndex() - 1 : log.getCommitIndex();
       for (Segment segment : stream.chain().reversed()) {
         if (!position.isWithin(segment.startIndex() - 1, segment.startOffset())) {
           readFromNext(
@@ -120,7 +121,7 @@ public final class LogReader {
                   segment.segmentId(),
                   position,
                   lastIndex,
-                  targetReadBytes,
+                  scale * fetchBytes,
                   false));
           return;
         }

@@ -36,6 +36,10 @@ final class BrokerSelector {
 
   private static final class Session {
     final long attachNanos;
+
+    /** A session gets one timeout, so a broker that flaps cannot keep the others from reading. */
+    boolean hasStartedRead;
+
     long readStartNanos;
     boolean available;
     boolean reading;
@@ -113,7 +117,10 @@ final class BrokerSelector {
     if (session != null) {
       session.available = false;
       session.reading = true;
-      session.readStartNanos = eventLoop.getTimeNanos();
+      if (!session.hasStartedRead) {
+        session.hasStartedRead = true;
+        session.readStartNanos = eventLoop.getTimeNanos();
+      }
       updateSessions();
     }
   }
