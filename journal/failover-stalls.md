@@ -43,3 +43,5 @@ are held down, they tie, and the flapping can recur. So the seed may pass only b
 32 cores, and with four copies here, 600 to 2,300 orders were refused in each run, beside false failovers. The causes above
 and the second fit in [overload.md](overload.md) address the product's part. I also ran three tests at once instead
 of four. The [review](test-changes-review.md) judged that less strict, so it is reverted.
+With the fixes, four copies at once refused no order, had only the six changes of owner that the kills require, and
+stalled for 301 to 503 ms instead of 788 to 1,280 ms.

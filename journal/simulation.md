@@ -106,3 +106,9 @@ that time.
 2,500 seeds took 1,106 s of CPU, with JIT compilation, on an oversubscribed machine: 0.44 s for each,
 against a goal of 0.3 s. The profile is flat: the event queue 12%, the codec 15%, the controller's reconciliation 13% and
 the simulated disk 10%. Most of it is heartbeats, keepalives and probes, which cost the same at any load.
+
+## After the relay
+
+Seeds 1 to 100,000 on `ffd0d34`: no safety violation, and one liveness failure, 14823; see
+[failover-stalls.md](failover-stalls.md). Of the changed planted bugs, `sole-segment-during-roll` was first found at seed
+1303, and the three others within 18 seeds.

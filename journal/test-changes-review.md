@@ -134,3 +134,5 @@ Restore the factor of 0.125, or add an equally strict test with a stated CPU loa
 | `RandomFaultTest`, `ProducerRetryTest` | Stricter: an added fault, and the replacement of the third review. |
 | Planted bug `local-copy-ignored` | Its class was deleted. `follower-quorum-of-one` plants the equivalent defect. |
 | The remaining edits of existing tests | They follow changed signatures and messages. No assertion was weakened. |
+
+The change to three process tests at a time was reverted after this review. Four run at once again.
