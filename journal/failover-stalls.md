@@ -45,3 +45,9 @@ and the second fit in [overload.md](overload.md) address the product's part. I a
 of four. The [review](test-changes-review.md) judged that less strict, so it is reverted.
 With the fixes, four copies at once refused no order, had only the six changes of owner that the kills require, and
 stalled for 301 to 503 ms instead of 788 to 1,280 ms.
+
+## The heal of `zone-cut.yaml`
+
+At 0.35, four whole runs missed the 1 s limit after the heal: 1.4, 1.9, 2.4 and 1.8 s, the last with pooled downloads. A trace
+showed that when a cold search exceeded its 600 ms, the client asked all other brokers at once, and each began to follow
+the hot stream. It now adds one at a time. The next two runs stalled for 316 and 929 ms in that window, so the margin is small.

@@ -64,8 +64,11 @@ over 30 s of steal time are left out. [comparison.md](comparison.md) has the alt
 | Resident heap, and malloc that keeps its memory | 2.28, 6.1, 13.2 | 1.90, 6.1 |
 | Objects off the WALs' disk, one delay thread for each host (two runs) | 1.75, 23.9, 45 and 1.79, 5.1, 28 | 1.79, 2.3 and 1.81, 2.6 |
 
-- **The floor's p99 was the rig's.** A block trace showed the object store's files being flushed in 2 MB writes through
-  the one queue that the WALs use. With objects in memory, the synced write's p99 fell from 4.6 to 0.7 ms.
+- **Part of the floor's p99 was the rig's.** A block trace showed the object store's files being flushed in 2 MB writes through
+  the one queue that the WALs use. With objects in memory, the synced write's p99 fell from 4.6 to 0.7 ms in one run.
+  That did not last: in [comparison.md](comparison.md), the floor's p99 is 5.3 ms beside orderbus and under 3 ms beside Aeron, and
+  p50 is 2.2 ms, not 1.8. The cause is unknown. One untested guess is that woken threads queue behind polling ones, which
+  a yield in the poll would show.
 - **So was part of the median.** The kernel steered the heavy flows to one of six delay threads, which ran at 99% and
   queued packets for up to 100 ms. Both changes apply to the peers too.
 - **The remaining spikes were page faults.** Of 18 loop iterations over 4 ms in 14 s, 14 were mostly in the kernel's
