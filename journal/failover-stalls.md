@@ -51,3 +51,6 @@ stalled for 301 to 503 ms instead of 788 to 1,280 ms.
 At 0.35, four whole runs missed the 1 s limit after the heal: 1.4, 1.9, 2.4 and 1.8 s, the last with pooled downloads. A trace
 showed that when a cold search exceeded its 600 ms, the client asked all other brokers at once, and each began to follow
 the hot stream. It now adds one at a time. The next two runs stalled for 316 and 929 ms in that window, so the margin is small.
+
+At 0.5, which the disk carries, one contended run of each file still missed the 1 s limit: `zone-cut.yaml` with 2.2 s after the
+heal, and `broker-kill.yaml` with 1.5 s and one false suspicion. Neither was investigated.

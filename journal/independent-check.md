@@ -84,3 +84,8 @@ investigated.
 4. **The audit does fail on a broken product.** The same planted build, with only zone cuts drawn, failed in its first
    episode: 102 `MINORITY_REFUSAL` violations, two `TIMESTAMP_ORDER` violations, and a broker that exited. That run also
    showed a weakness of the report: a run that ends early has no final log, so every write counts as lost.
+
+## After the relay
+
+`scripts/audit` passed with seed 11 for 3 minutes on `ffd0d34`, and with seed 12 for 2 minutes on `e2646bb`. The longest
+write stalls were 561 and 507 ms.
