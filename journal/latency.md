@@ -83,6 +83,10 @@ over 30 s of steal time are left out. [comparison.md](comparison.md) has the alt
 - **A heap of 256 MiB** was a mistake: cold reads then kept the collector running, and the stall after a heal was 2.2 s
   against 0.57 s with 768 MiB. It is 512 MiB.
 
+Three more changes were not measured by themselves: controllers use only the C1 compiler, the rig's client processes have
+a resident heap and two compiler threads, and nodes of a local cluster start with a heap of 64 MiB. With the last, the demo
+took 32 s and 3.1 GiB on 32 cores.
+
 ## Many streams: the machine is the limit
 
 `venue-peak.yaml` has 19 processes and about 60 busy threads. They use 22 to 25 of 32 cores at a quarter of the rate and
