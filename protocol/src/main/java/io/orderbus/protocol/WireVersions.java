@@ -3,10 +3,10 @@ package io.orderbus.protocol;
 /** The wire versions that a release can use, inclusive. */
 public record WireVersions(int min, int max) {
   /**
-   * This release's range. A release that changes the framing or any message raises {@code max}, and
-   * keeps the previous release's {@code max} in the range, so that a cluster upgrades node by node.
+   * This release's range. A release that changes the framing or any message raises {@code max}. It
+   * also raises {@code min}, unless it still encodes and decodes the previous version's messages.
    */
-  public static final WireVersions CURRENT = new WireVersions(1, 1);
+  public static final WireVersions CURRENT = new WireVersions(2, 2);
 
   /**
    * Returns the highest version that both ranges have.
