@@ -14,22 +14,22 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Runs admin requests on a simulated cluster from a client of its own, and waits for them. */
-final class Operator {
+public final class Operator {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   private final SimulatedCluster cluster;
   private final Admin admin;
 
-  Operator(SimulatedCluster cluster, String zone) {
+  public Operator(SimulatedCluster cluster, String zone) {
     this.cluster = cluster;
     this.admin = cluster.startClient(zone).getClient().getAdmin();
   }
 
-  <T> T execute(Function<Admin, CompletableFuture<T>> request) {
+  public <T> T execute(Function<Admin, CompletableFuture<T>> request) {
     return cluster.waitForResult("an admin request", TIMEOUT, request.apply(admin));
   }
 
-  void verifyRefused(
+  public void verifyRefused(
       Function<Admin, CompletableFuture<Void>> request, Code expectedCode, String expectedMessage) {
     assertThatThrownBy(() -> execute(request))
         .hasMessageContaining(expectedMessage)
@@ -39,7 +39,7 @@ final class Operator {
             failure -> assertThat(failure.getCode()).isEqualTo(expectedCode));
   }
 
-  ClusterStatus waitForStatus(String description, Predicate<ClusterStatus> condition) {
+  public ClusterStatus waitForStatus(String description, Predicate<ClusterStatus> condition) {
     long deadlineNanos = cluster.getTimeNanos() + TIMEOUT.toNanos();
     ClusterStatus status = execute(Admin::getClusterStatusAsync);
     while (!condition.test(status)) {
@@ -52,13 +52,13 @@ final class Operator {
     return status;
   }
 
-  ClusterStatus waitUntilHealthy() {
+  public ClusterStatus waitUntilHealthy() {
     return waitForStatus(
         "a healthy cluster", status -> status.verdict() == ClusterStatus.Verdict.HEALTHY);
   }
 
   /** Returns the first problem of {@code kind}, once there is one. */
-  ClusterStatus.Problem waitForProblem(String kind) {
+  public ClusterStatus.Problem waitForProblem(String kind) {
     Predicate<ClusterStatus.Problem> hasKind = problem -> problem.kind().equals(kind);
     return waitForStatus(kind, status -> status.problems().stream().anyMatch(hasKind))
         .problems()
@@ -68,7 +68,7 @@ final class Operator {
         .orElseThrow();
   }
 
-  void waitForState(String nodeId, ClusterStatus.State expected) {
+  public void waitForState(String nodeId, ClusterStatus.State expected) {
     waitForStatus(
         nodeId + " " + expected,
         status -> status.findNode(nodeId).filter(node -> node.state() == expected).isPresent());
