@@ -151,8 +151,7 @@ public final class ClaimedPrefix implements ObjectStore {
   private void handleClaims(List<String> keys) {
     if (keys.contains(formatClaimKey(clusterId, incarnation))) {
       completeClaim();
-    } else if (incarnation == Incarnation.LEGACY
-        || keys.contains(formatRestoreKey(clusterId, incarnation))) {
+    } else if (keys.contains(formatRestoreKey(clusterId, incarnation))) {
       storeClaim();
     } else {
       storeClaimIfPrefixIsEmpty();

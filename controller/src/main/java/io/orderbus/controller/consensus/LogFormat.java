@@ -28,9 +28,6 @@ final class LogFormat {
 
   static final int VERSION = 3;
 
-  /** Each version only adds record types, so one parser reads them all. */
-  private static final int MIN_VERSION = 1;
-
   static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
 
   private static final Codec<LogRecord> CODEC = Codec.of(LogRecord.class);
@@ -85,10 +82,10 @@ final class LogFormat {
       throw new MalformedDataException("the header has no format version");
     }
     int version = header.readInt();
-    if (version < MIN_VERSION || version > VERSION) {
+    if (version != VERSION) {
       throw new IOException(
-          "the Raft log has format version=%d; this release reads versions %d to %d"
-              .formatted(version, MIN_VERSION, VERSION));
+          "the Raft log has format version=%d; this release reads version=%d"
+              .formatted(version, VERSION));
     }
   }
 

@@ -1,10 +1,8 @@
 package io.orderbus.controller.consensus;
 
 import io.orderbus.controller.state.Change;
-import io.orderbus.controller.state.SnapshotV1;
 import io.orderbus.controller.state.StateSnapshot;
 import io.orderbus.protocol.codec.TypeId;
-import io.orderbus.protocol.metadata.MetadataUpdate;
 import java.util.List;
 
 /** One modification of a controller's durable Raft state. */
@@ -30,13 +28,4 @@ public sealed interface LogRecord {
    */
   @TypeId(6)
   record Snapshot(LogId lastId, StateSnapshot state) implements LogRecord {}
-
-  /** A {@link Snapshot} of format version 2, which is read and never written. */
-  @TypeId(5)
-  record SnapshotV2(LogId lastId, MetadataUpdate metadata, List<Long> creationNonces)
-      implements LogRecord {}
-
-  /** A {@link Snapshot} of format version 1, which is read and never written. */
-  @TypeId(4)
-  record LegacySnapshot(LogId lastId, SnapshotV1 state) implements LogRecord {}
 }

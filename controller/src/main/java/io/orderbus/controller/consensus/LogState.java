@@ -29,10 +29,6 @@ final class LogState {
       case Entry entry -> appendEntry(entry);
       case Truncation(long firstIndex) ->
           entries.removeIf(entry -> entry.id().index() >= firstIndex);
-      case LogRecord.LegacySnapshot legacy ->
-          applyRecord(new Snapshot(legacy.lastId(), legacy.state().toSnapshot()));
-      case LogRecord.SnapshotV2(LogId lastId, var metadata, var creationNonces) ->
-          applyRecord(new Snapshot(lastId, StateSnapshot.createLegacy(metadata, creationNonces)));
       case Snapshot newSnapshot -> {
         LogId lastId = newSnapshot.lastId();
         boolean matching = entries.stream().anyMatch(entry -> entry.id().equals(lastId));

@@ -12,7 +12,7 @@ import io.orderbus.protocol.metadata.NodeStatus;
 public sealed interface Change {
   /** Returns the incarnation of a cluster whose first change this is. */
   default long getInitialIncarnation() {
-    return this instanceof Initialize(long incarnation) ? incarnation : Incarnation.LEGACY;
+    return this instanceof Initialize(long incarnation) ? incarnation : Incarnation.UNKNOWN;
   }
 
   /** Sets the cluster's incarnation, if this is its first change. */

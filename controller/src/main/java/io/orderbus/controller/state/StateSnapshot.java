@@ -14,11 +14,4 @@ public record StateSnapshot(long incarnation, MetadataUpdate metadata, List<Long
   public static final StateSnapshot EMPTY =
       new StateSnapshot(
           Incarnation.UNKNOWN, new MetadataUpdate(0, 0, List.of(), List.of()), List.of());
-
-  /** Returns the state of a snapshot from before log format version 3. */
-  public static StateSnapshot createLegacy(MetadataUpdate metadata, List<Long> creationNonces) {
-    return metadata.version() == 0
-        ? EMPTY
-        : new StateSnapshot(Incarnation.LEGACY, metadata, creationNonces);
-  }
 }

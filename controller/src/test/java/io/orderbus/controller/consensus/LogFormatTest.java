@@ -14,15 +14,7 @@ import io.orderbus.controller.consensus.LogRecord.Vote;
 import io.orderbus.controller.state.Change.AddStream;
 import io.orderbus.controller.state.Change.AssignOwner;
 import io.orderbus.controller.state.StateSnapshot;
-import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.Command.CreateStream;
-import io.orderbus.protocol.metadata.Incarnation;
-import io.orderbus.protocol.metadata.MetadataUpdate;
-import io.orderbus.protocol.metadata.NodeInfo;
-import io.orderbus.protocol.metadata.NodeMetadata;
-import io.orderbus.protocol.metadata.NodeStatus;
-import io.orderbus.protocol.metadata.Role;
-import io.orderbus.protocol.metadata.StreamMetadata;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -102,33 +94,12 @@ class LogFormatTest {
   }
 
   @Test
-  void readsSnapshotOfVersionOne() throws IOException {
-    String node =
-        "000000016e 02 0000000161 0000000168 00001b58 0000000000000005 0000000000000006 01 0000000000000002";
-    String stream =
-        "00000001 0000000173 00000004 0000000162 0000000000000007 00000000"
-            + " 0000000000000008 0000000000000009 0000000000000003";
-    String snapshot =
-        "04 00000001 000000000000000a 0000000000000000 0000000000000003"
-            + " 00000001 %s 00000001 %s 00000001 000000000000000b".formatted(node, stream);
+  void refusesAnUnreleasedOlderVersion() {
     ByteBuf file = Unpooled.buffer();
-    LogFormat.writeFrame(Unpooled.copyInt(1), file);
-    LogFormat.writeFrame(
-        Unpooled.wrappedBuffer(ByteBufUtil.decodeHexDump(snapshot.replace(" ", ""))), file);
+    LogFormat.writeFrame(Unpooled.copyInt(2), file);
 
-    ParsedLog log = LogFormat.parseFile(file);
-
-    assertThat(log.defect()).isEmpty();
-    var info = new NodeInfo("n", Role.STORAGE, "a", new Address("h", 7000), 5, 6);
-    var metadata =
-        new MetadataUpdate(
-            0,
-            3,
-            List.of(new NodeMetadata(info, NodeStatus.DRAINING, 2)),
-            List.of(new StreamMetadata(1, "s", 4, "b", 7, List.of(), 8, 9, 3)));
-    assertThat(log.state().getSnapshot())
-        .isEqualTo(
-            new Snapshot(
-                new LogId(1, 10), new StateSnapshot(Incarnation.LEGACY, metadata, List.of(11L))));
+    assertThatThrownBy(() -> LogFormat.parseFile(file))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("has format version=2");
   }
 }

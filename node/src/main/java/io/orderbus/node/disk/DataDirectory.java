@@ -1,7 +1,5 @@
 package io.orderbus.node.disk;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.codec.Codec;
@@ -26,14 +24,9 @@ public final class DataDirectory implements Closeable {
   /** The contents of an identity file. */
   public record Identity(String clusterId, String nodeId, long diskId, long incarnation) {}
 
-  /** The contents of an identity file of format version 1, which is read and never written. */
-  public record IdentityV1(String clusterId, String nodeId, long diskId) {}
-
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
   private static final ChecksummedFile<Identity> FORMAT =
       new ChecksummedFile<>(Codec.of(Identity.class), 2);
-  private static final ChecksummedFile<IdentityV1> FORMAT_V1 =
-      new ChecksummedFile<>(Codec.of(IdentityV1.class), 1);
   private static final String LOCK_FILE = "lock";
   private static final List<String> IDENTITY_FILES = List.of("identity", "identity.copy");
 
@@ -134,7 +127,7 @@ public final class DataDirectory implements Closeable {
         continue;
       }
       try {
-        Identity copy = checkOwner(readIdentity(disk, file), path, node);
+        Identity copy = checkOwner(FORMAT.read(disk, file), path, node);
         if (identity == null) {
           identity = copy;
         } else if (!identity.equals(copy)) {
@@ -167,15 +160,6 @@ public final class DataDirectory implements Closeable {
     // A process that was killed may have left directory changes that are visible but not durable.
     disk.syncDirectory(path);
     return identity;
-  }
-
-  private static Identity readIdentity(Disk disk, Path file) throws IOException {
-    ByteBuf content = Unpooled.wrappedBuffer(disk.readFile(file));
-    if (!FORMAT_V1.hasVersion(content)) {
-      return FORMAT.decode(content, file);
-    }
-    IdentityV1 old = FORMAT_V1.decode(content, file);
-    return new Identity(old.clusterId(), old.nodeId(), old.diskId(), Incarnation.LEGACY);
   }
 
   private static Identity checkOwner(Identity identity, Path path, NodeConfig node)

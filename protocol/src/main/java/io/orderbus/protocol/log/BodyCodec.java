@@ -4,25 +4,20 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.codec.Codec;
-import java.util.function.Function;
 
 /**
  * The encoding of a control entry's body: the negated format version as an int32, then the value.
- * Version 1 has no such prefix. It starts with a length or a count, which is never negative.
  */
 public final class BodyCodec<T> {
   private static final int FORMAT_VERSION = 2;
 
   private final Codec<T> codec;
-  private final Function<ByteBuf, T> version1Decoder;
 
-  <V> BodyCodec(Class<T> type, Class<V> version1Type, Function<V, T> upgrade) {
-    Codec<V> version1Codec = Codec.of(version1Type);
+  BodyCodec(Class<T> type) {
     this.codec = Codec.of(type);
-    this.version1Decoder = upgrade.compose(version1Codec::decode);
   }
 
-  /** Appends {@code value} to {@code output}, in the current version. */
+  /** Appends {@code value} to {@code output}. */
   public void encode(T value, ByteBuf output) {
     codec.encode(value, output.writeInt(-FORMAT_VERSION));
   }
@@ -35,17 +30,20 @@ public final class BodyCodec<T> {
   }
 
   /**
-   * Consumes all readable bytes of {@code input} as one value of any supported version.
+   * Consumes all readable bytes of {@code input} as one value.
    *
    * @throws MalformedDataException if they are not exactly one valid value
    */
   public T decode(ByteBuf input) {
-    if (input.readableBytes() < Integer.BYTES || input.getInt(input.readerIndex()) >= 0) {
-      return version1Decoder.apply(input);
+    if (input.readableBytes() < Integer.BYTES) {
+      throw new MalformedDataException("control entry has no format version");
     }
-    int version = -input.readInt();
+    // Version 1 started with a length or a count, which is never negative.
+    int version = Math.max(1, -input.readInt());
     if (version != FORMAT_VERSION) {
-      throw new MalformedDataException("control entry has an unsupported version=" + version);
+      throw new MalformedDataException(
+          "control entry has format version=%d; this release reads version=%d"
+              .formatted(version, FORMAT_VERSION));
     }
     return codec.decode(input);
   }

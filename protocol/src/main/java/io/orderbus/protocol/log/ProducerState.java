@@ -23,45 +23,15 @@ public record ProducerState(
     List<EpochSummary> epochs,
     int sessionTimeoutMillis,
     CloseReason closeReason) {
-  public static final BodyCodec<ProducerState> CODEC =
-      new BodyCodec<>(ProducerState.class, Version1.class, Version1::upgrade);
-
-  /** A row in format version 1, which does not tell whether an open fenced an epoch. */
-  public record Version1(
-      String name,
-      long nonce,
-      boolean open,
-      boolean hasCursor,
-      long cursor,
-      List<EpochSummary> epochs) {
-    public Version1 {
-      checkEpochs(name, epochs);
-    }
-
-    ProducerState upgrade() {
-      return new ProducerState(
-          name,
-          nonce,
-          open,
-          hasCursor,
-          cursor,
-          epochs,
-          0,
-          open ? CloseReason.NONE : CloseReason.CLOSED);
-    }
-  }
+  public static final BodyCodec<ProducerState> CODEC = new BodyCodec<>(ProducerState.class);
 
   public ProducerState {
-    checkEpochs(name, epochs);
+    if (epochs.isEmpty()) {
+      throw new IllegalArgumentException("producer state has no epoch: name=" + name);
+    }
   }
 
   public EpochSummary getNewestEpoch() {
     return epochs.get(0);
-  }
-
-  private static void checkEpochs(String name, List<EpochSummary> epochs) {
-    if (epochs.isEmpty()) {
-      throw new IllegalArgumentException("producer state has no epoch: name=" + name);
-    }
   }
 }

@@ -12,9 +12,6 @@ public final class Incarnation {
   /** The value of a process or disk that has not joined a cluster yet. */
   public static final long UNKNOWN = -1;
 
-  /** The incarnation of every cluster that a release without incarnations has created. */
-  public static final long LEGACY = 0;
-
   private Incarnation() {}
 
   public static long create(RandomGenerator random) {

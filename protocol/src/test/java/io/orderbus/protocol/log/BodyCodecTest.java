@@ -29,12 +29,10 @@ class BodyCodecTest {
   }
 
   @Test
-  void readsVersion1() {
-    assertThat(ProducerState.CODEC.decode(Bytes.parseHex(ROW_HEX.formatted("00"))))
-        .isEqualTo(createRow(false, 0, CloseReason.CLOSED));
-    assertThat(Checkpoint.CODEC.decode(Bytes.parseHex("00000001 " + ROW_HEX.formatted("01"))))
-        .isEqualTo(new Checkpoint(List.of(createRow(true, 0, CloseReason.NONE))));
-    assertThat(Checkpoint.CODEC.decode(Bytes.parseHex("00000000")).producers()).isEmpty();
+  void rejectsVersion1() {
+    assertThatThrownBy(() -> ProducerState.CODEC.decode(Bytes.parseHex(ROW_HEX.formatted("00"))))
+        .isInstanceOf(MalformedDataException.class)
+        .hasMessageContaining("has format version=1");
   }
 
   @Test

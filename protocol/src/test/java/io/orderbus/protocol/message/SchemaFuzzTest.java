@@ -9,33 +9,25 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Bytes;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.log.Checkpoint;
-import io.orderbus.protocol.log.Checkpoint.Version1;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Replays the seeds and saved findings. With JAZZER_FUZZ=1, one selected test fuzzes instead. */
 class SchemaFuzzTest {
-  private static final Codec<Version1> VERSION_1_CODEC = Codec.of(Version1.class);
 
   static Stream<byte[]> getSeeds() {
     return Stream.concat(
         Samples.SCHEMA_TYPES.stream().map(schemaType -> schemaType.encodeSample(1)),
-        Stream.of(
-            encodeBody((Checkpoint) Samples.createValue(Checkpoint.class, 1)),
-            Bytes.encode(VERSION_1_CODEC, (Version1) Samples.createValue(Version1.class, 1))));
+        Stream.of(encodeBody((Checkpoint) Samples.createValue(Checkpoint.class, 1))));
   }
 
   @MethodSource("getSeeds")
   @FuzzTest(maxDuration = "60s")
   void rejectsOrReproducesInput(byte @NotNull [] input) {
     checkDecoding(Message.CODEC::decode, message -> Bytes.encode(Message.CODEC, message), input);
-    checkDecoding(VERSION_1_CODEC::decode, body -> Bytes.encode(VERSION_1_CODEC, body), input);
-    // A body of version 1 has no negative prefix, and is encoded again in the current version.
-    boolean isVersion1 = input.length > 0 && input[0] >= 0;
-    checkDecoding(Checkpoint.CODEC::decode, body -> isVersion1 ? input : encodeBody(body), input);
+    checkDecoding(Checkpoint.CODEC::decode, SchemaFuzzTest::encodeBody, input);
   }
 
   private static byte[] encodeBody(Checkpoint checkpoint) {
