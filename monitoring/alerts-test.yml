@@ -31,6 +31,17 @@ tests:
     promql_expr_test:
       - {expr: 'count_over_time(ALERTS{alertstate="firing"}[11m])', eval_time: 11m, exp_samples: []}
 
+  - name: a node reports a lasting problem
+    interval: 15s
+    input_series:
+      - {series: 'orderbus_node_problems{cluster_id="v", node="controller-a", kind="disk_stalled", verdict="degraded"}', values: 1x8}
+      - {series: 'orderbus_node_problems{cluster_id="v", node="storage-a", kind="disk_stalled", verdict="degraded"}', values: _x3 1 stale}
+    promql_expr_test:
+      - expr: 'count by (alertname, node, kind) (ALERTS{alertstate="firing"})'
+        eval_time: 45s
+        exp_samples:
+          - {labels: '{alertname="OrderbusNodeProblem", node="controller-a", kind="disk_stalled"}', value: 1}
+
   - name: a zone is down
     interval: 15s
     input_series:

@@ -40,6 +40,15 @@ groups:
           summary: "{{ $labels.node }} is down."
           action: Start it, or restore the network to it.
 
+      # From each node's own metrics, so it needs no controller.
+      - alert: OrderbusNodeProblem
+        expr: max by (cluster_id, node, kind) (orderbus_node_problems{verdict!="healthy"}) > 0
+        for: 30s
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.node }} reports {{ $labels.kind }}."
+          action: "`orderbus cluster status` gives the cause and the action."
+
       - alert: OrderbusScrapeFailing
         expr: up{job="orderbus"} == 0
         for: 2m

@@ -20,6 +20,7 @@ import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.node.NodeProblems;
 import io.orderbus.node.Readiness;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.RoleCheckingNetwork;
@@ -103,7 +104,8 @@ public final class BrokerNode implements Node {
             new TickClock(node.getHeartbeatIntervalNanos()),
             new Permits(MAX_UPLOAD_COUNT),
             new WorkPacer(),
-            new BrokerCounters());
+            new BrokerCounters(),
+            new NodeProblems());
     streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, network));
     connections = new InboundConnections(context, streams, policy);
     loadReporter = new LoadReporter(context, streams);
@@ -146,6 +148,11 @@ public final class BrokerNode implements Node {
     draining = true;
     this.onDrained = onDrained;
     context.controllers().sendHeartbeat();
+  }
+
+  @Override
+  public NodeProblems getProblems() {
+    return context.problems();
   }
 
   @Override
@@ -230,7 +237,8 @@ public final class BrokerNode implements Node {
           context.archive().getRecentFailure(),
           context.targets().getUnreachableTargetIds(),
           streams.getUnavailableStreamIds(),
-          streams.getDamagedReplicas());
+          streams.getDamagedReplicas(),
+          context.problems().collectProblems());
     }
 
     @Override

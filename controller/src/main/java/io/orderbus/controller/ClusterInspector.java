@@ -2,6 +2,7 @@ package io.orderbus.controller;
 
 import io.orderbus.controller.consensus.Consensus;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.node.NodeProblems;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.health.ClusterReport;
@@ -34,15 +35,21 @@ final class ClusterInspector {
   private final ClusterMetadata metadata;
   private final Consensus consensus;
   private final PeerLinks peers;
+  private final NodeProblems problems;
   private final Map<Connection, NodeCondition> conditionsByConnection = new LinkedHashMap<>();
   private final Map<Connection, ControllerReport> peerReportsByConnection = new LinkedHashMap<>();
 
   ClusterInspector(
-      NodeConfig config, ClusterMetadata metadata, Consensus consensus, PeerLinks peers) {
+      NodeConfig config,
+      ClusterMetadata metadata,
+      Consensus consensus,
+      PeerLinks peers,
+      NodeProblems problems) {
     this.config = config;
     this.metadata = metadata;
     this.consensus = consensus;
     this.peers = peers;
+    this.problems = problems;
   }
 
   void broadcastReport() {
@@ -151,6 +158,6 @@ final class ClusterInspector {
   }
 
   private NodeCondition createLocalCondition() {
-    return NodeCondition.create(config.nodeId(), /* full= */ false);
+    return NodeCondition.create(config.nodeId(), /* full= */ false, problems.collectProblems());
   }
 }

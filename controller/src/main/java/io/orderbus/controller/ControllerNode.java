@@ -12,6 +12,7 @@ import io.orderbus.controller.state.Change.UpdateStream;
 import io.orderbus.controller.state.ClusterState;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.node.NodeProblems;
 import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.node.disk.DataDirectory;
 import io.orderbus.node.disk.Disk;
@@ -54,6 +55,7 @@ public final class ControllerNode implements Node {
   private final IncarnationCheckingNetwork network;
   private final ClusterState state = new ClusterState();
   private final MetadataPublisher publisher = new MetadataPublisher(state.getMetadata());
+  private final NodeProblems problems = new NodeProblems();
   private final DeferredTask reconcileTask;
   private final DeferredTask reportTask;
   private final PeerLinks peers;
@@ -87,7 +89,7 @@ public final class ControllerNode implements Node {
     proposer =
         new Proposer(
             state, consensus, planner, peers, eventLoop.getRandom(), reconcileTask::request);
-    inspector = new ClusterInspector(config, state.getMetadata(), consensus, peers);
+    inspector = new ClusterInspector(config, state.getMetadata(), consensus, peers, problems);
     adminRequests =
         new AdminRequests(config, eventLoop, state, consensus, proposer, peers, inspector);
     gracefulStop = new GracefulStop(config.nodeId(), consensus, peers);
@@ -133,6 +135,11 @@ public final class ControllerNode implements Node {
       RequestReport request, BiConsumer<String, ControllerMessage> listener) {
     reportListener = listener;
     publisher.broadcastMessage(request);
+  }
+
+  @Override
+  public NodeProblems getProblems() {
+    return problems;
   }
 
   @Override

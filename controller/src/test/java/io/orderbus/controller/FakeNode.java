@@ -63,7 +63,7 @@ final class FakeNode implements ControllerClient.Listener {
 
   @Override
   public NodeCondition createCondition() {
-    return NodeCondition.create(createHeartbeat().node().nodeId(), /* full= */ false);
+    return NodeCondition.create(createHeartbeat().node().nodeId(), /* full= */ false, List.of());
   }
 
   @Override

@@ -13,6 +13,9 @@ public interface Node {
    */
   void drain(Runnable onDrained);
 
+  /** Returns the registry through which this node's components report their problems. */
+  NodeProblems getProblems();
+
   /** Returns why this node cannot do its part now, or nothing if it is ready. */
   Optional<String> findReadinessProblem();
 

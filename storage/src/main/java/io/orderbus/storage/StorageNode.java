@@ -3,6 +3,7 @@ package io.orderbus.storage;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.node.NodeProblems;
 import io.orderbus.node.Readiness;
 import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.node.disk.Disk;
@@ -45,6 +46,7 @@ public final class StorageNode implements Node, AutoCloseable {
   private final Cancellable listener;
   private final ControllerClient controllers;
   private final ClusterMetadata metadata = new ClusterMetadata();
+  private final NodeProblems problems = new NodeProblems();
   private final Queue<Runnable> drainCallbacks = new ArrayDeque<>();
   private boolean draining;
 
@@ -95,6 +97,11 @@ public final class StorageNode implements Node, AutoCloseable {
 
   public TargetStatistics collectStatistics() {
     return store.collectStatistics();
+  }
+
+  @Override
+  public NodeProblems getProblems() {
+    return problems;
   }
 
   @Override
@@ -172,7 +179,8 @@ public final class StorageNode implements Node, AutoCloseable {
 
     @Override
     public NodeCondition createCondition() {
-      return NodeCondition.create(info.nodeId(), /* full= */ !store.hasSpace());
+      return NodeCondition.create(
+          info.nodeId(), /* full= */ !store.hasSpace(), problems.collectProblems());
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.orderbus.broker.read.ReadAheadBudget;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.node.NodeProblems;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.transport.EventLoop;
@@ -27,4 +28,5 @@ public record BrokerContext(
     TickClock clock,
     Permits uploadPermits,
     WorkPacer pacer,
-    BrokerCounters counters) {}
+    BrokerCounters counters,
+    NodeProblems problems) {}

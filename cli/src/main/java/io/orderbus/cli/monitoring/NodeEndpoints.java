@@ -6,6 +6,8 @@ import io.orderbus.controller.ControllerNode;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.storage.StorageNode;
 import io.orderbus.transport.EventLoop;
@@ -18,6 +20,9 @@ import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +50,7 @@ final class NodeEndpoints {
   private final Role role;
   private final NodeSecurity security;
   private final LoopQuery<Optional<String>> readiness;
+  private final LoopQuery<List<ReportedProblem>> problems;
   private final MetricSource roleMetrics;
   private final @Nullable StatusPage statusPage;
 
@@ -53,6 +59,7 @@ final class NodeEndpoints {
     this.role = role;
     this.security = security;
     this.readiness = LoopQuery.of(loop, node::findReadinessProblem);
+    this.problems = LoopQuery.of(loop, () -> node.getProblems().collectProblems());
     this.roleMetrics =
         switch (node) {
           case BrokerNode broker -> new BrokerMetrics(loop, broker)::addMetrics;
@@ -87,6 +94,23 @@ final class NodeEndpoints {
     };
   }
 
+  private void addProblems(MetricSet metrics) throws UnavailableException {
+    Map<Problem.Kind, Integer> countsByKind = new EnumMap<>(Problem.Kind.class);
+    for (ReportedProblem problem : problems.getResult()) {
+      countsByKind.merge(problem.kind(), Math.max(1, problem.streamIds().size()), Integer::sum);
+    }
+    countsByKind.forEach(
+        (kind, count) ->
+            metrics.addGauge(
+                "orderbus_node_problems",
+                "Problems of this kind that the node reports, counted for each stream.",
+                metrics
+                    .getNodeLabels()
+                    .add("kind", MetricSet.formatName(kind))
+                    .add("verdict", MetricSet.formatName(kind.getVerdict())),
+                count));
+  }
+
   private Response formatMetrics() throws UnavailableException, IOException {
     MetricSet metrics = new MetricSet(config);
     metrics.addGauge(
@@ -104,6 +128,7 @@ final class NodeEndpoints {
                     "orderbus_certificate_expiry_timestamp_seconds",
                     "When the node's certificate expires, in seconds since 1970.",
                     expiry.getEpochSecond()));
+    addProblems(metrics);
     roleMetrics.addMetrics(metrics);
 
     ByteArrayOutputStream text = new ByteArrayOutputStream();

@@ -15,9 +15,10 @@ public record Diagnosis(Verdict verdict, List<Problem> problems) {
   public static Diagnosis of(ClusterReport report) {
     Findings findings = new Findings();
     ControllerChecks.checkControllers(report, findings);
+    ClusterMetadata metadata = report.toMetadata();
+    ReportedProblemChecks.checkConditions(report, metadata, findings);
     // Without a leader, the metadata says nothing about which nodes run now.
     if (report.hasLeader()) {
-      ClusterMetadata metadata = report.toMetadata();
       new NodeChecks(report, metadata, findings).checkNodes();
       new StreamChecks(report, metadata, findings).checkStreams();
     }

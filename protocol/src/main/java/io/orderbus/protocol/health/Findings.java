@@ -30,7 +30,7 @@ final class Findings {
             problems.add(
                 new Problem(
                     cause.kind,
-                    subjects.stream().sorted().toList(),
+                    subjects.stream().distinct().sorted().toList(),
                     cause.description,
                     cause.action)));
     problems.sort(Comparator.comparing(Problem::kind));

@@ -13,6 +13,7 @@ import java.util.Objects;
  * @param unreachableTargetIds the running targets that do not answer a broker's synced probe
  * @param unavailableStreamIds the streams that a broker owns and cannot commit to
  * @param damagedReplicas the corruption that a broker's takeovers have found
+ * @param problems the current problems that the node's components report
  */
 public record NodeCondition(
     String nodeId,
@@ -22,7 +23,8 @@ public record NodeCondition(
     String objectStoreError,
     List<String> unreachableTargetIds,
     List<Integer> unavailableStreamIds,
-    List<Replica> damagedReplicas) {
+    List<Replica> damagedReplicas,
+    List<ReportedProblem> problems) {
 
   /** The version in the jar's manifest. */
   public static final String RELEASE =
@@ -33,8 +35,8 @@ public record NodeCondition(
   public record Replica(int streamId, String targetId) {}
 
   /** Returns the condition of a controller or target of this release. */
-  public static NodeCondition create(String nodeId, boolean full) {
+  public static NodeCondition create(String nodeId, boolean full, List<ReportedProblem> problems) {
     return new NodeCondition(
-        nodeId, RELEASE, WireVersions.CURRENT, full, "", List.of(), List.of(), List.of());
+        nodeId, RELEASE, WireVersions.CURRENT, full, "", List.of(), List.of(), List.of(), problems);
   }
 }
