@@ -5,13 +5,16 @@ jvm_flags=(
   --enable-native-access=ALL-UNNAMED
   --sun-misc-unsafe-memory-access=allow
   -Dio.netty.leakDetection.level=disabled
-  -XX:+ExitOnOutOfMemoryError
+  # This exits with 1. ExitOnOutOfMemoryError would exit with 3, which means "rejected".
+  -XX:+CrashOnOutOfMemoryError -XX:-CreateCoredumpOnCrash -XX:+SuppressFatalErrorMessage
   -XX:+DisplayVMOutputToStderr -Xlog:disable -Xlog:all=warning:stderr
   -XX:+PerfDisableSharedMem # Writeback of the mapped hsperfdata file can stall a safepoint.
 )
 # By default the JVM sizes these pools for all cores. A burst of cold reads or compilation then
 # starves the event loop for longer than failure_timeout; see journal/latency.md.
 server_flags=(-XX:+UseZGC -XX:CICompilerCount=2 -XX:ConcGCThreads=1 -Djdk.virtualThreadScheduler.parallelism=2)
+# A server's crash needs its report, and exit code 3 has no other meaning for a server.
+server_flags+=(-XX:-CrashOnOutOfMemoryError -XX:+ExitOnOutOfMemoryError -XX:+CreateCoredumpOnCrash -XX:-SuppressFatalErrorMessage)
 # A page fault can stall the event loop, so the heap that is normally used is resident from the start.
 resident_heap_flags=(-XX:+AlwaysPreTouch -XX:-ZUncommit)
 case ${1:-} in

@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
+import java.util.Map;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -26,6 +28,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** The commands that use a cluster. Each test has its own stream in one shared cluster. */
 class StreamCommandsIT {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final String BINARY_RECORDS = "\0\6\357\273\277\r\n\0" + "\0\0" + "\0\2\377\r";
 
   @TempDir static Path directory;
   private static LocalCluster cluster;
@@ -80,9 +83,14 @@ class StreamCommandsIT {
   @Test
   void namesAnUnknownStream() {
     for (String command :
-        new String[] {"stream describe absent", "consume absent", "produce absent --producer p"}) {
+        new String[] {
+          "stream describe absent",
+          "consume absent",
+          "produce absent --producer p",
+          "outcome absent --stream-id 1 --producer p --epoch 2 --sequence 1"
+        }) {
       Result result = cluster.runCommand(command.split(" "));
-      assertThat(result.exitCode()).as(command).isEqualTo(3);
+      assertThat(result.exitCode()).as(command).isEqualTo(14);
       assertThat(result.stderr()).contains("absent", "does not exist").hasLineCount(1);
     }
   }
@@ -90,14 +98,64 @@ class StreamCommandsIT {
   @Test
   void preservesTheBytesOfEachLine() throws IOException {
     String largestRecord = "x".repeat(Producer.MAX_RECORD_BYTES);
-    produceLines("first\r\n\n\377\0 a\rb\n" + largestRecord + "\r\nlast").assertSuccess();
+    produceLines("first\r\n\n\377\1 a\rb\n" + largestRecord + "\r\nlast").assertSuccess();
 
     assertThat(cluster.runCommand("consume", stream).stdout())
-        .isEqualTo("first\n\n\377\0 a\rb\n" + largestRecord + "\nlast\n");
+        .isEqualTo("first\n\n\377\1 a\rb\n" + largestRecord + "\nlast\n");
     assertThat(cluster.runCommand("consume", stream, "--from=2", "--count=1", "--json").stdout())
         .matches(
             "\\{\"offset\":2,\"timestamp_us\":[0-9]+,\"tag\":0,\"producer_epoch\":[0-9]+,"
-                + "\"payload_base64\":\"/wAgYQ1i\"}\n");
+                + "\"payload_base64\":\"/wEgYQ1i\"}\n");
+  }
+
+  @Test
+  void refusesBinaryInputAsLines() throws IOException {
+    Result result = produceLines(BINARY_RECORDS);
+
+    assertThat(result.exitCode()).isEqualTo(2);
+    assertThat(result.stderr())
+        .contains("byte offset 0", "--format length16", "committed: no line");
+  }
+
+  @Test
+  void copiesBinaryRecordsThroughEachFormat() throws IOException {
+    produceRecords(BINARY_RECORDS, "--format=length16").assertSuccess();
+    for (String option : List.of("--format=length16", "--format=length32", "--format=json")) {
+      Result records = cluster.runCommand("consume", stream, "--count=3", option).assertSuccess();
+      assertThat(produceRecords(records.stdout(), option).stderr()).contains("records 1 to 3");
+    }
+
+    assertThat(cluster.runCommand("consume", stream, "--format=length16").stdout())
+        .isEqualTo(BINARY_RECORDS.repeat(4));
+  }
+
+  @Test
+  void stopsAtARecordThatTheFormatCannotRepresent() throws IOException {
+    produceRecords("\0\0\0\1a\0\1\0\0" + "\n".repeat(65_536), "--format=length32").assertSuccess();
+
+    for (String option : List.of("--format=lines", "--format=length16")) {
+      Result result = cluster.runCommand("consume", stream, option);
+      assertThat(result.exitCode()).isEqualTo(2);
+      assertThat(result.stdout()).isIn("a\n", "\0\1a");
+      assertThat(result.stderr()).contains("the record at offset 1");
+    }
+  }
+
+  @Test
+  void doesNotReportAnOutOfMemoryErrorAsARejection() {
+    Map<String, String> environment = Map.of("ORDERBUS_JAVA_OPTS", "-Xms3m -Xmx3m");
+    Execution producer =
+        Launcher.startCommand(
+            environment,
+            "produce",
+            stream,
+            "--producer=p",
+            "--format=json",
+            "--local=" + directory);
+
+    Result result = producer.waitForResult();
+    assertThat(result.stderr()).contains("OutOfMemoryError");
+    assertThat(result.exitCode()).isEqualTo(1);
   }
 
   @Test
@@ -222,7 +280,11 @@ class StreamCommandsIT {
   }
 
   private Result produceLines(String input) throws IOException {
-    Execution producer = cluster.startCommand("produce", stream, "--producer=p");
+    return produceRecords(input, "--tag=0");
+  }
+
+  private Result produceRecords(String input, String option) throws IOException {
+    Execution producer = cluster.startCommand("produce", stream, "--producer=p", option);
     producer.writeInput(input);
     return producer.waitForResult();
   }

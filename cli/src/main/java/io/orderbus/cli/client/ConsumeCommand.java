@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +26,7 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "consume",
     description = {
-      "Print a stream's records, one per line.",
+      "Print a stream's records, by default one per line.",
       "Without --count, --follow or --from-end, stops at the stream's current end."
     },
     footer = "%nExample:%n  ./orderbus consume orders --from 0 --count 3 --local /tmp/bus")
@@ -84,9 +85,10 @@ public final class ConsumeCommand implements Callable<Integer> {
       description = "Stop with exit code 5 if no broker can deliver for this long.")
   @Nullable Duration disconnectTimeout;
 
-  @Option(
-      names = "--json",
-      description = "Print each record as one JSON object, with its payload in Base64.")
+  @Option(names = "--format", paramLabel = "FORMAT", description = RecordFormat.DESCRIPTION)
+  @Nullable RecordFormat format;
+
+  @Option(names = "--json", description = "The same as --format json.")
   boolean json;
 
   @Option(
@@ -117,7 +119,9 @@ public final class ConsumeCommand implements Callable<Integer> {
         Stream.of(fromOffset != null, fromTime != null, fromEnd).filter(isSet -> isSet).count()
             <= 1,
         "give only one of --from, --from-time and --from-end");
-    checkArguments(json || !events, "--events needs --json");
+    checkArguments(
+        !json || getFormat() == RecordFormat.JSON, "--json contradicts --format " + format);
+    checkArguments(getFormat() == RecordFormat.JSON || !events, "--events needs --json");
     ReaderOptions options = ReaderOptions.fromOffset(fromOffset == null ? 0 : fromOffset);
     if (fromTime != null) {
       options = ReaderOptions.fromTime(parseTime(fromTime));
@@ -129,9 +133,13 @@ public final class ConsumeCommand implements Callable<Integer> {
     return events ? options.withProducerEvents() : options;
   }
 
+  private RecordFormat getFormat() {
+    return Objects.requireNonNullElse(format, json ? RecordFormat.JSON : RecordFormat.LINES);
+  }
+
   private void printRecords(StreamReader reader, long endOffset) {
     var printer =
-        new RecordPrinter(new FileOutputStream(FileDescriptor.out), json, reader, endOffset);
+        new RecordPrinter(new FileOutputStream(FileDescriptor.out), getFormat(), reader, endOffset);
     var monitor =
         new ReaderMonitor(
             command.commandLine().getErr(), idleTimeout, disconnectTimeout, System.nanoTime());

@@ -9,12 +9,22 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Splits bytes into lines, in fixed memory. LF or CRLF ends a line, and so does the end of the
- * input. A UTF-8 byte order mark at the start is dropped; all other bytes are kept.
+ * Splits text in any ASCII-compatible encoding into lines. LF or CRLF ends a line, and so does the
+ * end of the input. A UTF-8 byte order mark at the start is dropped; all other bytes are kept. That
+ * would corrupt binary data, so a control byte that text does not use is an error.
  */
-final class LineReader {
+final class LineReader implements RecordSource {
   private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final int MAX_OVERHEAD_BYTES = BYTE_ORDER_MARK.length + "\r\n".length();
+
+  /**
+   * Has the bit of each control byte that indicates binary data: all but SOH (which FIX uses), STX,
+   * ETX, BEL to CR, ESC and the four separators.
+   */
+  private static final int BINARY_BYTE_MASK = 0b00000111_11111111_11000000_01110001;
+
+  /** So much is checked before the first line is returned, as far as it is buffered. */
+  private static final int LOOKAHEAD_BYTES = 8 << 10;
 
   private final InputStream input;
   private final int maxLineBytes;
@@ -24,6 +34,7 @@ final class LineReader {
   private int scanIndex;
   private int end;
   private long lineCount;
+  private long discardedBytes;
   private boolean isEndOfInput;
 
   LineReader(InputStream input, int maxLineBytes) {
@@ -33,13 +44,22 @@ final class LineReader {
     this.line = ByteBuffer.wrap(buffer);
   }
 
-  /**
-   * Returns the next line that is already buffered, valid until the next call, or null.
-   *
-   * @throws CommandException if the line is too long
-   */
-  @Nullable ByteBuffer pollLine() {
+  long getLineCount() {
+    return lineCount;
+  }
+
+  @Override
+  public String getUnitName() {
+    return "line";
+  }
+
+  @Override
+  public @Nullable ByteBuffer pollRecord() {
+    if (lineCount == 0) {
+      checkLookahead(Math.min(end, LOOKAHEAD_BYTES));
+    }
     while (scanIndex < end && buffer[scanIndex] != '\n') {
+      checkIsText(scanIndex, lineCount + 1);
       scanIndex++;
     }
     if (scanIndex < end) {
@@ -52,14 +72,13 @@ final class LineReader {
     return isEndOfInput && skipByteOrderMark() < end ? takeLine(end, end) : null;
   }
 
-  /**
-   * Blocks for more input, after {@link #pollLine} returned null. Returns false if none is left.
-   */
-  boolean fillBuffer() throws IOException {
+  @Override
+  public boolean fillBuffer() throws IOException {
     if (isEndOfInput) {
       return false;
     }
     System.arraycopy(buffer, lineStart, buffer, 0, end - lineStart);
+    discardedBytes += lineStart;
     end -= lineStart;
     scanIndex -= lineStart;
     lineStart = 0;
@@ -89,6 +108,26 @@ final class LineReader {
             && Arrays.equals(
                 buffer, lineStart, markEnd, BYTE_ORDER_MARK, 0, BYTE_ORDER_MARK.length);
     return hasMark ? markEnd : lineStart;
+  }
+
+  /** Checks the buffered bytes from {@code scanIndex} to {@code endIndex}, exclusive. */
+  private void checkLookahead(int endIndex) {
+    long lineNumber = lineCount + 1;
+    for (int index = scanIndex; index < endIndex; index++) {
+      checkIsText(index, lineNumber);
+      lineNumber += buffer[index] == '\n' ? 1 : 0;
+    }
+  }
+
+  private void checkIsText(int index, long lineNumber) {
+    byte value = buffer[index];
+    if (value >= 0 && value < Integer.SIZE && ((BINARY_BYTE_MASK >> value) & 1) != 0) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT,
+          ("line %d has the control byte 0x%02X at byte offset %d, so the input is binary or UTF-16;"
+                  + " use --format length16 or length32 for binary records, or convert text to UTF-8")
+              .formatted(lineNumber, value, discardedBytes + index));
+    }
   }
 
   private CommandException createLengthError() {

@@ -2,7 +2,6 @@ package io.orderbus.cli.client;
 
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.OrderbusClient;
-import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerOptions;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -19,8 +18,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "produce",
     description = {
-      "Append each line of standard input as one record.",
-      "Exit code 0 only if all are committed. Otherwise the committed lines are a prefix of the"
+      "Append the records of standard input, by default one per line.",
+      "Exit code 0 only if all are committed. Otherwise the committed records are a prefix of the"
           + " input, and the error says where it ends."
     },
     footer =
@@ -41,8 +40,11 @@ public final class ProduceCommand implements Callable<Integer> {
   @Option(
       names = "--tag",
       paramLabel = "N",
-      description = "Tag each record, for consume --tag. Default: 0, which is no tag.")
-  long tag = Producer.NO_TAG;
+      description = "Tag each record, for consume --tag. Default: its tag in JSON, or none.")
+  @Nullable Long tag;
+
+  @Option(names = "--format", paramLabel = "FORMAT", description = RecordFormat.DESCRIPTION)
+  RecordFormat format = RecordFormat.LINES;
 
   @Option(
       names = "--session-timeout",
@@ -59,42 +61,46 @@ public final class ProduceCommand implements Callable<Integer> {
         sessionTimeout == null
             ? ProducerOptions.DEFAULT
             : ProducerOptions.DEFAULT.withSessionTimeout(sessionTimeout);
-    LinePublisher.Report report;
+    RecordSource source = format.createSource(System.in);
+    RecordPublisher.Report report;
     try (OrderbusClient client = cluster.createClient()) {
       report =
-          new LinePublisher(client.openProducer(streamName, producerName, options), tag)
-              .publishLines(new LineReader(System.in, Producer.MAX_RECORD_BYTES));
+          new RecordPublisher(client.openProducer(streamName, producerName, options), source, tag)
+              .publishRecords();
     }
     output.printResult(report, "");
-    printSummary(report, command.commandLine().getErr());
+    printSummary(report, source.getUnitName(), command.commandLine().getErr());
     return report.exitCode();
   }
 
-  private void printSummary(LinePublisher.Report report, PrintWriter errors) throws IOException {
+  private void printSummary(RecordPublisher.Report report, String unitName, PrintWriter errors)
+      throws IOException {
     if (report.error() != null) {
       errors.println("orderbus: " + report.error());
     }
-    long lastLine = report.committedLines();
+    long lastRecord = report.committedRecordCount();
     errors.println(
-        lastLine == 0
-            ? "committed: no line"
-            : "committed: lines 1 to %d, last offset %d".formatted(lastLine, report.lastOffset()));
-    for (LinePublisher.UnknownLines lines : report.unknown()) {
+        lastRecord == 0
+            ? "committed: no " + unitName
+            : "committed: %ss 1 to %d, last offset %d"
+                .formatted(unitName, lastRecord, report.lastOffset()));
+    for (RecordPublisher.UnknownRange range : report.unknown()) {
       errors.printf(
-          "unknown: lines %d to %d; query: ./orderbus outcome %s --producer %s --epoch %d"
+          "unknown: %ss %d to %d; query: ./orderbus outcome %s --producer %s --epoch %d"
               + " --sequence %d --stream-id %d %s%n",
-          lines.firstLine(),
-          lines.lastLine(),
+          unitName,
+          range.firstRecord(),
+          range.lastRecord(),
           streamName,
           producerName,
-          lines.epoch(),
-          lines.sequence(),
-          lines.streamId(),
+          range.epoch(),
+          range.sequence(),
+          range.streamId(),
           cluster.formatArguments());
-      lastLine = lines.lastLine();
+      lastRecord = range.lastRecord();
     }
     if (report.error() != null) {
-      errors.printf("not committed: line %d and all later lines%n", lastLine + 1);
+      errors.printf("not committed: %s %d and all later %ss%n", unitName, lastRecord + 1, unitName);
     }
   }
 }

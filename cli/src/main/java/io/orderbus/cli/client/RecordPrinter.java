@@ -1,5 +1,7 @@
 package io.orderbus.cli.client;
 
+import io.orderbus.cli.console.CommandException;
+import io.orderbus.cli.console.ExitCode;
 import io.orderbus.client.ProducerEvent;
 import io.orderbus.client.RecordHandler;
 import io.orderbus.client.StreamReader;
@@ -12,20 +14,23 @@ import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Locale;
 
-/** Writes each record as one line: its bytes unchanged, or a JSON object. Events are JSON. */
+/**
+ * Writes records in a {@link RecordFormat}, and stops at one that it cannot delimit. Events are
+ * JSON.
+ */
 final class RecordPrinter implements RecordHandler {
   private static final int BUFFER_BYTES = 256 << 10;
 
   private final OutputStream output;
-  private final boolean json;
+  private final RecordFormat format;
   private final StreamReader reader;
   private final long endOffset;
   private long recordCount;
 
   /** Prints what {@code reader} delivers, up to the record at {@code endOffset}, exclusive. */
-  RecordPrinter(OutputStream output, boolean json, StreamReader reader, long endOffset) {
+  RecordPrinter(OutputStream output, RecordFormat format, StreamReader reader, long endOffset) {
     this.output = new BufferedOutputStream(output, BUFFER_BYTES);
-    this.json = json;
+    this.format = format;
     this.reader = reader;
     this.endOffset = endOffset;
   }
@@ -39,7 +44,12 @@ final class RecordPrinter implements RecordHandler {
     if (offset < endOffset) {
       byte[] bytes = new byte[payload.remaining()];
       payload.get(payload.position(), bytes);
-      printLine(json ? formatJson(offset, timestampMicros, bytes) : bytes);
+      switch (format) {
+        case LINES -> printText(offset, bytes);
+        case JSON -> printLine(formatJson(offset, timestampMicros, bytes));
+        case LENGTH16 -> printLengthPrefixed(offset, bytes, Short.SIZE);
+        case LENGTH32 -> printLengthPrefixed(offset, bytes, Integer.SIZE);
+      }
       recordCount++;
     }
   }
@@ -70,6 +80,38 @@ final class RecordPrinter implements RecordHandler {
     } catch (IOException e) {
       throw createWriteError(e);
     }
+  }
+
+  private void printText(long offset, byte[] payload) {
+    for (byte value : payload) {
+      if (value == '\n') {
+        rejectRecord(offset, "contains a line feed");
+      }
+    }
+    printLine(payload);
+  }
+
+  private void printLengthPrefixed(long offset, byte[] payload, int prefixBits) {
+    if (payload.length >= 1L << prefixBits) {
+      rejectRecord(offset, "has %d bytes".formatted(payload.length));
+    }
+    try {
+      for (int shift = prefixBits - Byte.SIZE; shift >= 0; shift -= Byte.SIZE) {
+        output.write(payload.length >>> shift);
+      }
+      output.write(payload);
+    } catch (IOException e) {
+      throw createWriteError(e);
+    }
+  }
+
+  /** Ends the command, after the output of all earlier records. */
+  private void rejectRecord(long offset, String cause) {
+    flush();
+    throw new CommandException(
+        ExitCode.INVALID_INPUT,
+        "the record at offset %d %s, which --format %s cannot represent; use --format json or length32"
+            .formatted(offset, cause, format));
   }
 
   private void printLine(byte[] line) {

@@ -29,7 +29,11 @@ public enum ExitCode {
   /** The records, or the outcome, are past the stream's retention. */
   EXPIRED(12),
   /** An operator has accepted a loss of records in the stream that was being read. */
-  DATA_LOST(13);
+  DATA_LOST(13),
+  /** The named stream, node, zone or cluster does not exist. This says nothing about any write. */
+  NOT_FOUND(14),
+  /** The request would exceed a limit of the cluster. */
+  LIMIT_EXCEEDED(15);
 
   private final int value;
 
@@ -43,10 +47,11 @@ public enum ExitCode {
       case INVALID_ARGUMENT -> INVALID_INPUT;
       case EXPIRED -> EXPIRED;
       case DATA_LOST -> DATA_LOST;
-      case NODE_NOT_FOUND, PRECONDITION_FAILED -> REJECTED;
-      case STREAM_NOT_FOUND, STREAM_EXISTS, LIMIT_EXCEEDED, BACKPRESSURE -> REJECTED;
+      case STREAM_NOT_FOUND, NODE_NOT_FOUND -> NOT_FOUND;
+      case LIMIT_EXCEEDED -> LIMIT_EXCEEDED;
+      case STREAM_EXISTS, PRECONDITION_FAILED, BACKPRESSURE -> REJECTED;
       case PERMISSION_DENIED -> PERMISSION_DENIED;
-      default -> FAILURE;
+      case CORRUPT_DATA, CLOSED, INTERRUPTED -> FAILURE;
     };
   }
 

@@ -24,8 +24,8 @@ class LineReaderTest {
     assertThat(readLines("", readBytes)).isEmpty();
     assertThat(readLines(BYTE_ORDER_MARK, readBytes)).isEmpty();
     assertThat(readLines("\n\r\n", readBytes)).containsExactly("", "");
-    assertThat(readLines("a\r\n\377\0\nb\rc\r\r\n12345678", readBytes))
-        .containsExactly("a", "\377\0", "b\rc\r", "12345678");
+    assertThat(readLines("a\r\n\377\1\nb\rc\r\r\n12345678", readBytes))
+        .containsExactly("a", "\377\1", "b\rc\r", "12345678");
     assertThat(readLines(BYTE_ORDER_MARK + "12345678\r\n" + BYTE_ORDER_MARK + "\n", readBytes))
         .containsExactly("12345678", BYTE_ORDER_MARK);
   }
@@ -34,6 +34,15 @@ class LineReaderTest {
   @ValueSource(strings = {"a\n123456789", "a\n123456789\nb\n", "a\n123456789\r\n"})
   void namesAnOversizedLine(String input) {
     assertThatThrownBy(() -> readLines(input, 3)).hasMessageStartingWith("line 2 exceeds");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 100})
+  void namesThePositionOfBinaryData(int readBytes) {
+    assertThatThrownBy(() -> readLines("a\r\n\377\0\n", readBytes))
+        .hasMessageStartingWith("line 2 has the control byte 0x00 at byte offset 4");
+    assertThatThrownBy(() -> readLines("text\n".repeat(9) + "\32", readBytes))
+        .hasMessageStartingWith("line 10 has the control byte 0x1A at byte offset 45");
   }
 
   @Test
@@ -68,7 +77,7 @@ class LineReaderTest {
     LineReader reader = new LineReader(input, MAX_LINE_BYTES);
     List<String> lines = new ArrayList<>();
     while (reader.fillBuffer()) {
-      for (ByteBuffer line; (line = reader.pollLine()) != null; ) {
+      for (ByteBuffer line; (line = reader.pollRecord()) != null; ) {
         lines.add(ISO_8859_1.decode(line).toString());
       }
     }

@@ -1,5 +1,6 @@
 package io.orderbus.cli.client;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
 import io.orderbus.cli.console.CommandException;
 import io.orderbus.cli.console.ExitCode;
 import io.orderbus.client.AppendResult;
@@ -19,58 +20,69 @@ import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends lines as pipelined batches, and stops at the first failure. So the committed lines are
- * always a prefix of the input.
+ * Appends records as pipelined batches, and stops at the first failure. So the committed records
+ * are always a prefix of the input.
  */
-final class LinePublisher {
+final class RecordPublisher {
   private static final int TARGET_BATCH_BYTES = 128 << 10;
   private static final int MAX_PENDING_BYTES = 4 << 20;
   private static final int MAX_PENDING_BATCH_COUNT = 256;
 
-  /** Lines from {@code firstLine} to {@code lastLine}, inclusive, that commit together or not. */
-  record UnknownLines(long firstLine, long lastLine, int streamId, long epoch, long sequence) {}
+  /**
+   * Records from {@code firstRecord} to {@code lastRecord}, inclusive, that commit together or not.
+   */
+  record UnknownRange(
+      @JsonProperty("first_line") long firstRecord,
+      @JsonProperty("last_line") long lastRecord,
+      int streamId,
+      long epoch,
+      long sequence) {}
 
   /**
-   * What became of the input. The lines after the committed and the unknown ones will never commit.
+   * What became of the input. The records after the committed and the unknown ones will never
+   * commit.
    *
-   * @param firstOffset of line 1, if it is committed
-   * @param lastOffset of the last committed line
+   * @param firstOffset of record 1, if it is committed
+   * @param lastOffset of the last committed record
    * @param error why the input was not committed to its end, or null if it was
    */
   record Report(
-      long committedLines,
+      @JsonProperty("committed_lines") long committedRecordCount,
       @Nullable Long firstOffset,
       @Nullable Long lastOffset,
-      List<UnknownLines> unknown,
+      List<UnknownRange> unknown,
       @Nullable String error,
       int exitCode) {}
 
   private record PendingBatch(
-      long firstLine, int lineCount, int byteCount, CompletableFuture<AppendResult> result) {}
+      long firstRecord, int recordCount, int byteCount, CompletableFuture<AppendResult> result) {}
 
   private final Producer producer;
-  private final long tag;
+  private final RecordSource source;
+  private final @Nullable Long tag;
   private final RecordBatch batch = new RecordBatch();
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
-  private final List<UnknownLines> unknownLines = new ArrayList<>();
+  private final List<UnknownRange> unknownRanges = new ArrayList<>();
   private int pendingBytes;
-  private long sentLineCount;
-  private long committedLineCount;
+  private long sentRecordCount;
+  private long committedRecordCount;
   private @Nullable Long firstOffset;
   private @Nullable Long lastOffset;
   private @Nullable CommandException failure;
   private boolean isStoppedEarly;
 
-  LinePublisher(Producer producer, long tag) {
+  /** A {@code tag} replaces the tags of {@code source}. */
+  RecordPublisher(Producer producer, RecordSource source, @Nullable Long tag) {
+    this.source = source;
     this.tag = tag;
     this.producer = producer;
   }
 
-  /** Publishes {@code lines}, and closes the producer. */
-  Report publishLines(LineReader lines) {
+  /** Publishes all records of the source, and closes the producer. */
+  Report publishRecords() {
     producer.enableHalting();
     try {
-      sendLines(lines);
+      sendRecords();
     } catch (CommandException e) {
       failure = e;
     } catch (OrderbusException e) {
@@ -84,11 +96,11 @@ final class LinePublisher {
     return createReport();
   }
 
-  private void sendLines(LineReader lines) throws IOException {
-    while (!isStoppedEarly && lines.fillBuffer()) {
+  private void sendRecords() throws IOException {
+    while (!isStoppedEarly && source.fillBuffer()) {
       try {
-        for (ByteBuffer line; !isStoppedEarly && (line = lines.pollLine()) != null; ) {
-          batch.addRecord(tag, line);
+        for (ByteBuffer payload; !isStoppedEarly && (payload = source.pollRecord()) != null; ) {
+          batch.addRecord(tag == null ? source.getTag() : tag, payload);
           if (batch.getByteCount() >= TARGET_BATCH_BYTES) {
             sendBatch();
           }
@@ -97,7 +109,7 @@ final class LinePublisher {
         sendBatch();
         throw e;
       }
-      // The next read may block, so no line waits in the batch for it.
+      // The next read may block, so no record waits in the batch for it.
       sendBatch();
     }
   }
@@ -112,11 +124,11 @@ final class LinePublisher {
     }
     pendingBatches.add(
         new PendingBatch(
-            sentLineCount + 1,
+            sentRecordCount + 1,
             batch.getRecordCount(),
             batch.getByteCount(),
             producer.appendBatchAsync(batch)));
-    sentLineCount += batch.getRecordCount();
+    sentRecordCount += batch.getRecordCount();
     pendingBytes += batch.getByteCount();
     batch.clear();
   }
@@ -137,25 +149,32 @@ final class LinePublisher {
 
   private void recordResult(PendingBatch pending) {
     pendingBytes -= pending.byteCount();
-    long lastLine = pending.firstLine() + pending.lineCount() - 1;
+    long lastRecord = pending.firstRecord() + pending.recordCount() - 1;
     switch (getLatestResult(pending)) {
       case AppendResult.Committed(long offset) -> {
         // Batches commit in send order, so this also resolves every earlier one.
-        unknownLines.clear();
-        committedLineCount = lastLine;
-        firstOffset = pending.firstLine() == 1 ? Long.valueOf(offset) : firstOffset;
-        lastOffset = offset + pending.lineCount() - 1;
+        unknownRanges.clear();
+        committedRecordCount = lastRecord;
+        firstOffset = pending.firstRecord() == 1 ? Long.valueOf(offset) : firstOffset;
+        lastOffset = offset + pending.recordCount() - 1;
       }
       case AppendResult.Unknown(WriteId id, _) ->
-          unknownLines.add(
-              new UnknownLines(
-                  pending.firstLine(), lastLine, id.streamId(), id.producerEpoch(), id.sequence()));
+          unknownRanges.add(
+              new UnknownRange(
+                  pending.firstRecord(),
+                  lastRecord,
+                  id.streamId(),
+                  id.producerEpoch(),
+                  id.sequence()));
       case AppendResult.Rejected(RejectReason reason) -> {
-        if (pending.firstLine() == committedLineCount + 1) {
+        if (pending.firstRecord() == committedRecordCount + 1) {
           failure =
               new CommandException(
-                  ExitCode.REJECTED,
-                  "line %d was rejected: %s".formatted(pending.firstLine(), reason));
+                  reason == RejectReason.PERMISSION_DENIED
+                      ? ExitCode.PERMISSION_DENIED
+                      : ExitCode.REJECTED,
+                  "%s %d was rejected: %s"
+                      .formatted(source.getUnitName(), pending.firstRecord(), reason));
         }
       }
     }
@@ -171,17 +190,17 @@ final class LinePublisher {
 
   private Report createReport() {
     CommandException cause = failure;
-    if (!unknownLines.isEmpty()) {
+    if (!unknownRanges.isEmpty()) {
       cause =
           new CommandException(ExitCode.UNKNOWN_OUTCOME, "no quorum answered within the timeout");
     } else if (cause == null && isStoppedEarly) {
       cause = new CommandException(ExitCode.UNAVAILABLE, "a write exceeded the timeout");
     }
     return new Report(
-        committedLineCount,
+        committedRecordCount,
         firstOffset,
         lastOffset,
-        unknownLines,
+        unknownRanges,
         cause == null ? null : cause.getMessage(),
         (cause == null ? ExitCode.SUCCESS : cause.getExitCode()).getValue());
   }

@@ -2,8 +2,8 @@ package io.orderbus.cli.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.cli.client.LinePublisher.Report;
-import io.orderbus.cli.client.LinePublisher.UnknownLines;
+import io.orderbus.cli.client.RecordPublisher.Report;
+import io.orderbus.cli.client.RecordPublisher.UnknownRange;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.AppendResult.Committed;
 import io.orderbus.client.AppendResult.Outcome;
@@ -28,7 +28,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Each test publishes three batches of two lines. */
-class LinePublisherTest {
+class RecordPublisherTest {
   private static final Rejected BEHIND_FAILURE = new Rejected(RejectReason.EARLIER_WRITE_FAILED);
 
   @Test
@@ -42,8 +42,8 @@ class LinePublisherTest {
   void reportsTheIdsOfUnknownBatches() {
     Report report = publishBatches(new Committed(10), createUnknown(3, null), BEHIND_FAILURE);
 
-    assertThat(report.committedLines()).isEqualTo(2);
-    assertThat(report.unknown()).containsExactly(new UnknownLines(3, 4, 1, 9, 3));
+    assertThat(report.committedRecordCount()).isEqualTo(2);
+    assertThat(report.unknown()).containsExactly(new UnknownRange(3, 4, 1, 9, 3));
     assertThat(report.exitCode()).isEqualTo(4);
   }
 
@@ -70,8 +70,11 @@ class LinePublisherTest {
         Stream.of(results)
             .map(_ -> new ByteArrayInputStream("a\nb\n".getBytes(StandardCharsets.US_ASCII)))
             .toList();
-    return new LinePublisher(new ScriptedProducer(List.of(results)), Producer.NO_TAG)
-        .publishLines(new LineReader(new SequenceInputStream(Collections.enumeration(reads)), 100));
+    return new RecordPublisher(
+            new ScriptedProducer(List.of(results)),
+            new LineReader(new SequenceInputStream(Collections.enumeration(reads)), 100),
+            null)
+        .publishRecords();
   }
 
   /** Gives its results only when it is closed, so a publisher that does not pipeline hangs. */
