@@ -23,7 +23,7 @@ public final class Archive {
 
   private final String clusterId;
   private final EventLoop loop;
-  private final ObjectStore store;
+  private final MonitoredObjectStore store;
   private final RetryScheduler retries;
   private final ObjectCatalog catalog;
   private final ObjectCache cache;
@@ -31,10 +31,13 @@ public final class Archive {
 
   /** Creates the archive of a cluster. {@code origins} returns those of a stream, by its id. */
   public Archive(
-      String clusterId, EventLoop loop, ObjectStore store, IntFunction<List<Origin>> origins) {
+      String clusterId,
+      EventLoop loop,
+      ObjectStore objectStore,
+      IntFunction<List<Origin>> origins) {
     this.clusterId = clusterId;
     this.loop = loop;
-    this.store = store;
+    this.store = new MonitoredObjectStore(objectStore, clusterId, loop);
     this.retries = new RetryScheduler(loop);
     this.catalog = new ObjectCatalog(clusterId, store, origins);
     this.cleaner = new ArchiveCleaner(clusterId, loop, store, retries, this);
@@ -155,7 +158,22 @@ public final class Archive {
 
   /** Returns the message of a failure of the object store, or empty if it works. */
   public String getRecentFailure() {
-    return store.findWriteProblem().orElseGet(retries::getRecentFailure);
+    return store.findWriteProblem().orElseGet(store::getFailure);
+  }
+
+  /** Returns for how long this broker has been unable to upload, or 0 if it is not known to be. */
+  public long getUploadOutageNanos() {
+    return store.getUploadOutageNanos();
+  }
+
+  /** Returns the time since an upload succeeded, or {@link Long#MAX_VALUE} if none has. */
+  public long getNanosSinceUpload() {
+    return store.getNanosSinceUpload();
+  }
+
+  /** Uploads an empty object, unless another upload is running or has ended in the last 1.6 s. */
+  public void probeUpload() {
+    store.probeUpload();
   }
 
   /** Passes on the keys of the objects that end after {@code position}, ordered by their ends. */

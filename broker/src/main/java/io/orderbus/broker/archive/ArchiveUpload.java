@@ -48,7 +48,6 @@ final class ArchiveUpload implements Cancellable {
   }
 
   private void handleStored() {
-    retries.clearFailure();
     entries.release();
     if (!isEnded) {
       isEnded = true;

@@ -1,6 +1,7 @@
 package io.orderbus.broker.archive;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.MalformedDataException;
 import java.io.Serial;
 import java.util.List;
 import java.util.Optional;
@@ -56,6 +57,11 @@ public interface ObjectStore {
 
   /** Deletes an object if it exists. A request that failed may still take effect, at any time. */
   void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure);
+
+  /** Returns whether a get has failed because of its object, although the store works. */
+  static boolean isObjectFailure(RuntimeException failure) {
+    return failure instanceof MalformedDataException || failure instanceof NoSuchObjectException;
+  }
 
   /** One object of a listing. */
   record Summary(String key, long sizeBytes) {}

@@ -2,7 +2,6 @@ package io.orderbus.broker.archive;
 
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
-import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -14,16 +13,12 @@ final class RetryScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(RetryScheduler.class);
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final int MAX_DOUBLING_COUNT = 5;
+  static final long MAX_DELAY_NANOS = MIN_DELAY_NANOS << MAX_DOUBLING_COUNT;
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-
-  private static final long FAILURE_EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(30);
-  private static final int MAX_FAILURE_LENGTH = 200;
 
   private final EventLoop loop;
   private long nextLogTimeNanos;
   private long failureCount;
-  private String recentFailure = "";
-  private long failureTimeNanos;
 
   RetryScheduler(EventLoop loop) {
     this.loop = loop;
@@ -95,11 +90,6 @@ final class RetryScheduler {
   void logFailure(String operation, int streamId, RuntimeException failure) {
     failureCount++;
     long nowNanos = loop.getTimeNanos();
-    failureTimeNanos = nowNanos;
-    if (recentFailure.isEmpty()) {
-      String text = Objects.requireNonNullElse(failure.getMessage(), failure.toString());
-      recentFailure = text.substring(0, Math.min(text.length(), MAX_FAILURE_LENGTH));
-    }
     if (nowNanos - nextLogTimeNanos >= 0) {
       nextLogTimeNanos = nowNanos + LOG_INTERVAL_NANOS;
       LOG.warn(
@@ -108,19 +98,5 @@ final class RetryScheduler {
           streamId,
           failure.toString());
     }
-  }
-
-  /**
-   * Returns the first failure since the last upload succeeded, or empty once failures have stopped.
-   */
-  String getRecentFailure() {
-    if (loop.getTimeNanos() - failureTimeNanos > FAILURE_EXPIRY_NANOS) {
-      clearFailure();
-    }
-    return recentFailure;
-  }
-
-  void clearFailure() {
-    recentFailure = "";
   }
 }

@@ -128,8 +128,16 @@ final class NodeOperationsTest {
 
     operator.verifyRefused(
         admin -> admin.removeNodeAsync("target-c1"), Code.PRECONDITION_FAILED, "[orders]");
-    assertThat(operator.waitForProblem("object_store_failing").subjects())
-        .containsExactly(loaded.getOwner().getName());
+    operator.waitForStatus(
+        "every broker reports the object store",
+        status ->
+            status.problems().stream()
+                .anyMatch(
+                    problem ->
+                        problem.kind().equals("object_store_failing")
+                            && problem
+                                .subjects()
+                                .equals(List.of("broker-a1", "broker-b1", "broker-c1"))));
 
     loaded.setObjectStoreDown(false);
     operator.waitForProblem("node_drained");
