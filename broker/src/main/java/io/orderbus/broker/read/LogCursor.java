@@ -5,9 +5,11 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.transport.Cancellable;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Passes a stream's committed entries to a visitor in order, from wherever they are stored. */
 public final class LogCursor implements Cancellable {
@@ -42,6 +44,7 @@ public final class LogCursor implements Cancellable {
   private final Executor backgroundExecutor;
   private final Visitor visitor;
   private final Runnable onExpired;
+  private final Consumer<UnreadableRange> onUnreadable;
   private LogPosition position;
   private ByteBuf fetchedEntries = Unpooled.EMPTY_BUFFER;
   private Cancellable fetch = Cancellable.NONE;
@@ -69,7 +72,8 @@ public final class LogCursor implements Cancellable {
       Executor backgroundExecutor,
       LogPosition position,
       Visitor visitor,
-      Runnable onExpired) {
+      Runnable onExpired,
+      Consumer<UnreadableRange> onUnreadable) {
     this.log = log;
     this.reader = reader;
     this.readAhead = readAhead;
@@ -77,6 +81,7 @@ public final class LogCursor implements Cancellable {
     this.position = position;
     this.visitor = visitor;
     this.onExpired = onExpired;
+    this.onUnreadable = onUnreadable;
     this.budgetOffset = log.getCommitOffset();
   }
 
@@ -186,7 +191,7 @@ public final class LogCursor implements Cancellable {
     }
     fetching = true;
     if (!readAhead.awaitEntries(position, this::endFetch)) {
-      fetch = reader.fetch(position, fetchScale, this::handleFetched, onExpired);
+      fetch = reader.fetch(position, fetchScale, this::handleFetched, onExpired, onUnreadable);
     }
   }
 

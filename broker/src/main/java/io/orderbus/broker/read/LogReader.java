@@ -8,6 +8,7 @@ import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Origin;
@@ -70,19 +71,41 @@ public final class LogReader {
 
   /** The same, but runs {@code onExpired} then, in a task of its own. */
   public LogCursor openCursor(LogPosition position, LogCursor.Visitor visitor, Runnable onExpired) {
+    return openCursor(position, visitor, onExpired, _ -> {});
+  }
+
+  /**
+   * The same, and runs {@code onUnreadable} after each attempt to fetch an entry that is certainly
+   * unreadable. The cursor keeps trying until it is cancelled.
+   */
+  public LogCursor openCursor(
+      LogPosition position,
+      LogCursor.Visitor visitor,
+      Runnable onExpired,
+      Consumer<UnreadableRange> onUnreadable) {
     var readAhead = new ReadAhead(this, eventLoop, readAheadBudget, /* isDelivery= */ false);
     return new LogCursor(
-        log, this, readAhead, backgroundQueue::addStep, position, visitor, onExpired);
+        log, this, readAhead, backgroundQueue::addStep, position, visitor, onExpired, onUnreadable);
   }
 
   /**
    * Returns a paused cursor at {@code position}, for a visitor that sends each entry to a client.
    */
   public LogCursor openDeliveryCursor(
-      LogPosition position, LogCursor.Visitor visitor, Runnable onExpired) {
+      LogPosition position,
+      LogCursor.Visitor visitor,
+      Runnable onExpired,
+      Consumer<UnreadableRange> onUnreadable) {
     var readAhead = new ReadAhead(this, eventLoop, readAheadBudget, /* isDelivery= */ true);
     return new LogCursor(
-        log, this, readAhead, backgroundQueue::addDeliveryStep, position, visitor, onExpired);
+        log,
+        this,
+        readAhead,
+        backgroundQueue::addDeliveryStep,
+        position,
+        visitor,
+        onExpired,
+        onUnreadable);
   }
 
   /** Returns the position of the first entry that has not expired. */
@@ -152,8 +175,12 @@ public final class LogReader {
    * @param scale multiplies the size of the read
    */
   Cancellable fetch(
-      LogPosition position, int scale, Consumer<ByteBuf> onEntries, Runnable onExpired) {
-    Fetch fetch = new Fetch(position, scale, onEntries, onExpired);
+      LogPosition position,
+      int scale,
+      Consumer<ByteBuf> onEntries,
+      Runnable onExpired,
+      Consumer<UnreadableRange> onUnreadable) {
+    Fetch fetch = new Fetch(position, scale, onEntries, onExpired, onUnreadable);
     fetches.add(fetch);
     fetch.start();
     return fetch;
@@ -228,10 +255,17 @@ public final class LogReader {
     private final int scale;
     private final Consumer<ByteBuf> onEntries;
     private final Runnable onExpired;
+    private final Consumer<UnreadableRange> onUnreadable;
     private Cancellable pending = Cancellable.NONE;
 
-    Fetch(LogPosition position, int scale, Consumer<ByteBuf> onEntries, Runnable onExpired) {
+    Fetch(
+        LogPosition position,
+        int scale,
+        Consumer<ByteBuf> onEntries,
+        Runnable onExpired,
+        Consumer<UnreadableRange> onUnreadable) {
       this.onExpired = onExpired;
+      this.onUnreadable = onUnreadable;
       this.scale = scale;
       this.position = position;
       this.onEntries = onEntries;

@@ -57,7 +57,7 @@ final class Subscription {
     this.reader = stream.getContext().reader();
     this.start = filter.getStartPosition(reader.getRetainedStart());
     this.startsCold = reader.isCold(start.offset());
-    this.cursor = reader.openDeliveryCursor(start, this::visitEntry, this::handleExpiry);
+    this.cursor = reader.openDeliveryCursor(start, this::visitEntry, this::handleExpiry, _ -> {});
     clients.addSubscription(this);
   }
 

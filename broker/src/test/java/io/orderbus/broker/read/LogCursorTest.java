@@ -76,7 +76,8 @@ class LogCursorTest {
           visitedOffset = entry.getEndOffset();
           return true;
         },
-        () -> fail("expired"));
+        () -> fail("expired"),
+        range -> fail(range.describe()));
   }
 
   private void commitEntries(int entryCount) {
