@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.util.List;
@@ -122,11 +123,35 @@ public final class Archive {
    */
   public Cancellable read(
       int streamId, LogPosition position, int maxBytes, Consumer<ByteBuf> onEntries) {
+    return read(streamId, position, maxBytes, onEntries, Runnable::run);
+  }
+
+  /**
+   * The same, but calls {@code onNoObject} whenever no intact object holds the position. The read
+   * continues after a delay once that has run its argument.
+   */
+  public Cancellable read(
+      int streamId,
+      LogPosition position,
+      int maxBytes,
+      Consumer<ByteBuf> onEntries,
+      Consumer<Runnable> onNoObject) {
     LogPosition start = catalog.findRange(streamId, position).clampToStart(position);
     ArchiveRead read =
-        new ArchiveRead(catalog, cache, retries, streamId, start, maxBytes, onEntries);
+        new ArchiveRead(catalog, cache, retries, streamId, start, maxBytes, onEntries, onNoObject);
     loop.execute(read::startAttempt);
     return read;
+  }
+
+  /**
+   * Checks the objects of {@code stream} from the offloaded {@code position} on, in one attempt.
+   */
+  public void checkRange(
+      StreamMetadata stream,
+      LogPosition position,
+      RangeCheck.Depth depth,
+      Consumer<RangeCheck.Outcome> callback) {
+    new RangeCheck(store, clusterId, stream, position, depth, callback).listObjects();
   }
 
   /**

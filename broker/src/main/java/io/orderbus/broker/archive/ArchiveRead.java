@@ -8,8 +8,6 @@ import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * One read: finds an object that covers the position, and requests it from the cache. If that
@@ -17,7 +15,6 @@ import org.slf4j.LoggerFactory;
  * delay, since an operator may restore the object.
  */
 final class ArchiveRead implements Cancellable, ObjectCache.Request {
-  private static final Logger LOG = LoggerFactory.getLogger(ArchiveRead.class);
 
   /**
    * Only objects inside the covering one sort before it, so it is missing if these pages lack it.
@@ -31,6 +28,7 @@ final class ArchiveRead implements Cancellable, ObjectCache.Request {
   private final LogPosition position;
   private final int maxBytes;
   private final Consumer<ByteBuf> onEntries;
+  private final Consumer<Runnable> onNoObject;
   private final Set<ObjectKey> invalidKeys = new HashSet<>();
   private Cancellable pendingStep = Cancellable.NONE;
   private int retryCount;
@@ -43,7 +41,8 @@ final class ArchiveRead implements Cancellable, ObjectCache.Request {
       int streamId,
       LogPosition position,
       int maxBytes,
-      Consumer<ByteBuf> onEntries) {
+      Consumer<ByteBuf> onEntries,
+      Consumer<Runnable> onNoObject) {
     this.catalog = catalog;
     this.cache = cache;
     this.retries = retries;
@@ -51,6 +50,7 @@ final class ArchiveRead implements Cancellable, ObjectCache.Request {
     this.position = position;
     this.maxBytes = maxBytes;
     this.onEntries = onEntries;
+    this.onNoObject = onNoObject;
   }
 
   void startAttempt() {
@@ -90,7 +90,7 @@ final class ArchiveRead implements Cancellable, ObjectCache.Request {
   public void handleFailure(RuntimeException failure) {
     if (!isCancelled) {
       retries.logFailure("read", streamId, failure);
-      pendingStep = retries.scheduleRetry(retryCount++, this::startAttempt);
+      scheduleRetry();
     }
   }
 
@@ -115,8 +115,13 @@ final class ArchiveRead implements Cancellable, ObjectCache.Request {
       searchPage(page.objects().getLast().key(), pageNumber + 1);
       return;
     }
-    LOG.error("no intact object holds an offloaded position: streamId={}, {}", streamId, position);
     invalidKeys.clear();
-    pendingStep = retries.scheduleRetry(retryCount++, this::startAttempt);
+    onNoObject.accept(this::scheduleRetry);
+  }
+
+  private void scheduleRetry() {
+    if (!isCancelled) {
+      pendingStep = retries.scheduleRetry(retryCount++, this::startAttempt);
+    }
   }
 }

@@ -257,9 +257,11 @@ final class ObjectCache {
     removeSlot(slot);
     ObjectKey key = slot.object.key();
     List<Request> requests = new ArrayList<>(slot.requests);
-    if (failure instanceof MalformedDataException
-        || failure instanceof ObjectStore.NoSuchObjectException) {
-      LOG.error("object is corrupt or missing: key={}: {}", key, failure.getMessage());
+    if (ObjectStore.isObjectFailure(failure)) {
+      // An absent object may have expired. Whether history is lost is for UnreadableHistory to say.
+      if (failure instanceof MalformedDataException) {
+        LOG.warn("object is corrupt: key={}: {}", key, failure.getMessage());
+      }
       catalog.removeObject(slot.object);
       requests.forEach(request -> request.handleInvalidObject(key));
     } else {

@@ -21,7 +21,14 @@ final class ObjectCatalog {
   private static final int MAX_KEY_COUNT = 32_768;
 
   /** An object that a listing showed. */
-  record Listed(ObjectKey key, ObjectStore.Summary summary) {}
+  record Listed(ObjectKey key, ObjectStore.Summary summary) {
+    /** Returns empty for a foreign object. */
+    static Optional<Listed> parse(ObjectStore.Summary summary) {
+      return ObjectKey.parse(summary.key())
+          .filter(_ -> summary.sizeBytes() <= ArchivedObject.MAX_OBJECT_BYTES)
+          .map(key -> new Listed(key, summary));
+    }
+  }
 
   private final String clusterId;
   private final ObjectStore store;
@@ -105,9 +112,9 @@ final class ObjectCatalog {
       pageEndKeys.clear();
     }
     for (ObjectStore.Summary summary : page.objects()) {
-      Optional<ObjectKey> key = ObjectKey.parse(summary.key());
-      if (key.isPresent() && summary.sizeBytes() <= ArchivedObject.MAX_OBJECT_BYTES) {
-        objectsByKey.put(summary.key(), new Listed(key.get(), summary));
+      Optional<Listed> object = Listed.parse(summary);
+      if (object.isPresent()) {
+        objectsByKey.put(summary.key(), object.get());
       } else {
         LOG.warn("ignoring a foreign object: key={}, size={}", summary.key(), summary.sizeBytes());
       }

@@ -60,11 +60,30 @@ public interface ObjectStore {
 
   /** Returns whether a get has failed because of its object, although the store works. */
   static boolean isObjectFailure(RuntimeException failure) {
-    return failure instanceof MalformedDataException || failure instanceof NoSuchObjectException;
+    return failure instanceof MalformedDataException
+        || failure instanceof NoSuchObjectException
+        || failure instanceof ArchiveTierException;
   }
 
-  /** One object of a listing. */
-  record Summary(String key, long sizeBytes) {}
+  /**
+   * One object of a listing.
+   *
+   * @param isArchived whether its storage class lets it be read only during a restore
+   */
+  record Summary(String key, long sizeBytes, boolean isArchived) {
+    public Summary(String key, long sizeBytes) {
+      this(key, sizeBytes, /* isArchived= */ false);
+    }
+  }
+
+  /** The store answered that an object must be restored from an archive tier before it is read. */
+  final class ArchiveTierException extends RuntimeException {
+    @Serial private static final long serialVersionUID = 1;
+
+    public ArchiveTierException(String key) {
+      super("object is archived and not restored: key=" + key);
+    }
+  }
 
   /**
    * The result of a listing.

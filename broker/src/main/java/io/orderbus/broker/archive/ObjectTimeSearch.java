@@ -1,6 +1,5 @@
 package io.orderbus.broker.archive;
 
-import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.transport.Cancellable;
 import java.util.Optional;
@@ -122,8 +121,7 @@ final class ObjectTimeSearch implements Cancellable {
     }
 
     private void handleFailure(RuntimeException failure) {
-      if (!(failure instanceof MalformedDataException
-          || failure instanceof ObjectStore.NoSuchObjectException)) {
+      if (!ObjectStore.isObjectFailure(failure)) {
         retries.logFailure("search", streamId, failure);
         hasFailedProbe = true;
       }

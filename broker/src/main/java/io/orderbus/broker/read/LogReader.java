@@ -255,7 +255,10 @@ public final class LogReader {
     private final int scale;
     private final Consumer<ByteBuf> onEntries;
     private final Runnable onExpired;
+
+    @SuppressWarnings("UnusedVariable")
     private final Consumer<UnreadableRange> onUnreadable;
+
     private Cancellable pending = Cancellable.NONE;
 
     Fetch(

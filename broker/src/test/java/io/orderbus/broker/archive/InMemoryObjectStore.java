@@ -6,9 +6,11 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.transport.EventLoop;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -51,6 +53,7 @@ public final class InMemoryObjectStore {
   private final EventLoop storeLoop;
   private final RandomGenerator random;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final Set<String> archivedKeys = new HashSet<>();
   private Fault fault = Fault.NONE;
   private Consumer<String> deletionObserver = _ -> {};
   private double faultProbability;
@@ -90,6 +93,11 @@ public final class InMemoryObjectStore {
   /** Returns the live contents by key, which a test may inspect, corrupt or delete. */
   public NavigableMap<String, byte[]> getObjects() {
     return objects;
+  }
+
+  /** Returns the live set of the keys that are in an archive tier, and cannot be read. */
+  public Set<String> getArchivedKeys() {
+    return archivedKeys;
   }
 
   /** Returns how many requests have had a fault. */
@@ -134,6 +142,9 @@ public final class InMemoryObjectStore {
     if (content == null) {
       throw new ObjectStore.NoSuchObjectException(object.key());
     }
+    if (archivedKeys.contains(object.key())) {
+      throw new ObjectStore.ArchiveTierException(object.key());
+    }
     return Arrays.copyOf(content, (int) Math.min(content.length, object.sizeBytes()));
   }
 
@@ -147,7 +158,10 @@ public final class InMemoryObjectStore {
                 objects.tailMap(startAfter, false).entrySet().stream()
                     .map(
                         object ->
-                            new ObjectStore.Summary(object.getKey(), object.getValue().length)))
+                            new ObjectStore.Summary(
+                                object.getKey(),
+                                object.getValue().length,
+                                archivedKeys.contains(object.getKey()))))
             .filter(object -> object.key().startsWith(prefix))
             .limit(maxKeyCount + 1L)
             .toList();

@@ -27,9 +27,11 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 
@@ -175,6 +177,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       return decoder.apply(content);
     } catch (NoSuchKeyException _) {
       throw new NoSuchObjectException(object.key());
+    } catch (InvalidObjectStateException _) {
+      throw new ArchiveTierException(object.key());
     } finally {
       content.release();
     }
@@ -194,7 +198,15 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       boolean isTruncated = requireField("ListObjectsV2", "IsTruncated", page.isTruncated());
       if (!page.contents().isEmpty()) {
         return new Page(
-            page.contents().stream().map(item -> new Summary(item.key(), item.size())).toList(),
+            page.contents().stream()
+                .map(
+                    item ->
+                        new Summary(
+                            item.key(),
+                            item.size(),
+                            item.storageClass() == ObjectStorageClass.GLACIER
+                                || item.storageClass() == ObjectStorageClass.DEEP_ARCHIVE))
+                .toList(),
             isTruncated);
       }
     }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -21,7 +22,7 @@ class S3ObjectStoreTest {
   @ParameterizedTest
   @ValueSource(strings = {"", "<html><body>Down for maintenance</body></html>"})
   void failsRequestsThatAProxyAnswersWithStatus200(String body) throws IOException {
-    HttpServer server = startServer(body.getBytes(StandardCharsets.UTF_8));
+    HttpServer server = startServer(200, body.getBytes(StandardCharsets.UTF_8));
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     var put = new CompletableFuture<Object>();
     var get = new CompletableFuture<Object>();
@@ -42,7 +43,28 @@ class S3ObjectStoreTest {
     }
   }
 
-  private static HttpServer startServer(byte[] body) throws IOException {
+  @Test
+  void recognizesAnObjectInAnArchiveTier() throws IOException {
+    HttpServer server =
+        startServer(
+            403, "<Error><Code>InvalidObjectState</Code></Error>".getBytes(StandardCharsets.UTF_8));
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    var get = new CompletableFuture<Object>();
+    Executor directExecutor = Runnable::run;
+    try (var store =
+        new S3ObjectStore(
+            new S3Config("bucket", "us-east-1", endpoint, "test", "test"), directExecutor)) {
+      store.get(new ObjectStore.Summary("key", 4), _ -> "read", get::complete, get::complete);
+
+      assertThat(get)
+          .succeedsWithin(Duration.ofSeconds(60))
+          .isInstanceOf(ObjectStore.ArchiveTierException.class);
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static HttpServer startServer(int status, byte[] body) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext(
@@ -50,7 +72,7 @@ class S3ObjectStoreTest {
         exchange -> {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
-            exchange.sendResponseHeaders(200, body.length == 0 ? -1 : body.length);
+            exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
             exchange.getResponseBody().write(body);
           }
         });
