@@ -56,7 +56,9 @@ public interface Admin {
 
   /**
    * Deletes a stream, and in the background its history. Its producers close and its readers fail.
-   * A later stream of the same name starts at offset 0, and is unrelated to it.
+   * A later stream of the same name starts at offset 0, and is unrelated to it. Completes once no
+   * write to the stream can commit, which needs all but one of its storage targets. After {@code
+   * UNAVAILABLE}, the deletion may complete by itself.
    */
   void deleteStream(String streamName);
 
@@ -71,6 +73,15 @@ public interface Admin {
   void setRetention(String streamName, Duration maxAge);
 
   CompletableFuture<Void> setRetentionAsync(String streamName, Duration maxAge);
+
+  /**
+   * Like {@link #setRetention}, but fails with {@code PRECONDITION_FAILED} if {@code maxAge} is
+   * shorter than the stream's retention, or if another command changes the stream meanwhile. So it
+   * never makes a record expire earlier.
+   */
+  void extendRetention(String streamName, Duration maxAge);
+
+  CompletableFuture<Void> extendRetentionAsync(String streamName, Duration maxAge);
 
   /** Keeps the records that have not expired, and all later ones, forever. That is the default. */
   void clearRetention(String streamName);

@@ -58,8 +58,11 @@ final class StreamRetentionCommand implements Callable<Void> {
           force.requireConfirmation(
               "The records of stream %s would be deleted at an age of %s. Its retention is %s."
                   .formatted(streamName, text, formatRetention(current)));
+          admin.setRetention(streamName, maxAge.get());
+        } else {
+          // Another operator may have raised the limit since it was read.
+          admin.extendRetention(streamName, maxAge.get());
         }
-        admin.setRetention(streamName, maxAge.get());
       }
     }
     output.printResult(

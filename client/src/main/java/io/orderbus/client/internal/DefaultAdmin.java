@@ -20,6 +20,14 @@ import java.util.function.BiFunction;
 
 /** The {@link Admin}. Thread-safe. */
 final class DefaultAdmin implements Admin {
+  /**
+   * Continues an operation on a stream. A command with {@code version} as its base commits only if
+   * no other has changed {@code stream}, so a check of its settings holds at the commit.
+   */
+  private interface StreamAction {
+    void run(Operation<Void> operation, long version, StreamMetadata stream);
+  }
+
   /** How long a status request looks for a broker that knows a leader. Covers an election. */
   private static final long LEADER_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -128,12 +136,39 @@ final class DefaultAdmin implements Admin {
 
   @Override
   public CompletableFuture<Void> setRetentionAsync(String streamName, Duration maxAge) {
+    return changeRetention(streamName, toRetentionMillis(maxAge));
+  }
+
+  @Override
+  public void extendRetention(String streamName, Duration maxAge) {
+    operations.awaitResult(() -> extendRetentionAsync(streamName, maxAge));
+  }
+
+  @Override
+  public CompletableFuture<Void> extendRetentionAsync(String streamName, Duration maxAge) {
+    long maxAgeMillis = toRetentionMillis(maxAge);
+    return readStream(
+        streamName,
+        (operation, version, stream) -> {
+          long currentMillis = stream.getRetention().maxAgeMillis();
+          if (currentMillis == Retention.FOREVER || maxAgeMillis < currentMillis) {
+            operation.fail(
+                Code.PRECONDITION_FAILED,
+                "stream \"%s\" keeps its records for longer than %s".formatted(streamName, maxAge));
+          } else {
+            executeCommand(
+                operation, new Command.SetRetention(version, stream.streamId(), maxAgeMillis));
+          }
+        });
+  }
+
+  private static long toRetentionMillis(Duration maxAge) {
     if (maxAge.compareTo(MIN_RETENTION) < 0 || maxAge.compareTo(MAX_RETENTION) > 0) {
       throw new IllegalArgumentException(
           "a retention must be from %d s to %d days, not %s"
               .formatted(MIN_RETENTION.toSeconds(), MAX_RETENTION.toDays(), maxAge));
     }
-    return changeRetention(streamName, maxAge.toMillis());
+    return maxAge.toMillis();
   }
 
   @Override
@@ -263,6 +298,12 @@ final class DefaultAdmin implements Admin {
    */
   private CompletableFuture<Void> changeStream(
       String streamName, BiFunction<Long, StreamMetadata, Command> factory) {
+    return readStream(
+        streamName,
+        (operation, version, stream) -> executeCommand(operation, factory.apply(version, stream)));
+  }
+
+  private CompletableFuture<Void> readStream(String streamName, StreamAction action) {
     Limits.checkName("stream name", streamName);
     return readMetadata(
         (operation, cluster) ->
@@ -270,9 +311,7 @@ final class DefaultAdmin implements Admin {
                 .filter(stream -> stream.name().equals(streamName) && !stream.isDeleted())
                 .findFirst()
                 .ifPresentOrElse(
-                    stream ->
-                        executeCommand(
-                            operation, factory.apply(cluster.update().version(), stream)),
+                    stream -> action.run(operation, cluster.update().version(), stream),
                     () -> failAsNotFound(operation, streamName)));
   }
 
