@@ -22,10 +22,11 @@ import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
 import io.orderbus.node.Readiness;
+import io.orderbus.node.StallDetector;
+import io.orderbus.node.ZoneAdmission;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.protocol.Address;
-import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
@@ -112,6 +113,9 @@ public final class BrokerNode implements Node {
     deletedStreamCleaner = new DeletedStreamCleaner(context);
     listener = network.listen(node.listen(), connections);
     eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);
+    eventLoop.scheduleRepeating(StallDetector.SAMPLE_INTERVAL.toNanos(), streams::sampleProgress);
+    context.problems().addSource(streams::reportStalls);
+    context.problems().addSource(new ZoneAdmission(metadata, context.self()));
     LOG.info("Broker {} listens on {}", node.nodeId(), node.listen());
   }
 
@@ -160,7 +164,10 @@ public final class BrokerNode implements Node {
     if (draining) {
       return Optional.of("the node is stopping");
     }
-    return Readiness.findRegistrationProblem(context.metadata(), context.self())
+    return context
+        .problems()
+        .findReadinessProblem()
+        .or(() -> Readiness.findRegistrationProblem(context.metadata(), context.self()))
         .or(
             () ->
                 context.targets().getPreferredEnsemble().isEmpty()
@@ -177,6 +184,11 @@ public final class BrokerNode implements Node {
         connections.getClientCount(),
         streams.getOwners().size(),
         context.targets().getReachableTargetIds().size());
+  }
+
+  /** Returns whether each owned or followed stream has an owner that commits, by stream name. */
+  public Map<String, Boolean> getStreamReachability() {
+    return streams.getReachability();
   }
 
   /** Calls {@code onSlice} for a few streams in each iteration of the loop, then {@code onEnd}. */
@@ -229,16 +241,7 @@ public final class BrokerNode implements Node {
 
     @Override
     public NodeCondition createCondition() {
-      return new NodeCondition(
-          context.self().nodeId(),
-          NodeCondition.RELEASE,
-          WireVersions.CURRENT,
-          /* full= */ false,
-          context.archive().getRecentFailure(),
-          context.targets().getUnreachableTargetIds(),
-          streams.getUnavailableStreamIds(),
-          streams.getDamagedReplicas(),
-          context.problems().collectProblems());
+      return BrokerConditions.createCondition(context, streams);
     }
 
     @Override

@@ -30,6 +30,7 @@ final class BrokerStream implements ServedStream {
   private final PeerPool peers;
   private final StreamClients clients = new StreamClients();
   private final StreamContext context;
+  private final StreamMonitor monitor;
 
   private final OffloadLag offloadLag;
 
@@ -57,6 +58,7 @@ final class BrokerStream implements ServedStream {
             broker.tuning().fetchBytes());
     context = new StreamContext(broker, () -> metadata, log, reader, clients);
     offloadLag = new OffloadLag(log);
+    monitor = new StreamMonitor(context);
     role = new Follower(context, peers, this::isFollowerNeeded);
   }
 
@@ -73,6 +75,14 @@ final class BrokerStream implements ServedStream {
   @Override
   public StreamClients getClients() {
     return clients;
+  }
+
+  StreamMonitor getMonitor() {
+    return monitor;
+  }
+
+  boolean isOwnedOrFollowed() {
+    return metadata.version() > 0 && (role instanceof Owner || isFollowerNeeded());
   }
 
   /** Returns whether neither the metadata nor any client names this stream. */

@@ -8,6 +8,7 @@ import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.DeclareControllerLost;
 import io.orderbus.protocol.message.Command.InspectCluster;
+import io.orderbus.protocol.message.Command.InspectCluster.Requirement;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterInspected;
@@ -15,14 +16,18 @@ import io.orderbus.protocol.message.Result.Failure;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
 /** Sends a command to every controller, and merges their results. */
 final class ControllerCommands {
   private final BrokerContext broker;
+  private final StreamRegistry streams;
 
-  ControllerCommands(BrokerContext broker) {
+  ControllerCommands(BrokerContext broker, StreamRegistry streams) {
     this.broker = broker;
+    this.streams = streams;
   }
 
   void executeCommand(ControllerCommand command, Consumer<Result> callback) {
@@ -31,8 +36,8 @@ final class ControllerCommands {
           broker
               .controllers()
               .callAll(
-                  new InspectCluster(broker.metadata().getVersion(), /* leaderRequired= */ false),
-                  results -> callback.accept(mergeReports(inspect, results)));
+                  new InspectCluster(broker.metadata().getVersion(), Requirement.NOTHING),
+                  results -> completeInspection(inspect, mergeReports(inspect, results), callback));
       case DeclareControllerLost _ ->
           broker
               .controllers()
@@ -57,7 +62,7 @@ final class ControllerCommands {
   /**
    * Takes the view of the controller that is furthest in Raft. Only this broker may have metadata.
    */
-  private Result mergeReports(InspectCluster command, List<Result> results) {
+  private ClusterReport mergeReports(InspectCluster command, List<Result> results) {
     List<ControllerReport> controllers = broker.controllers().createUnreachableReports();
     List<NodeCondition> conditions = List.of();
     State bestState = State.UNREACHABLE;
@@ -69,11 +74,32 @@ final class ControllerCommands {
         conditions = report.conditions();
       }
     }
-    var merged =
-        new ClusterReport(
-            controllers, broker.metadata().createUpdate(command.baseVersion()), conditions);
-    return merged.hasLeader() || !command.leaderRequired()
-        ? new ClusterInspected(merged)
-        : Failure.createUnavailable("broker %s knows no leader".formatted(broker.self().nodeId()));
+    return new ClusterReport(
+        controllers, broker.metadata().createUpdate(command.baseVersion()), conditions);
+  }
+
+  /** Without a leader, only the brokers know which streams still commit, so this asks them. */
+  private void completeInspection(
+      InspectCluster command, ClusterReport report, Consumer<Result> callback) {
+    if (report.hasLeader()) {
+      callback.accept(new ClusterInspected(report));
+    } else if (command.requirement() == Requirement.LEADER
+        || (command.requirement() == Requirement.METADATA && report.metadata().version() == 0)) {
+      callback.accept(
+          Failure.createUnavailable("broker %s knows no leader".formatted(broker.self().nodeId())));
+    } else {
+      BrokerConditions.collectConditions(
+          broker,
+          streams,
+          conditions -> callback.accept(new ClusterInspected(addConditions(report, conditions))));
+    }
+  }
+
+  private static ClusterReport addConditions(ClusterReport report, List<NodeCondition> conditions) {
+    Map<String, NodeCondition> conditionsById = new TreeMap<>();
+    report.conditions().forEach(condition -> conditionsById.put(condition.nodeId(), condition));
+    conditions.forEach(condition -> conditionsById.put(condition.nodeId(), condition));
+    return new ClusterReport(
+        report.controllers(), report.metadata(), List.copyOf(conditionsById.values()));
   }
 }

@@ -5,6 +5,7 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.message.Command.GetCondition;
 import io.orderbus.protocol.message.Command.LookupStream;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.Command.TargetCommand;
@@ -45,8 +46,11 @@ final class RequestRouter {
     switch (request.command()) {
       case StreamCommand command -> executeStreamCommand(connection, command, callback);
       case ControllerCommand command ->
-          new ControllerCommands(broker).executeCommand(command, callback);
+          new ControllerCommands(broker, streams).executeCommand(command, callback);
       case AdminCommand command -> broker.controllers().call(command, callback);
+      case GetCondition _ ->
+          callback.accept(
+              new Result.ConditionReported(BrokerConditions.createCondition(broker, streams)));
       case LookupStream lookup -> lookUpStream(lookup, callback);
       case TargetCommand command -> throw MalformedDataException.createUnexpected(command);
     }

@@ -4,18 +4,22 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.owner.Owner;
+import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -80,6 +84,42 @@ final class StreamRegistry {
 
   List<Owner> getOwners() {
     return owners;
+  }
+
+  PeerPool getPeers() {
+    return peers;
+  }
+
+  void sampleProgress() {
+    for (BrokerStream stream : streamsById.values()) {
+      stream
+          .getMonitor()
+          .sampleProgress(stream.getRole() instanceof Owner owner && owner.canCommit());
+    }
+  }
+
+  void reportStalls(Consumer<ReportedProblem> sink) {
+    for (BrokerStream stream : streamsById.values()) {
+      if (stream.getRole() instanceof Owner) {
+        stream.getMonitor().reportProblems(sink);
+      }
+    }
+  }
+
+  Map<String, Boolean> getReachability() {
+    Map<String, Boolean> reachabilityByName = new HashMap<>();
+    for (BrokerStream stream : streamsById.values()) {
+      if (stream.isOwnedOrFollowed()) {
+        reachabilityByName.put(
+            stream.getContext().getMetadata().name(),
+            stream.getClients().getAvailability() != Availability.UNAVAILABLE);
+      }
+    }
+    return reachabilityByName;
+  }
+
+  List<Integer> getServedStreamIds() {
+    return owners.stream().filter(Owner::canCommit).map(Owner::getStreamId).sorted().toList();
   }
 
   List<Integer> getUnavailableStreamIds() {

@@ -129,7 +129,10 @@ final class ClusterInspector {
   private ControllerReport getPeerReport(String peerId) {
     Address address = peers.getAddress(peerId);
     return findPeerReport(peerId)
-        .map(report -> new ControllerReport(peerId, address, report.state(), report.awaitedIds()))
+        .map(
+            report ->
+                new ControllerReport(
+                    peerId, report.zone(), address, report.state(), report.awaitedIds()))
         .orElse(ControllerReport.createUnreachable(peerId, address));
   }
 
@@ -143,6 +146,7 @@ final class ClusterInspector {
     List<String> awaitedIds = consensus.getAwaitedIds();
     return new ControllerReport(
         config.nodeId(),
+        config.zone(),
         config.advertise(),
         awaitedIds.isEmpty() ? getRaftState() : State.JOINING,
         awaitedIds);

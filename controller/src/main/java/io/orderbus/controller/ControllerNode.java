@@ -16,9 +16,11 @@ import io.orderbus.node.NodeProblems;
 import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.node.disk.DataDirectory;
 import io.orderbus.node.disk.Disk;
+import io.orderbus.node.disk.DiskProbe;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.health.ClusterReport;
+import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.ControllerMessage;
@@ -45,6 +47,7 @@ import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -66,11 +69,18 @@ public final class ControllerNode implements Node {
   private final AdminRequests adminRequests;
   private final GracefulStop gracefulStop;
   private final ClusterInspector inspector;
+  private final ZoneRegistrar zoneRegistrar;
+  private final ConsensusMonitor monitor;
 
   private BiConsumer<String, ControllerMessage> reportListener = (_, _) -> {};
 
   private ControllerNode(
-      NodeConfig config, EventLoop eventLoop, Network baseNetwork, LogStore store) {
+      NodeConfig config,
+      EventLoop eventLoop,
+      Network baseNetwork,
+      Disk disk,
+      Path dataDirectory,
+      LogStore store) {
     this.config = config;
     network = new IncarnationCheckingNetwork(baseNetwork, eventLoop, Role.CONTROLLER, _ -> {});
     network.setIncarnation(store.findIncarnation());
@@ -86,13 +96,23 @@ public final class ControllerNode implements Node {
     detector =
         new FailureDetector<>(config.failureTimeout(), tickIntervalNanos, eventLoop::getTimeNanos);
     planner = new OwnershipPlanner(state.getMetadata(), config.failureTimeout());
+    zoneRegistrar = new ZoneRegistrar(config, state.getMetadata());
     proposer =
         new Proposer(
-            state, consensus, planner, peers, eventLoop.getRandom(), reconcileTask::request);
+            state,
+            consensus,
+            planner,
+            zoneRegistrar,
+            peers,
+            eventLoop.getRandom(),
+            reconcileTask::request);
     inspector = new ClusterInspector(config, state.getMetadata(), consensus, peers, problems);
     adminRequests =
         new AdminRequests(config, eventLoop, state, consensus, proposer, peers, inspector);
     gracefulStop = new GracefulStop(config.nodeId(), consensus, peers);
+    monitor = new ConsensusMonitor(consensus, state.getMetadata(), dataDirectory, eventLoop);
+    problems.addSource(monitor);
+    problems.addSource(new DiskProbe(disk, dataDirectory, eventLoop));
     eventLoop.scheduleRepeating(tickIntervalNanos, this::handleTick);
   }
 
@@ -110,7 +130,12 @@ public final class ControllerNode implements Node {
           DataDirectory.open(disk, config.dataDirectory(), config.node(), eventLoop.getRandom());
       LogStore store = LogStore.open(disk, directory.getPath(), eventLoop);
       return new ControllerNode(
-          config.node(), eventLoop, new RoleCheckingNetwork(network, Role.CONTROLLER), store);
+          config.node(),
+          eventLoop,
+          new RoleCheckingNetwork(network, Role.CONTROLLER),
+          disk,
+          directory.getPath(),
+          store);
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
@@ -148,7 +173,7 @@ public final class ControllerNode implements Node {
       return Optional.of("the node is stopping");
     }
     return consensus.findLeaderId().isPresent()
-        ? Optional.empty()
+        ? problems.findReadinessProblem()
         : Optional.of("the controller reaches no leader with a quorum");
   }
 
@@ -200,6 +225,7 @@ public final class ControllerNode implements Node {
               .formatted(node.role(), node.nodeId(), peer.role(), peer.nodeId()));
     }
     publisher.handleNodeVersion(connection, heartbeat.metadataVersion());
+    monitor.handleNodeVersion(heartbeat.metadataVersion());
     if (detector.handleHeartbeat(connection, heartbeat)) {
       reportTask.request();
     }
@@ -248,7 +274,11 @@ public final class ControllerNode implements Node {
           consensus.handleMessage(peerId, raftMessage);
       case PeerMessage.Proposal(Change change) -> proposer.queueChange(change);
       case PeerMessage.Status status -> gracefulStop.handleStatus(peerId, status);
-      case PeerMessage.Report report -> inspector.handlePeerReport(connection, report);
+      case PeerMessage.Report report -> {
+        ControllerReport controller = report.controller();
+        zoneRegistrar.putController(peerId, controller.zone(), controller.address());
+        inspector.handlePeerReport(connection, report);
+      }
       case PeerMessage.Health(CompactReport report) -> {
         detector.handlePeerReport(peerId, report.expandReport());
         reconcileTask.request();

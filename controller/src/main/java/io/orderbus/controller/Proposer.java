@@ -29,6 +29,7 @@ final class Proposer {
   private final ClusterState state;
   private final Consensus consensus;
   private final OwnershipPlanner planner;
+  private final ZoneRegistrar zoneRegistrar;
   private final PeerLinks peers;
   private final RandomGenerator random;
   private final Runnable onWorkAvailable;
@@ -43,12 +44,14 @@ final class Proposer {
       ClusterState state,
       Consensus consensus,
       OwnershipPlanner planner,
+      ZoneRegistrar zoneRegistrar,
       PeerLinks peers,
       RandomGenerator random,
       Runnable onWorkAvailable) {
     this.state = state;
     this.consensus = consensus;
     this.planner = planner;
+    this.zoneRegistrar = zoneRegistrar;
     this.peers = peers;
     this.random = random;
     this.onWorkAvailable = onWorkAvailable;
@@ -106,6 +109,11 @@ final class Proposer {
       return List.of(new Change.Initialize(Incarnation.create(random)));
     }
     if (plannedChanges.isEmpty()) {
+      // The zones decide which nodes the next plan registers.
+      List<Change> zoneChanges = zoneRegistrar.planChanges();
+      if (!zoneChanges.isEmpty()) {
+        return zoneChanges;
+      }
       plannedChanges.addAll(planner.planChanges());
     }
     List<Change> changes = new ArrayList<>();

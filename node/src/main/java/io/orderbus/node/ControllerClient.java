@@ -211,7 +211,9 @@ public final class ControllerClient {
     public void handleConnect() {
       LOG.info("Connected to controller {}", controllerId);
       links.get(linkIndex).send(listener.createHeartbeat());
-      if (reportedCondition != null) {
+      if (reportedCondition == null) {
+        reportChangedCondition();
+      } else {
         links.get(linkIndex).send(new ControllerMessage.ReportCondition(reportedCondition));
       }
     }

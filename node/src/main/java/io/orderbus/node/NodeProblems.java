@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -31,6 +32,15 @@ public final class NodeProblems {
   // These two limits bound the size of a node's report.
   static final int MAX_CAUSES_PER_KIND = 16;
   static final int MAX_DESCRIPTION_LENGTH = 1000;
+
+  /** The problems with which a node cannot do its part. */
+  private static final Set<Kind> UNREADY_KINDS =
+      Set.of(
+          Kind.METADATA_COMMITS_STALLED,
+          Kind.WRONG_ZONE,
+          Kind.DISK_STALLED,
+          Kind.DISK_FAILING,
+          Kind.CONTROLLER_LAGGING);
 
   private record Cause(boolean concernsNode, String description, String action) {}
 
@@ -60,6 +70,14 @@ public final class NodeProblems {
                         new ReportedProblem(
                             kind, List.copyOf(streamIds), cause.description, cause.action))));
     return List.copyOf(problems);
+  }
+
+  /** Returns the description of the most urgent problem that makes the node unready. */
+  public Optional<String> findReadinessProblem() {
+    return collectProblems().stream()
+        .filter(problem -> UNREADY_KINDS.contains(problem.kind()))
+        .map(ReportedProblem::description)
+        .findFirst();
   }
 
   private static void mergeProblem(

@@ -5,11 +5,15 @@ import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
 import io.orderbus.node.Readiness;
+import io.orderbus.node.ZoneAdmission;
 import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.node.disk.Disk;
+import io.orderbus.node.disk.DiskProbe;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.health.Problem.Kind;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.NodeReport;
@@ -31,6 +35,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -47,15 +52,29 @@ public final class StorageNode implements Node, AutoCloseable {
   private final ControllerClient controllers;
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final NodeProblems problems = new NodeProblems();
+  private final List<DiskProbe> diskProbes;
   private final Queue<Runnable> drainCallbacks = new ArrayDeque<>();
   private boolean draining;
 
-  private StorageNode(NodeConfig config, EventLoop eventLoop, Network network, SegmentStore store) {
+  private StorageNode(
+      StorageConfig storageConfig,
+      Disk disk,
+      EventLoop eventLoop,
+      Network network,
+      SegmentStore store) {
+    NodeConfig config = storageConfig.node();
     this.store = store;
     this.info = config.createNodeInfo(Role.STORAGE, store.getDiskId(), eventLoop.getRandom());
     this.listener = network.listen(config.listen(), new TargetService(store, info.bootId()));
     this.controllers =
         new ControllerClient(config, eventLoop, network, metadata, new ControllerListener());
+    this.diskProbes =
+        Stream.of(storageConfig.dataDirectory(), storageConfig.spillDirectory())
+            .map(directory -> new DiskProbe(disk, directory, eventLoop))
+            .toList();
+    problems.addSource(this::reportWalFailure);
+    diskProbes.forEach(problems::addSource);
+    problems.addSource(new ZoneAdmission(metadata, info));
   }
 
   /**
@@ -84,7 +103,7 @@ public final class StorageNode implements Node, AutoCloseable {
               Role.STORAGE,
               incarnation -> joinCluster(store, incarnation));
       peers.setIncarnation(store.getIncarnation());
-      return new StorageNode(config.node(), eventLoop, peers, store);
+      return new StorageNode(config, disk, eventLoop, peers, store);
     } catch (RuntimeException e) {
       store.close();
       throw e;
@@ -109,8 +128,9 @@ public final class StorageNode implements Node, AutoCloseable {
     if (draining) {
       return Optional.of("the node is stopping");
     }
-    if (store.getWriter().isFailed()) {
-      return Optional.of("a write to the WAL has failed");
+    Optional<String> problem = problems.findReadinessProblem();
+    if (problem.isPresent()) {
+      return problem;
     }
     if (!store.hasSpace()) {
       return Optional.of("the WAL and spill are full");
@@ -139,6 +159,7 @@ public final class StorageNode implements Node, AutoCloseable {
   @Override
   public void close() {
     listener.cancel();
+    diskProbes.forEach(DiskProbe::close);
     store.close();
   }
 
@@ -149,6 +170,16 @@ public final class StorageNode implements Node, AutoCloseable {
     } catch (IOException e) {
       LOG.error("Cannot join the cluster; retrying: {}", e.toString());
       throw new MalformedDataException("the target cannot store its incarnation: " + e, e);
+    }
+  }
+
+  private void reportWalFailure(Consumer<ReportedProblem> sink) {
+    if (store.getWriter().isFailed()) {
+      sink.accept(
+          ReportedProblem.ofNode(
+              Kind.DISK_FAILING,
+              "a write to the WAL has failed.",
+              "Read its log, and replace the disk if it is failing."));
     }
   }
 

@@ -1,14 +1,19 @@
 package io.orderbus.broker.follower;
 
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Network;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Links to all other brokers. They are open before they are needed, to keep failover short. */
@@ -42,6 +47,23 @@ public final class PeerPool {
       peer.close();
     }
     peersById.put(node.nodeId(), new Peer(eventLoop, network, node.address()));
+  }
+
+  /** Sends {@code command} to every other broker, and passes on all results. */
+  public void callAll(Command command, long timeoutNanos, Consumer<List<Result>> callback) {
+    List<Peer> peers = List.copyOf(peersById.values());
+    List<Result> results = new ArrayList<>();
+    if (peers.isEmpty()) {
+      callback.accept(results);
+    }
+    Consumer<Result> collector =
+        result -> {
+          results.add(result);
+          if (results.size() == peers.size()) {
+            callback.accept(results);
+          }
+        };
+    peers.forEach(peer -> peer.getLink().call(command, timeoutNanos, collector));
   }
 
   @Nullable Peer findPeer(String brokerId) {

@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -25,6 +26,8 @@ import picocli.CommandLine.Option;
     footer = "%nExample:%n  ./orderbus cluster status --wait 1m --local /tmp/bus")
 final class StatusCommand implements Callable<Integer> {
   private static final int MAX_LISTED_SUBJECTS = 5;
+  private static final Set<String> LEADERLESS_KINDS =
+      Set.of("no_controller_quorum", "minority_view");
 
   @Option(
       names = "--wait",
@@ -70,8 +73,7 @@ final class StatusCommand implements Callable<Integer> {
 
   /** Controllers that restart have no metadata until they elect a leader. */
   private static String formatCounts(ClusterStatus status) {
-    if (status.problems().stream()
-        .anyMatch(problem -> problem.kind().equals("no_controller_quorum"))) {
+    if (status.problems().stream().anyMatch(problem -> LEADERLESS_KINDS.contains(problem.kind()))) {
       return "without a controller leader, the lists of nodes and streams can be incomplete";
     }
     return "%d nodes, %d stream%s"

@@ -15,7 +15,10 @@ import java.util.function.BinaryOperator;
 
 /** Converts a broker's statistics to metrics; see docs/monitoring.md. */
 final class BrokerMetrics {
-  private record Sample(BrokerStatistics broker, List<StreamStatistics> streams) {}
+  private record Sample(
+      BrokerStatistics broker,
+      List<StreamStatistics> streams,
+      Map<String, Boolean> reachabilityByName) {}
 
   private final LoopQuery<Sample> query;
 
@@ -27,13 +30,25 @@ final class BrokerMetrics {
               List<StreamStatistics> streams = new ArrayList<>();
               broker.collectStreamStatistics(
                   streams::addAll,
-                  () -> callback.accept(new Sample(broker.collectStatistics(), streams)));
+                  () ->
+                      callback.accept(
+                          new Sample(
+                              broker.collectStatistics(),
+                              streams,
+                              broker.getStreamReachability())));
             });
   }
 
   void addMetrics(MetricSet metrics) throws UnavailableException {
     Sample sample = query.getResult();
     addBroker(metrics, sample.broker);
+    sample.reachabilityByName.forEach(
+        (name, reachable) ->
+            metrics.addGauge(
+                "orderbus_stream_owner_reachable",
+                "Whether this broker is, or reaches, an owner of the stream that can commit.",
+                metrics.getNodeLabels().add("stream", name),
+                reachable ? 1 : 0));
     // A name can be deleted and created again between two slices. Then the newer stream counts.
     Map<String, StreamStatistics> streamsByName = new HashMap<>();
     sample.streams.forEach(

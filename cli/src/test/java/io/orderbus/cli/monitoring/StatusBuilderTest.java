@@ -153,7 +153,8 @@ final class StatusBuilderTest {
             List.of(createNode("broker-a", Role.BROKER), createNode("storage-a", Role.STORAGE)),
             List.of(new StreamMetadata(1, "orders", 0, "", 0, List.of(), 0, 0, 1)));
     ControllerReport leader =
-        new ControllerReport("controller-a", ADDRESS, ControllerReport.State.LEADER, List.of());
+        new ControllerReport(
+            "controller-a", "a", ADDRESS, ControllerReport.State.LEADER, List.of());
     return new StatusBuilder(
             new ClusterView(new ClusterReport(List.of(leader), metadata, List.of())), reports)
         .createDocument("venue", "controller-a", 0);

@@ -8,6 +8,7 @@ import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
@@ -25,7 +26,8 @@ final class ClusterDescriptions {
     return new ClusterDescription(
         result.leaderControllerId(),
         result.update().nodes().stream()
-            .filter(node -> node.mode() != NodeMode.REMOVED)
+            .filter(
+                node -> node.mode() != NodeMode.REMOVED && node.info().role() != Role.CONTROLLER)
             .map(ClusterDescriptions::toDescription)
             .sorted(Comparator.comparing(NodeDescription::nodeId))
             .toList(),

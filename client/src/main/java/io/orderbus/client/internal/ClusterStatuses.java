@@ -40,7 +40,7 @@ final class ClusterStatuses {
               report,
               controller.controllerId(),
               Role.CONTROLLER,
-              "",
+              controller.zone(),
               controller.address(),
               state,
               0));

@@ -7,6 +7,7 @@ import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.StreamDescription;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Command.InspectCluster.Requirement;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
@@ -102,7 +103,7 @@ final class DefaultAdmin implements Admin {
 
   @Override
   public CompletableFuture<ClusterStatus> getClusterStatusAsync() {
-    return operations.submit(operation -> inspectCluster(operation, /* leaderRequired= */ true));
+    return operations.submit(operation -> inspectCluster(operation, Requirement.LEADER));
   }
 
   @Override
@@ -275,18 +276,20 @@ final class DefaultAdmin implements Admin {
   }
 
   /** A broker that is cut off from the controllers is asked only after the others. */
-  private void inspectCluster(Operation<ClusterStatus> operation, boolean leaderRequired) {
+  private void inspectCluster(Operation<ClusterStatus> operation, Requirement requirement) {
     operation.callWithin(
-        leaderRequired
+        requirement != Requirement.NOTHING
             ? Math.min(LEADER_SEARCH_NANOS, operation.getRemainingNanos() / 2)
             : operation.getRemainingNanos(),
         context.getBrokers()::getBrokers,
-        new Command.InspectCluster(0, leaderRequired),
+        new Command.InspectCluster(0, requirement),
         result -> {
           if (result instanceof Result.ClusterInspected inspected) {
             operation.complete(ClusterStatuses.toStatus(inspected.report()));
-          } else if (leaderRequired) {
-            inspectCluster(operation, /* leaderRequired= */ false);
+          } else if (requirement != Requirement.NOTHING) {
+            inspectCluster(
+                operation,
+                requirement == Requirement.LEADER ? Requirement.METADATA : Requirement.NOTHING);
           } else {
             operation.fail(result);
           }

@@ -16,6 +16,14 @@ public interface Consensus {
     void handleProgress();
   }
 
+  long getAppliedIndex();
+
+  /** Returns the index of the last entry in this controller's log, committed or not. */
+  long getLastIndex();
+
+  /** Runs {@code task} once the log so far is synced, which may be within this call. */
+  void runWhenSynced(Runnable task);
+
   void handleMessage(String senderId, ConsensusMessage message);
 
   /** Returns the peers whose log status this controller needs before it takes part in Raft. */

@@ -125,6 +125,21 @@ public final class MicroRaftConsensus implements Consensus {
   }
 
   @Override
+  public long getAppliedIndex() {
+    return stateMachine.getAppliedIndex();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return store.getState().getLastId().index();
+  }
+
+  @Override
+  public void runWhenSynced(Runnable task) {
+    store.runWhenSynced(task);
+  }
+
+  @Override
   public boolean isLogEmpty() {
     return store.getState().getLastId().equals(LogId.NONE);
   }

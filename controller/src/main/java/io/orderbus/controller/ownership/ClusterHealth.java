@@ -1,6 +1,7 @@
 package io.orderbus.controller.ownership;
 
 import io.orderbus.controller.ownership.HealthReport.Observation;
+import io.orderbus.node.ZoneAdmission;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Member;
@@ -56,7 +57,9 @@ public final class ClusterHealth {
     // replaces it once it is not.
     for (NodeInfo run : List.copyOf(evidenceByRun.keySet())) {
       NodeHealth candidate = evaluateRun(run, NodeStatus.DOWN);
-      if (isAlive(candidate) && findNode(run.nodeId()).filter(ClusterHealth::isAlive).isEmpty()) {
+      if (isAlive(candidate)
+          && findNode(run.nodeId()).filter(ClusterHealth::isAlive).isEmpty()
+          && ZoneAdmission.findRefusal(metadata, run).isEmpty()) {
         nodesById.put(run.nodeId(), candidate);
       }
     }

@@ -40,6 +40,7 @@ public final class Permissions {
       case Command.SetNodeMode _, Command.DeclareControllerLost _ -> Right.ADMINISTER_CLUSTER;
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());
       case Command.ConfirmObjectDeletion _ -> Sender.BROKER;
+      case Command.GetCondition _ -> Sender.BROKER;
       case Command.DescribeCluster _, Command.InspectCluster _ -> Right.MONITOR;
       case Command.LookupStream lookup -> new Right(Action.LOOK_UP, lookup.name());
       case Command.GetEndOffset get -> new RightById(Action.LOOK_UP, get.streamId());

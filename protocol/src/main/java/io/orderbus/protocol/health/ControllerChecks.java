@@ -7,15 +7,11 @@ import java.util.List;
 /** Diagnoses the controllers' quorum. */
 final class ControllerChecks {
   private static final String NO_QUORUM_EFFECT =
-      "Streams whose owner and ensemble have kept running still commit, but there is no failover, trim or stream creation, and the state of the other nodes is unknown.";
+      "Streams whose owner and ensemble have kept running still commit, but there is no failover, trim or stream creation.";
 
   private ControllerChecks() {}
 
   static void checkControllers(ClusterReport report, Findings findings) {
-    if (!report.hasLeader()) {
-      explainMissingQuorum(report, findings);
-      return;
-    }
     for (ControllerReport controller : report.controllers()) {
       String id = controller.controllerId();
       switch (controller.state()) {
@@ -44,7 +40,7 @@ final class ControllerChecks {
     }
   }
 
-  private static void explainMissingQuorum(ClusterReport report, Findings findings) {
+  static void explainMissingQuorum(ClusterReport report, Findings findings) {
     List<String> unreachableIds = getIds(report, State.UNREACHABLE);
     List<String> joiningIds = getIds(report, State.JOINING);
     if (unreachableIds.isEmpty()) {
@@ -65,7 +61,7 @@ final class ControllerChecks {
       findings.add(
           Kind.NO_CONTROLLER_QUORUM,
           unreachableIds,
-          "unreachable, and the controllers have no leader. " + NO_QUORUM_EFFECT,
+          "unreachable, and no controller that answers has a leader. " + NO_QUORUM_EFFECT,
           "Start the controllers that are stopped, or restore the network to them.");
     }
   }

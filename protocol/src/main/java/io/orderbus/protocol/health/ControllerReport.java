@@ -6,11 +6,12 @@ import java.util.List;
 /**
  * One controller's part in Raft.
  *
+ * @param zone as that controller has it configured; empty if it is unreachable
  * @param address as the reporting node has it configured
  * @param awaitedIds the controllers whose log status a {@code JOINING} one has yet to receive
  */
 public record ControllerReport(
-    String controllerId, Address address, State state, List<String> awaitedIds) {
+    String controllerId, String zone, Address address, State state, List<String> awaitedIds) {
 
   /** The states, from the least to the most useful. */
   public enum State {
@@ -24,6 +25,6 @@ public record ControllerReport(
   }
 
   public static ControllerReport createUnreachable(String controllerId, Address address) {
-    return new ControllerReport(controllerId, address, State.UNREACHABLE, List.of());
+    return new ControllerReport(controllerId, "", address, State.UNREACHABLE, List.of());
   }
 }

@@ -14,13 +14,15 @@ public record Diagnosis(Verdict verdict, List<Problem> problems) {
   /** Diagnoses {@code report}, whose metadata must be the whole state. */
   public static Diagnosis of(ClusterReport report) {
     Findings findings = new Findings();
-    ControllerChecks.checkControllers(report, findings);
     ClusterMetadata metadata = report.toMetadata();
     ReportedProblemChecks.checkConditions(report, metadata, findings);
-    // Without a leader, the metadata says nothing about which nodes run now.
     if (report.hasLeader()) {
+      ControllerChecks.checkControllers(report, findings);
+      ZoneChecks.checkZones(report, metadata, findings);
       new NodeChecks(report, metadata, findings).checkNodes();
       new StreamChecks(report, metadata, findings).checkStreams();
+    } else {
+      new LeaderlessChecks(report, metadata, findings).checkCluster();
     }
     List<Problem> problems = findings.getProblems();
     return new Diagnosis(

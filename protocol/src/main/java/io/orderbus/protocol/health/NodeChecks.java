@@ -31,6 +31,7 @@ final class NodeChecks {
     checkZones(Role.STORAGE, "storage targets", Segment.MAX_ENSEMBLE_SIZE);
     checkZones(Role.BROKER, "brokers", MIN_BROKER_ZONE_COUNT);
     metadata.getNodes().forEach(this::checkStatus);
+    metadata.getNodes().forEach(this::checkReporting);
     report.conditions().forEach(this::checkCondition);
     checkReleases();
   }
@@ -115,6 +116,17 @@ final class NodeChecks {
           nodeId,
           "stopping after a signal.",
           "Start it again once it has exited.");
+    }
+  }
+
+  private void checkReporting(NodeMetadata node) {
+    String nodeId = node.info().nodeId();
+    if (node.status() != NodeStatus.DOWN && report.findCondition(nodeId).isEmpty()) {
+      findings.add(
+          Kind.NODE_NOT_REPORTING,
+          nodeId,
+          "does not report to the leading controller, so its problems are unknown.",
+          "If this lasts, check the network between them, and the node's list of controllers.");
     }
   }
 

@@ -11,6 +11,7 @@ import java.util.Objects;
  * @param full whether a target has only its reserve of space left
  * @param objectStoreError a broker's latest failure of the object store, or empty once it works
  * @param unreachableTargetIds the running targets that do not answer a broker's synced probe
+ * @param servedStreamIds the streams that a broker owns and can commit to
  * @param unavailableStreamIds the streams that a broker owns and cannot commit to
  * @param damagedReplicas the corruption that a broker's takeovers have found
  * @param problems the current problems that the node's components report
@@ -22,6 +23,7 @@ public record NodeCondition(
     boolean full,
     String objectStoreError,
     List<String> unreachableTargetIds,
+    List<Integer> servedStreamIds,
     List<Integer> unavailableStreamIds,
     List<Replica> damagedReplicas,
     List<ReportedProblem> problems) {
@@ -37,6 +39,15 @@ public record NodeCondition(
   /** Returns the condition of a controller or target of this release. */
   public static NodeCondition create(String nodeId, boolean full, List<ReportedProblem> problems) {
     return new NodeCondition(
-        nodeId, RELEASE, WireVersions.CURRENT, full, "", List.of(), List.of(), List.of(), problems);
+        nodeId,
+        RELEASE,
+        WireVersions.CURRENT,
+        full,
+        "",
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        problems);
   }
 }

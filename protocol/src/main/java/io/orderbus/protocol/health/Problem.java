@@ -13,7 +13,9 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
 
   /** The kinds, most urgent first. Scripts and alerts depend on the names. */
   public enum Kind {
+    MINORITY_VIEW(Verdict.UNAVAILABLE),
     NO_CONTROLLER_QUORUM(Verdict.UNAVAILABLE),
+    METADATA_COMMITS_STALLED(Verdict.UNAVAILABLE),
     TOO_FEW_NODES(Verdict.UNAVAILABLE),
     STREAM_DATA_MISSING(Verdict.UNAVAILABLE),
     STREAM_WAITS_FOR_TARGETS(Verdict.UNAVAILABLE),
@@ -27,7 +29,9 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
     DISK_FAILING(Verdict.DEGRADED),
     REPLICA_DAMAGED(Verdict.DEGRADED),
     CONTROLLER_DOWN(Verdict.DEGRADED),
+    CONTROLLER_LAGGING(Verdict.DEGRADED),
     NODE_DOWN(Verdict.DEGRADED),
+    NODE_NOT_REPORTING(Verdict.DEGRADED),
     NODE_STOPPING(Verdict.DEGRADED),
     TARGET_UNREACHABLE(Verdict.DEGRADED),
     TARGET_FULL(Verdict.DEGRADED),

@@ -246,11 +246,21 @@ public sealed interface Command {
   /**
    * Result: {@link Result.ClusterInspected}, with the metadata after {@code baseVersion}.
    *
-   * @param leaderRequired whether a broker that knows no leader is unavailable, since another may
-   *     know one
+   * @param requirement a broker that knows less is unavailable, since another may know more
    */
   @TypeId(45)
-  record InspectCluster(long baseVersion, boolean leaderRequired) implements ControllerCommand {}
+  record InspectCluster(long baseVersion, Requirement requirement) implements ControllerCommand {
+    /** What the broker must know, from the most to the least. */
+    public enum Requirement {
+      LEADER,
+      METADATA,
+      NOTHING
+    }
+  }
+
+  /** Broker to broker, for a status without a leader. Result: {@link Result.ConditionReported}. */
+  @TypeId(48)
+  record GetCondition() implements Command {}
 
   /**
    * Makes the running controllers take part in Raft without the log status of {@code controllerId}.

@@ -3,6 +3,7 @@ package io.orderbus.protocol.message;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.health.ClusterReport;
+import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
 import java.util.List;
@@ -111,4 +112,8 @@ public sealed interface Result {
   /** The cluster as one controller sees it, or as a broker does that reaches none. */
   @TypeId(41)
   record ClusterInspected(ClusterReport report) implements Result {}
+
+  /** A broker's current condition. */
+  @TypeId(48)
+  record ConditionReported(NodeCondition condition) implements Result {}
 }

@@ -7,7 +7,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -23,6 +25,10 @@ public final class ClusterMetadata {
   private final Map<Integer, StreamMetadata> deletedStreamsById = new TreeMap<>();
   private final Map<Role, Map<String, List<NodeMetadata>>> nodesByRoleAndZone =
       new EnumMap<>(Role.class);
+
+  /** Only their zones are meaningful. The methods that return nodes omit them. */
+  private final Map<String, NodeMetadata> controllersById = new TreeMap<>();
+
   private long version;
 
   /** Applies {@code update}, unless it is outdated or leaves a gap. Returns whether it did. */
@@ -44,7 +50,8 @@ public final class ClusterMetadata {
     return new MetadataUpdate(
         baseVersion,
         version,
-        Stream.concat(getRemovedNodes().stream(), getNodes().stream())
+        Stream.of(controllersById.values(), getRemovedNodes(), getNodes())
+            .flatMap(Collection::stream)
             .filter(node -> node.version() > baseVersion)
             .toList(),
         Stream.concat(getDeletedStreams().stream(), getStreams().stream())
@@ -59,6 +66,20 @@ public final class ClusterMetadata {
   /** Returns a live view, ordered by node id. */
   public Collection<NodeMetadata> getNodes() {
     return Collections.unmodifiableCollection(nodesById.values());
+  }
+
+  /** Returns the cluster's three zones in order, or none until the controllers record theirs. */
+  public Set<String> getZones() {
+    return collectZones(controllersById.values());
+  }
+
+  /** Returns the zones of the registered brokers and targets, in order. */
+  public Set<String> getNodeZones() {
+    return collectZones(getNodes());
+  }
+
+  public Optional<String> findControllerZone(String controllerId) {
+    return Optional.ofNullable(controllersById.get(controllerId)).map(node -> node.info().zone());
   }
 
   /** Returns the nodes of {@code role}, ordered by zone and then by node id. */
@@ -142,7 +163,17 @@ public final class ClusterMetadata {
             .isPresent();
   }
 
+  private static Set<String> collectZones(Collection<NodeMetadata> nodes) {
+    return nodes.stream()
+        .map(node -> node.info().zone())
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
   private void putNode(NodeMetadata node) {
+    if (node.info().role() == Role.CONTROLLER) {
+      controllersById.put(node.info().nodeId(), node);
+      return;
+    }
     boolean removed = node.mode() == NodeMode.REMOVED;
     (removed ? nodesById : removedNodesById).remove(node.info().nodeId());
     (removed ? removedNodesById : nodesById).put(node.info().nodeId(), node);

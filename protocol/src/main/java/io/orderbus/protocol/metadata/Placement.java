@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * Which nodes serve an owner's streams. The n-th broker of a zone works with the n-th broker and
@@ -12,9 +13,12 @@ import java.util.Optional;
 public final class Placement {
   private Placement() {}
 
-  /** Returns the zones that have a node of {@code role}, in order. */
+  /** Returns those of the cluster's zones that have a node of {@code role}, in order. */
   public static List<String> getZones(ClusterMetadata metadata, Role role) {
-    return List.copyOf(metadata.getNodesByZone(role).keySet());
+    Set<String> clusterZones = metadata.getZones();
+    return metadata.getNodesByZone(role).keySet().stream()
+        .filter(zone -> clusterZones.isEmpty() || clusterZones.contains(zone))
+        .toList();
   }
 
   /**

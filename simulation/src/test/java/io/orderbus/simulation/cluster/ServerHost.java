@@ -33,6 +33,7 @@ public final class ServerHost extends Host {
   private static final int FIRST_PORT = 7000;
 
   private final SimulatedDisk disk;
+  private String configuredZone;
   private Node node;
   private InMemoryObjectStore.Client objectStoreClient;
   private boolean diskErrorExpected;
@@ -41,6 +42,7 @@ public final class ServerHost extends Host {
 
   ServerHost(SimulatedCluster cluster, String name, String zone, Role role) {
     super(cluster, name, zone, role);
+    configuredZone = zone;
     disk = new SimulatedDisk(cluster.getRandom().nextLong());
   }
 
@@ -51,6 +53,11 @@ public final class ServerHost extends Host {
   /** Returns the disk. Kill the process before you erase or restore it. */
   public SimulatedDisk getDisk() {
     return disk;
+  }
+
+  /** Sets the {@code zone} of the next process. The machine does not move. */
+  public void setConfiguredZone(String zone) {
+    configuredZone = zone;
   }
 
   /** Returns the node of the current or last process. */
@@ -132,7 +139,7 @@ public final class ServerHost extends Host {
         new NodeConfig(
             cluster.getClusterId(),
             getName(),
-            getZone(),
+            configuredZone,
             getAddress(),
             getAddress(),
             getControllerAddresses(),

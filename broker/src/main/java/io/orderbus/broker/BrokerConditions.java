@@ -1,0 +1,49 @@
+package io.orderbus.broker;
+
+import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.protocol.WireVersions;
+import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.message.Command.GetCondition;
+import io.orderbus.protocol.message.Result;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Creates this broker's condition, and collects those of all brokers without a controller. */
+final class BrokerConditions {
+  private BrokerConditions() {}
+
+  static NodeCondition createCondition(BrokerContext broker, StreamRegistry streams) {
+    return new NodeCondition(
+        broker.self().nodeId(),
+        NodeCondition.RELEASE,
+        WireVersions.CURRENT,
+        /* full= */ false,
+        broker.archive().getRecentFailure(),
+        broker.targets().getUnreachableTargetIds(),
+        streams.getServedStreamIds(),
+        streams.getUnavailableStreamIds(),
+        streams.getDamagedReplicas(),
+        broker.problems().collectProblems());
+  }
+
+  /** Passes the conditions of this broker, and of those that answer it, to {@code callback}. */
+  static void collectConditions(
+      BrokerContext broker, StreamRegistry streams, Consumer<List<NodeCondition>> callback) {
+    streams
+        .getPeers()
+        .callAll(
+            new GetCondition(),
+            broker.config().failureTimeout().toNanos(),
+            results -> {
+              List<NodeCondition> conditions = new ArrayList<>();
+              conditions.add(createCondition(broker, streams));
+              for (Result result : results) {
+                if (result instanceof Result.ConditionReported(NodeCondition condition)) {
+                  conditions.add(condition);
+                }
+              }
+              callback.accept(conditions);
+            });
+  }
+}

@@ -1,0 +1,57 @@
+package io.orderbus.broker;
+
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.node.StallDetector;
+import io.orderbus.protocol.health.Problem.Kind;
+import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.time.Duration;
+import java.util.function.Consumer;
+
+/** Reports an owned stream whose commit index or watermark is stuck, whatever the cause. */
+final class StreamMonitor {
+  /** How long an object that is due may take to be uploaded, and committed to the metadata. */
+  private static final Duration OFFLOAD_TIMEOUT = Duration.ofSeconds(15);
+
+  private final StreamContext stream;
+  private final StallDetector commits = new StallDetector(StallDetector.DEFAULT_TIMEOUT);
+  private final StallDetector offload;
+
+  StreamMonitor(StreamContext stream) {
+    this.stream = stream;
+    this.offload =
+        new StallDetector(stream.broker().tuning().checkpointInterval().plus(OFFLOAD_TIMEOUT));
+  }
+
+  /** Samples a follower's watermark too, so that a change of owner does not hide a stall. */
+  void sampleProgress(boolean serving) {
+    StreamLog log = stream.log();
+    StreamMetadata metadata = stream.getMetadata();
+    commits.addSample(log.getCommitIndex(), serving && log.getCommitIndex() < log.getLastIndex());
+    offload.addSample(
+        metadata.offloadedIndex(), metadata.offloadedOffset() < log.getCommitOffset());
+  }
+
+  void reportProblems(Consumer<ReportedProblem> sink) {
+    String ownerId = stream.broker().self().nodeId();
+    if (commits.isStalled()) {
+      sink.accept(
+          ReportedProblem.ofStream(
+              Kind.STREAM_UNAVAILABLE,
+              stream.getStreamId(),
+              "owner %s has not committed a pending entry for %d s."
+                  .formatted(ownerId, commits.getTimeoutSeconds()),
+              "Check the targets' disks and the network to them, and read the owner's log."));
+    }
+    if (offload.isStalled()) {
+      sink.accept(
+          ReportedProblem.ofStream(
+              Kind.OFFLOAD_STALLED,
+              stream.getStreamId(),
+              "owner %s has not advanced the watermark for %d s, so the targets cannot trim."
+                  .formatted(ownerId, offload.getTimeoutSeconds()),
+              "Offload needs the object store, a readable replica and a controller quorum. If no other problem names the cause, read the owner's log."));
+    }
+  }
+}

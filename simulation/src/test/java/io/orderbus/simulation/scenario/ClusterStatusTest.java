@@ -1,0 +1,141 @@
+package io.orderbus.simulation.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.client.Admin;
+import io.orderbus.client.ClusterStatus;
+import io.orderbus.client.ClusterStatus.Problem;
+import io.orderbus.client.ClusterStatus.Verdict;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.simulation.cluster.ClusterConfig;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The status is healthy only while every duty makes progress, and is useful without a quorum. */
+final class ClusterStatusTest {
+  private static final long HANG_NANOS = ofSeconds(15).toNanos();
+
+  private final LoadedCluster loaded =
+      new LoadedCluster(ClusterConfig.DEFAULT.withNodesPerZone(2, 1));
+  private final SimulatedCluster cluster = loaded.cluster;
+  private final Operator operator = new Operator(cluster, "a");
+
+  @Test
+  void staysHealthyUnderLoadAndWhenIdle() {
+    for (int round = 0; round < 120; round++) {
+      if (round == 60) {
+        loaded.getProducers().forEach(producer -> producer.close());
+      }
+      assertThat(getStatus().problems()).isEmpty();
+      loaded.runFor(ofMillis(500));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"controller-a", "controller-b", "controller-c", "target-b1"})
+  void namesNodeWhoseDiskHangs(String nodeId) {
+    ServerHost server = cluster.getServer(nodeId);
+    server.getDisk().setLatency(HANG_NANOS, HANG_NANOS);
+    loaded.runFor(ofSeconds(7));
+
+    assertThat(getStatus().verdict()).isEqualTo(Verdict.DEGRADED);
+    assertThat(server.getNode().findReadinessProblem()).isPresent();
+    assertThat(getSubjects("disk_stalled")).containsOnly(nodeId);
+
+    server.getDisk().setLatency(100_000, 700_000);
+    operator.waitUntilHealthy();
+    assertThat(server.getNode().findReadinessProblem()).isEmpty();
+  }
+
+  @Test
+  void namesIdleControllerWhoseSyncsFail() {
+    var idle = new SimulatedCluster(1, ClusterConfig.DEFAULT);
+    idle.runFor(ofSeconds(2));
+    idle.getServer("controller-b").getDisk().setSyncFailing(true);
+
+    Problem problem = new Operator(idle, "a").waitForProblem("disk_failing");
+    assertThat(problem.subjects()).containsExactly("controller-b");
+    assertThat(problem.description()).contains("Input/output error");
+  }
+
+  @Test
+  void isUnavailableWhileControllersCannotCommit() {
+    ServerHost leader = cluster.findLeader().orElseThrow();
+    cluster.getServers(Role.CONTROLLER).stream()
+        .filter(controller -> !controller.equals(leader))
+        .forEach(follower -> follower.getDisk().setLatency(4 * HANG_NANOS, 4 * HANG_NANOS));
+
+    assertThat(operator.waitForProblem("metadata_commits_stalled").verdict())
+        .isEqualTo(Verdict.UNAVAILABLE);
+    // Uploads succeed, and only the watermark is stuck.
+    assertThat(operator.waitForProblem("offload_stalled").subjects()).containsExactly("orders");
+  }
+
+  @Test
+  void namesNodeWhoseReportDoesNotReachLeader() {
+    ServerHost leader = cluster.findLeader().orElseThrow();
+    loaded.network.cutBothWays(leader::equals, loaded.getTarget("b")::equals);
+
+    assertThat(operator.waitForProblem("node_not_reporting").subjects())
+        .containsExactly("target-b1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 3})
+  void namesStoppedStreamsWithoutQuorum(int stoppedControllerCount) {
+    for (int index = 0; index < 6; index++) {
+      cluster.createStream("idle-" + index);
+    }
+    operator.waitUntilHealthy();
+    cluster.getServers(Role.CONTROLLER).stream()
+        .limit(stoppedControllerCount)
+        .forEach(ServerHost::kill);
+    loaded.runFor(ofSeconds(2));
+    assertThat(getSubjects("no_controller_quorum")).hasSize(stoppedControllerCount);
+    assertThat(getSubjects("stream_unavailable")).isEmpty();
+
+    ServerHost owner = loaded.getOwner();
+    List<String> expected =
+        cluster.getMetadata().getStreamsOn(owner.getName()).stream()
+            .map(StreamMetadata::name)
+            .toList();
+    owner.powerOff();
+    loaded.runFor(ofSeconds(2));
+    assertThat(getSubjects("stream_unavailable")).containsExactlyInAnyOrderElementsOf(expected);
+
+    owner.start();
+    loaded.runFor(ofSeconds(2));
+    assertThat(getSubjects("stream_unavailable")).containsExactlyInAnyOrderElementsOf(expected);
+  }
+
+  @Test
+  void saysThatIsolatedZoneSeesMinority() {
+    operator.waitUntilHealthy();
+    loaded.network.isolateZone("a");
+    loaded.runFor(ofSeconds(3));
+
+    assertThat(getStatus().problems().getFirst().description()).contains("minority");
+    assertThat(getSubjects("minority_view")).containsExactly("zone a");
+    assertThat(getSubjects("no_controller_quorum")).isEmpty();
+    assertThat(new Operator(cluster, "b").execute(Admin::getClusterStatusAsync).verdict())
+        .isEqualTo(Verdict.DEGRADED);
+  }
+
+  private ClusterStatus getStatus() {
+    return operator.execute(Admin::getClusterStatusAsync);
+  }
+
+  private List<String> getSubjects(String kind) {
+    return getStatus().problems().stream()
+        .filter(problem -> problem.kind().equals(kind))
+        .flatMap(problem -> problem.subjects().stream())
+        .toList();
+  }
+}
