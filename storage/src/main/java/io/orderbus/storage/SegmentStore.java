@@ -1,8 +1,6 @@
 package io.orderbus.storage;
 
-import io.orderbus.node.disk.DataDirectory;
 import io.orderbus.node.disk.Disk;
-import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.NodeStatistics.TargetStatistics;
 import io.orderbus.storage.file.Catalog;
@@ -17,11 +15,9 @@ import io.orderbus.transport.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
-import java.util.random.RandomGenerator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,10 +30,7 @@ final class SegmentStore implements Closeable {
   /** In the order in which they are closed. */
   private final Deque<AutoCloseable> resources;
 
-  /** The data directory, and the spill directory if that is another one. */
-  private final List<DataDirectory> directories = new ArrayList<>();
-
-  private final long diskId;
+  private final TargetDirectories directories;
   private final Catalog catalog;
   private final SegmentIndex index;
   private final WalPool pool;
@@ -56,18 +49,8 @@ final class SegmentStore implements Closeable {
     this.resources = resources;
     long startNanos = eventLoop.getTimeNanos();
     WalGeometry geometry = new WalGeometry(config.walBytes(), config.walFileBytes());
-    RandomGenerator random = eventLoop.getRandom();
-    DataDirectory directory =
-        register(DataDirectory.open(disk, config.dataDirectory(), config.node(), random));
-    directories.add(directory);
-    if (!config.spillDirectory().normalize().equals(config.dataDirectory().normalize())) {
-      directories.add(
-          register(DataDirectory.open(disk, config.spillDirectory(), config.node(), random)));
-    }
-    // Recovery deletes the spill files that the manifest does not list.
-    storeIncarnation(getIncarnation());
-    diskId = directory.getDiskId();
-    catalog = register(Catalog.load(disk, eventLoop, directory));
+    directories = register(new TargetDirectories(config, eventLoop, disk));
+    catalog = register(directories.openCatalog());
     index = new SegmentIndex(catalog);
     spill = register(new SpillStore(disk, config.spillDirectory(), catalog, eventLoop));
     pool = register(new WalPool(disk, config.dataDirectory(), geometry, catalog, eventLoop));
@@ -75,6 +58,7 @@ final class SegmentStore implements Closeable {
     pool.recoverFiles(index);
     spill.recoverFiles(index);
     catalog.writeNow();
+    directories.deleteAcceptanceFile();
     lastDamagedRunAtStart = catalog.getLastDamagedRun();
 
     writer = register(new WalWriter(disk, geometry, pool, eventLoop));
@@ -93,6 +77,7 @@ final class SegmentStore implements Closeable {
                 eventLoop,
                 index,
                 this::reclaimFiles));
+    register(new Scrubber(disk, eventLoop, index, this::reclaimFiles));
     reclaimFiles();
     LOG.info(
         "Opened {} in {} ms: run={}, spillFileCount={}",
@@ -115,23 +100,17 @@ final class SegmentStore implements Closeable {
   }
 
   long getDiskId() {
-    return diskId;
+    return directories.getDiskId();
   }
 
   /** Returns the incarnation that any of the directories has. */
   long getIncarnation() {
-    return directories.stream()
-        .mapToLong(DataDirectory::getIncarnation)
-        .filter(incarnation -> incarnation != Incarnation.UNKNOWN)
-        .findFirst()
-        .orElse(Incarnation.UNKNOWN);
+    return directories.getIncarnation();
   }
 
   /** Binds all directories to {@code incarnation}. Blocks. */
   void storeIncarnation(long incarnation) throws IOException {
-    for (DataDirectory directory : directories) {
-      directory.storeIncarnation(incarnation);
-    }
+    directories.storeIncarnation(incarnation);
   }
 
   int getRunNumber() {

@@ -166,11 +166,15 @@ class CrashPropertyTest {
     List<Path> files = target.disk.listFiles();
     Path path = files.get(random.nextInt(files.size()));
     switch (random.nextInt(5)) {
-      case 0 -> target.disk.delete(path);
+      case 0 -> {
+        target.disk.delete(path);
+        target.acceptMissingFiles();
+      }
       case 1 -> {
         try (DiskFile file = target.disk.open(path, Disk.Mode.READ_WRITE)) {
           file.truncate(random.nextLong(file.getSize() + 1));
         }
+        target.acceptMissingFiles();
       }
       default -> target.disk.flipRandomBit(path);
     }

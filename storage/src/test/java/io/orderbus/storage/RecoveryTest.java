@@ -115,12 +115,13 @@ class RecoveryTest {
     Path path = target.corruptEntry(segment, 29);
     if (size < 0) {
       target.disk.delete(path);
+      target.startWithoutMissingFiles();
     } else {
       try (DiskFile file = target.disk.open(path, Disk.Mode.READ_WRITE)) {
         file.truncate(size);
       }
+      target.start();
     }
-    target.start();
     assertThat(target.getStatus(segment).intact()).isFalse();
 
     TestSegment later = TestSegment.create(1, 2, 0);
@@ -160,10 +161,11 @@ class RecoveryTest {
   }
 
   @Test
-  void reportsDamageWithoutManifest() {
+  void reportsDamageIfOnlyIdentityIsLeft() {
     target.storeEntries(segment, 0, 100);
     target.stop(true);
     target.listFiles("manifest").forEach(target.disk::delete);
+    target.listFiles("wal-").forEach(target.disk::delete);
     target.start();
 
     assertThat(target.getStatus(segment).intact()).isFalse();

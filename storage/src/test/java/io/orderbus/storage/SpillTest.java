@@ -204,12 +204,12 @@ class SpillTest {
   }
 
   @Test
-  void detectsMissingSpillFile() {
+  void detectsMissingSpillFile() throws IOException {
     TargetFixture target = TargetFixture.createStarted();
     target.storeEntries(segment, 0, 2000);
     target.stop(true);
     target.disk.delete(target.listFiles("spill-").getFirst());
-    target.start();
+    target.startWithoutMissingFiles();
     target.runForMillis(100);
     target.restart();
 

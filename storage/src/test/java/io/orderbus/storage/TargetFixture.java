@@ -1,6 +1,7 @@
 package io.orderbus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -40,6 +41,7 @@ import io.orderbus.transport.simulated.SimulatedEventLoop;
 import io.orderbus.transport.simulated.SimulatedNetwork;
 import io.orderbus.transport.simulated.Simulator;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -117,6 +119,17 @@ final class TargetFixture {
         StorageNode.start(
             config, targetLoop, createNetwork("target", Role.STORAGE, targetLoop), disk);
     waitUntilConnected();
+  }
+
+  /** Requires that a start is refused, and starts as an operator does whose files are lost. */
+  void startWithoutMissingFiles() throws IOException {
+    assertThatThrownBy(this::start).hasMessageContaining("is missing");
+    acceptMissingFiles();
+    start();
+  }
+
+  void acceptMissingFiles() throws IOException {
+    disk.replaceFile(DIRECTORY.resolve("accept-missing-files"), ByteBuffer.allocate(0));
   }
 
   void stop(boolean powerLoss) {

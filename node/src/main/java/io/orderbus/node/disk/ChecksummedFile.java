@@ -33,6 +33,12 @@ public record ChecksummedFile<T>(Codec<T> codec, int formatVersion) {
     return decode(Unpooled.wrappedBuffer(disk.readFile(file)), file);
   }
 
+  /** Returns whether the unverified header of {@code input} has this format's version. */
+  public boolean hasVersion(ByteBuf input) {
+    return input.readableBytes() >= HEADER_BYTES
+        && input.getInt(input.readerIndex() + VERSION) == formatVersion;
+  }
+
   /** Returns a heap buffer, which needs no release. */
   public ByteBuf encode(T value) {
     ByteBuf bytes = Unpooled.buffer().writeInt(0).writeInt(0).writeInt(formatVersion);

@@ -10,7 +10,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Optional;
 import java.util.random.RandomGenerator;
+import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +32,9 @@ public final class DataDirectory implements Closeable {
   private static final String LOCK_FILE = "lock";
   private static final List<String> IDENTITY_FILES = List.of("identity", "identity.copy");
 
+  /** The files in which a target or a controller keeps entries. */
+  private static final Pattern DATA_FILE_NAME = Pattern.compile("(wal|spill)-[0-9]+|raft\\.log");
+
   private final Disk disk;
   private final Path path;
   private final Closeable lock;
@@ -46,11 +51,11 @@ public final class DataDirectory implements Closeable {
   }
 
   /**
-   * Locks {@code path}. Creates it if it is missing, and gives it a new disk id if it has no
-   * identity. Blocks.
+   * Locks {@code path}. Creates it if it is missing, and gives it a new disk id if it has neither
+   * an identity nor data. Blocks.
    *
    * @throws IOException with a message for the operator, if the directory is in use, belongs to
-   *     another cluster or node, or has only corrupt identity files
+   *     another cluster or node, or has lost its identity
    */
   public static DataDirectory open(Disk disk, Path path, NodeConfig node, RandomGenerator random)
       throws IOException {
@@ -60,13 +65,26 @@ public final class DataDirectory implements Closeable {
             .orElseThrow(
                 () -> new IOException("directory %s is in use by another process".formatted(path)));
     try {
-      boolean newlyFormatted = Collections.disjoint(disk.listNames(path), IDENTITY_FILES);
+      boolean newlyFormatted = !isFormatted(disk, path);
       return new DataDirectory(
           disk, path, lock, loadIdentity(disk, path, node, random), newlyFormatted);
     } catch (IOException | RuntimeException e) {
       lock.close();
       throw e;
     }
+  }
+
+  /** Returns whether {@code path} has an identity file, valid or not. Blocks. */
+  public static boolean isFormatted(Disk disk, Path path) throws IOException {
+    return !Collections.disjoint(listNames(disk, path), IDENTITY_FILES);
+  }
+
+  /** Returns a WAL, spill or Raft log file in {@code path}. Blocks. */
+  public static Optional<Path> findDataFile(Disk disk, Path path) throws IOException {
+    return listNames(disk, path).stream()
+        .filter(DATA_FILE_NAME.asMatchPredicate())
+        .findFirst()
+        .map(path::resolve);
   }
 
   public Path getPath() {
@@ -90,7 +108,7 @@ public final class DataDirectory implements Closeable {
    */
   public void storeIncarnation(long incarnation) throws IOException {
     if (Incarnation.conflict(incarnation, getIncarnation())) {
-      throw new IOException(
+      throw new DirectoryMismatchException(
           "directory %s has incarnation=%s, not %s: it belongs to another cluster with this cluster_id"
               .formatted(
                   path, Incarnation.format(getIncarnation()), Incarnation.format(incarnation)));
@@ -113,6 +131,10 @@ public final class DataDirectory implements Closeable {
   @Override
   public void close() throws IOException {
     lock.close();
+  }
+
+  private static List<String> listNames(Disk disk, Path path) throws IOException {
+    return disk.exists(path) ? disk.listNames(path) : List.of();
   }
 
   private static Identity loadIdentity(
@@ -141,11 +163,11 @@ public final class DataDirectory implements Closeable {
       }
     }
     if (identity == null) {
-      if (corrupt) {
-        throw new IOException(
-            ("directory %s has no valid identity file. If it belongs to node_id=%s, delete %s to"
-                    + " start with a new disk id.")
-                .formatted(path, node.nodeId(), IDENTITY_FILES));
+      if (corrupt || findDataFile(disk, path).isPresent()) {
+        throw new DirectoryMismatchException(
+            ("directory %s has been used, but has no valid identity file. Restore one of %s, or"
+                    + " empty the directory to discard its data.")
+                .formatted(path, IDENTITY_FILES));
       }
       identity =
           new Identity(
@@ -166,7 +188,7 @@ public final class DataDirectory implements Closeable {
       throws IOException {
     if (!identity.clusterId().equals(node.clusterId())
         || !identity.nodeId().equals(node.nodeId())) {
-      throw new IOException(
+      throw new DirectoryMismatchException(
           "directory %s belongs to cluster_id=%s, node_id=%s, not to cluster_id=%s, node_id=%s"
               .formatted(
                   path, identity.clusterId(), identity.nodeId(), node.clusterId(), node.nodeId()));

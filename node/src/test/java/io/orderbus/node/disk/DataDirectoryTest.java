@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.Address;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -13,6 +14,8 @@ import java.util.Map;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DataDirectoryTest {
   private static final Path PATH = Path.of("/data/node");
@@ -79,6 +82,16 @@ class DataDirectoryTest {
 
     disk.listFiles().forEach(disk::flipRandomBit);
     assertThatThrownBy(() -> readDiskId(disk)).hasMessageContaining("no valid identity file");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"raft.log", "wal-1", "spill-12"})
+  void refusesDataWithoutIdentity(String name) throws IOException {
+    disk.createDirectories(PATH);
+    disk.replaceFile(PATH.resolve(name), ByteBuffer.allocate(1));
+
+    assertThatThrownBy(() -> readDiskId(disk)).hasMessageContaining("no valid identity file");
+    assertThat(disk.listNames(PATH)).contains(name).doesNotContain("identity");
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.orderbus.storage.file;
 
-import io.orderbus.node.disk.DataDirectory;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.IoThread;
 import io.orderbus.storage.file.Manifest.SpillRecord;
@@ -39,7 +38,8 @@ public final class Catalog implements AutoCloseable {
   private boolean changed;
   private boolean writing;
 
-  private Catalog(Disk disk, EventLoop eventLoop, ManifestFiles files, Manifest previous) {
+  /** Begins the run after that of {@code previous}. */
+  public Catalog(Disk disk, EventLoop eventLoop, ManifestFiles files, Manifest previous) {
     this.eventLoop = eventLoop;
     this.files = files;
     this.thread = disk.startThread("manifest", eventLoop);
@@ -50,14 +50,6 @@ public final class Catalog implements AutoCloseable {
     this.lastDamagedRun = previous.lastDamagedRun();
     previous.walFiles().forEach(file -> walFiles.put(file.generation(), file));
     previous.spillFiles().forEach(file -> spillFiles.put(file.generation(), file));
-  }
-
-  /** Reads the manifest, and begins a new run. Blocks. */
-  public static Catalog load(Disk disk, EventLoop eventLoop, DataDirectory directory)
-      throws IOException {
-    ManifestFiles files = new ManifestFiles(disk, directory.getPath());
-    return new Catalog(
-        disk, eventLoop, files, files.read().orElseGet(() -> createEmptyManifest(directory)));
   }
 
   public int getRunNumber() {
@@ -112,20 +104,12 @@ public final class Catalog implements AutoCloseable {
 
   /** Makes all changes durable. Blocks; only for start-up, before any background write. */
   public void writeNow() throws IOException {
-    files.write(createManifest());
+    files.writeFirst(createManifest());
   }
 
   @Override
   public void close() {
     thread.close();
-  }
-
-  private static Manifest createEmptyManifest(DataDirectory directory) {
-    if (directory.isNewlyFormatted()) {
-      return new Manifest(0, 0, 0, 0, List.of(), List.of());
-    }
-    LOG.error("{} has no valid manifest; all its entries are lost", directory.getPath());
-    return new Manifest(0, 1, 1, 0, List.of(), List.of());
   }
 
   private Manifest createManifest() {

@@ -3,14 +3,15 @@ package io.orderbus.storage.file;
 import java.util.List;
 
 /**
- * The files that may hold entries. A file that is not listed holds nothing, and a listed file that
- * is missing is corruption.
+ * The files that may hold entries. A file that is not listed holds nothing, and the target does not
+ * start without a listed file.
  *
  * @param sequence incremented with every write, to identify the newer copy
  * @param runNumber counts the starts of the target, from 1
  * @param lastDamagedRun segments that were written in this run or an earlier one may have lost
  *     entries; 0 if corruption was never found
- * @param lastGeneration the highest generation that was assigned to a file
+ * @param lastGeneration the highest generation that was assigned to a file. It is durable before
+ *     that file is written.
  * @param walFiles ordered by generation
  */
 public record Manifest(

@@ -3,6 +3,7 @@ package io.orderbus.storage.file;
 import static io.orderbus.node.disk.Disk.BLOCK_BYTES;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.ChecksummedFile;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
@@ -12,7 +13,9 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -21,14 +24,20 @@ import org.slf4j.LoggerFactory;
  * is always valid and an update needs no free space. Blocking; used by one thread at a time.
  */
 public final class ManifestFiles {
+  /** The contents of a copy. */
+  public record Contents(DiskIds diskIds, Manifest manifest) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(ManifestFiles.class);
-  private static final ChecksummedFile<Manifest> FORMAT =
+  private static final ChecksummedFile<Contents> FORMAT =
+      new ChecksummedFile<>(Codec.of(Contents.class), 2);
+  private static final ChecksummedFile<Manifest> FORMAT_V1 =
       new ChecksummedFile<>(Codec.of(Manifest.class), 1);
 
   private final Disk disk;
   private final Path directory;
   private final List<Path> copies;
   private ByteBuffer buffer = Disk.allocateAligned(BLOCK_BYTES);
+  private @Nullable DiskIds diskIds;
 
   /** The copy that is safe to overwrite, because the other one is valid and at least as new. */
   private int nextCopyIndex;
@@ -40,18 +49,19 @@ public final class ManifestFiles {
   }
 
   /** Returns the newest valid copy, after making it durable. */
-  Optional<Manifest> read() throws IOException {
+  public Optional<Manifest> read() throws IOException {
     Manifest newest = null;
     for (int index = 0; index < copies.size(); index++) {
       Path path = copies.get(index);
+      if (!disk.exists(path)) {
+        continue;
+      }
       try (DiskFile file = disk.open(path, Disk.Mode.DIRECT_SYNC)) {
         file.sync();
-        if (file.getSize() > 0) {
-          Manifest manifest = FORMAT.read(disk, path);
-          if (newest == null || manifest.sequence() > newest.sequence()) {
-            newest = manifest;
-            nextCopyIndex = 1 - index;
-          }
+        Manifest manifest = readCopy(path);
+        if (newest == null || manifest.sequence() > newest.sequence()) {
+          newest = manifest;
+          nextCopyIndex = 1 - index;
         }
       } catch (MalformedDataException e) {
         LOG.warn("Ignoring a copy of the manifest: {}", e.getMessage());
@@ -61,8 +71,24 @@ public final class ManifestFiles {
     return Optional.ofNullable(newest);
   }
 
+  /** Returns the disk ids that {@link #read} has found. Format version 1 has none. */
+  public Optional<DiskIds> findDiskIds() {
+    return Optional.ofNullable(diskIds);
+  }
+
+  /** Sets the disk ids that each write records. Precedes the first. */
+  public void setDiskIds(DiskIds diskIds) {
+    this.diskIds = diskIds;
+  }
+
+  /** Like {@link #write}, for the first write of a run, which may create the copies. */
+  void writeFirst(Manifest manifest) throws IOException {
+    write(manifest);
+    disk.syncDirectory(directory);
+  }
+
   void write(Manifest manifest) throws IOException {
-    ByteBuf bytes = FORMAT.encode(manifest);
+    ByteBuf bytes = FORMAT.encode(new Contents(Objects.requireNonNull(diskIds), manifest));
     int length = Blocks.roundUp(bytes.readableBytes());
     if (buffer.capacity() < length) {
       buffer = Disk.allocateAligned(2 * length);
@@ -74,5 +100,15 @@ public final class ManifestFiles {
       }
       nextCopyIndex = 1 - nextCopyIndex;
     }
+  }
+
+  private Manifest readCopy(Path path) throws IOException {
+    ByteBuf bytes = Unpooled.wrappedBuffer(disk.readFile(path));
+    if (FORMAT_V1.hasVersion(bytes)) {
+      return FORMAT_V1.decode(bytes, path);
+    }
+    Contents contents = FORMAT.decode(bytes, path);
+    diskIds = contents.diskIds();
+    return contents.manifest();
   }
 }

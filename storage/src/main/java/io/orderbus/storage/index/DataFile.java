@@ -20,7 +20,7 @@ public abstract class DataFile {
   /** Returns how a read of one segment should access the file now. */
   public abstract FileAccess getReadAccess();
 
-  /** Returns how a copy of all untrimmed entries should access the file. */
+  /** Returns how to read all untrimmed entries, from the disk and not from the page cache. */
   public abstract FileAccess getCopyAccess();
 
   public Path getPath() {

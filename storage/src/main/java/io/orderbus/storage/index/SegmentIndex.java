@@ -6,6 +6,9 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.storage.file.Catalog;
 import io.orderbus.transport.Connection;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -16,6 +19,7 @@ public final class SegmentIndex {
 
   private final Catalog catalog;
   private final IntObjectMap<StoredStream> streams = new IntObjectHashMap<>();
+  private final List<StoredSegment> corruptSegments = new ArrayList<>();
 
   public SegmentIndex(Catalog catalog) {
     this.catalog = catalog;
@@ -35,6 +39,16 @@ public final class SegmentIndex {
     return stream == null ? null : stream.findSegment(segmentId);
   }
 
+  public Stream<StoredSegment> streamSegments() {
+    return streams.values().stream().flatMap(stream -> stream.getSegments().stream());
+  }
+
+  /** Returns the segments in which this run has found corruption, until they are obsolete. */
+  public List<StoredSegment> getCorruptSegments() {
+    corruptSegments.removeIf(StoredSegment::isDeleted);
+    return List.copyOf(corruptSegments);
+  }
+
   public void removeWatcher(Connection connection) {
     streams.values().forEach(stream -> stream.setWatchLevel(connection, WatchLevel.NONE));
   }
@@ -44,6 +58,7 @@ public final class SegmentIndex {
     if (!segment.isCorrupt()) {
       LOG.error("Found a corrupt entry: {}: {}", segment, cause.getMessage());
       segment.markCorrupt();
+      corruptSegments.add(segment);
       catalog.recordDamage(segment.getRunNumber());
     }
   }

@@ -8,6 +8,7 @@ import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Connection;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -129,6 +130,11 @@ public final class StoredSegment {
     writeFailed = true;
   }
 
+  /** Returns a live view, in log order. */
+  public Collection<Extent> getExtents() {
+    return Collections.unmodifiableCollection(extentsByFirstIndex.values());
+  }
+
   /** Returns the extent with the highest indexes. */
   public @Nullable Extent getLastExtent() {
     return lastExtent;
@@ -166,6 +172,10 @@ public final class StoredSegment {
   @Override
   public String toString() {
     return "streamId=%d, segmentId=%s".formatted(streamId, Segment.formatId(segmentId));
+  }
+
+  boolean isDeleted() {
+    return deleted;
   }
 
   void markCorrupt() {

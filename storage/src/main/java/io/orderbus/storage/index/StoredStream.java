@@ -7,6 +7,7 @@ import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -66,6 +67,10 @@ public final class StoredStream {
 
   public @Nullable StoredSegment findSegment(long segmentId) {
     return segments.get(segmentId);
+  }
+
+  Collection<StoredSegment> getSegments() {
+    return segments.values();
   }
 
   public StoredSegment getOrCreateSegment(long segmentId, int runNumber) {

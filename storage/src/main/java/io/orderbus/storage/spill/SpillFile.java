@@ -6,6 +6,7 @@ import io.orderbus.storage.file.Manifest.SpillRecord;
 import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.StoredSegment;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /** An immutable file of entries that are grouped by segment. */
 final class SpillFile extends DataFile {
@@ -22,8 +23,11 @@ final class SpillFile extends DataFile {
     return directory.resolve(NAME_PREFIX + generation);
   }
 
-  static boolean isSpillFileName(String name) {
-    return name.matches(NAME_PREFIX + "[0-9]+");
+  /** Returns the generation in {@code name}, if that is the name of a spill file. */
+  static Optional<Long> parseName(String name) {
+    return name.matches(NAME_PREFIX + "[0-9]{1,18}")
+        ? Optional.of(Long.parseLong(name.substring(NAME_PREFIX.length())))
+        : Optional.empty();
   }
 
   SpillRecord getRecord() {
@@ -44,6 +48,6 @@ final class SpillFile extends DataFile {
 
   @Override
   public FileAccess getCopyAccess() {
-    return getReadAccess();
+    return new FileAccess(getPath(), Disk.Mode.DIRECT_READ, _ -> SpillFormat.SEEK_INTERVAL_BYTES);
   }
 }

@@ -15,6 +15,7 @@ import io.orderbus.storage.index.SegmentIndex;
 import io.orderbus.storage.index.StoredSegment;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
@@ -70,6 +71,10 @@ final class SpillJob {
 
   /** Writes the file, and makes it and its name durable. Blocks. */
   SpillRecord writeFile(Disk disk, FileWindow window, ByteBuffer buffer) throws IOException {
+    if (source instanceof SpillFile && !disk.exists(access.path())) {
+      // Its volume may return, and an empty copy would remove it from the manifest.
+      throw new NoSuchFileException(access.path().toString());
+    }
     Path path = SpillFile.resolvePath(directory, generation);
     try (FileWindow.Reader input = window.openReader(access);
         DiskFile output = disk.open(path, Disk.Mode.DIRECT_WRITE)) {

@@ -64,7 +64,7 @@ public final class SpillStore implements AutoCloseable {
       }
     }
     for (String name : disk.listNames(directory)) {
-      if (SpillFile.isSpillFileName(name) && !listedPaths.contains(directory.resolve(name))) {
+      if (SpillFile.parseName(name).isPresent() && !listedPaths.contains(directory.resolve(name))) {
         disk.delete(directory.resolve(name));
       }
     }

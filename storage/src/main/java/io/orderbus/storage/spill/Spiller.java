@@ -138,6 +138,11 @@ public final class Spiller implements AutoCloseable {
             eventLoop.getRandom().nextLong(),
             budget.limitBytes() - store.getUsedBytes());
     source.pin();
+    // So a start can tell the remains of a crash from a file that an outdated manifest omits.
+    catalog.runWhenDurable(() -> runJob(job, source));
+  }
+
+  private void runJob(SpillJob job, DataFile source) {
     thread.submit(
         () -> job.writeFile(disk, window, writeBuffer),
         record -> {

@@ -1,0 +1,150 @@
+package io.orderbus.storage;
+
+import io.orderbus.node.disk.Disk;
+import io.orderbus.node.disk.IoThread;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.storage.file.FileAccess;
+import io.orderbus.storage.file.FileWindow;
+import io.orderbus.storage.index.DataFile;
+import io.orderbus.storage.index.EntrySource;
+import io.orderbus.storage.index.Extent;
+import io.orderbus.storage.index.SegmentIndex;
+import io.orderbus.storage.index.StoredSegment;
+import io.orderbus.transport.EventLoop;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies the untrimmed entries of the WAL and spill in endless passes, one file at a time. A pass
+ * lists the files and then waits, so it reads almost nothing while offload keeps up.
+ */
+final class Scrubber implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
+  private static final long PASS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
+  private static final long BYTES_PER_SECOND = 8 << 20;
+
+  /** The verification of one extent. Only the event loop uses {@code segment}. */
+  private static final class ExtentCheck implements EntrySource.Visitor {
+    final StoredSegment segment;
+    final EntrySource entries;
+    final LogPosition start;
+    @Nullable MalformedDataException corruption;
+
+    ExtentCheck(Extent extent) {
+      segment = extent.getSegment();
+      entries = extent.createSource();
+      start = LogPosition.atIndex(extent.getFirstUntrimmedIndex());
+    }
+
+    void verifyEntries(FileWindow.Reader file) throws FileSystemException {
+      try {
+        entries.readEntries(file, start, this);
+      } catch (FileSystemException e) {
+        // A failure to open the file, such as a lack of descriptors, says nothing of its contents.
+        throw e;
+      } catch (IOException e) {
+        corruption = new MalformedDataException("cannot read " + file.getPath() + ": " + e, e);
+      }
+    }
+
+    @Override
+    public boolean visitEntry(Entry entry) {
+      return true;
+    }
+
+    @Override
+    public boolean visitCorruption(MalformedDataException cause) {
+      corruption = cause;
+      return false;
+    }
+  }
+
+  private final EventLoop eventLoop;
+  private final SegmentIndex index;
+  private final Runnable onFileUnused;
+  private final IoThread thread;
+  private final FileWindow window;
+  private final Queue<DataFile> remainingFiles = new ArrayDeque<>();
+
+  /** {@code onFileUnused} runs after the verification of a file that was trimmed meanwhile. */
+  Scrubber(Disk disk, EventLoop eventLoop, SegmentIndex index, Runnable onFileUnused) {
+    this.eventLoop = eventLoop;
+    this.index = index;
+    this.onFileUnused = onFileUnused;
+    this.thread = disk.startThread("scrub", eventLoop);
+    this.window = new FileWindow(disk);
+    planPass();
+  }
+
+  @Override
+  public void close() {
+    thread.close();
+  }
+
+  private void planPass() {
+    index
+        .streamSegments()
+        .flatMap(segment -> segment.getExtents().stream())
+        .map(Extent::getFile)
+        .distinct()
+        .forEach(remainingFiles::add);
+    eventLoop.schedule(PASS_DELAY_NANOS, this::verifyNextFile);
+  }
+
+  private void verifyNextFile() {
+    while (!remainingFiles.isEmpty()) {
+      DataFile file = remainingFiles.remove();
+      if (file.hasExtents()) {
+        verifyFile(file);
+        return;
+      }
+    }
+    planPass();
+  }
+
+  private void verifyFile(DataFile file) {
+    FileAccess access = file.getCopyAccess();
+    List<ExtentCheck> checks = file.getExtents().stream().map(ExtentCheck::new).toList();
+    long byteCount = file.getExtents().stream().mapToLong(Extent::getUntrimmedBytes).sum();
+    long readBytes = Math.max(byteCount, access.windowBytes().applyAsInt(0));
+    file.pin();
+    thread.execute(
+        () -> {
+          try (FileWindow.Reader reader = window.openReader(access)) {
+            for (ExtentCheck check : checks) {
+              check.verifyEntries(reader);
+            }
+          }
+        },
+        () -> {
+          for (ExtentCheck check : checks) {
+            if (check.corruption != null) {
+              index.reportCorruption(check.segment, check.corruption);
+            }
+          }
+          finishFile(file, readBytes);
+        },
+        e -> {
+          LOG.warn("Cannot scrub {} in this pass: {}", file.getPath(), e.toString());
+          finishFile(file, readBytes);
+        });
+  }
+
+  private void finishFile(DataFile file, long readBytes) {
+    file.unpin();
+    if (!file.hasExtents()) {
+      onFileUnused.run();
+    }
+    eventLoop.schedule(
+        TimeUnit.SECONDS.toNanos(readBytes) / BYTES_PER_SECOND, this::verifyNextFile);
+  }
+}
