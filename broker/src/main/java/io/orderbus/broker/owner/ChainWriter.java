@@ -49,6 +49,7 @@ final class ChainWriter {
   private final ChangeProposer proposer;
   private final TickClock clock;
 
+  private final ReplacedDisks replacedDisks = new ReplacedDisks();
   private @Nullable SegmentWriter current;
   private @Nullable SegmentWriter next;
   private Phase phase = Phase.COPYING;
@@ -132,7 +133,9 @@ final class ChainWriter {
         return;
       }
     }
-    List<Member> ensemble = stream.broker().targets().getPreferredEnsemble();
+    List<Member> ensemble =
+        replacedDisks.restrictEnsemble(
+            stream.broker().targets().getPreferredEnsemble(), stream.getMetadata().chain());
     if (next != null && shouldAbandonRoll(next, ensemble)) {
       next.close();
       next = null;

@@ -1,5 +1,6 @@
 package io.orderbus.simulation.random;
 
+import io.orderbus.node.disk.DirectoryMismatchException;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
@@ -77,7 +78,7 @@ final class DiskDamage {
   void replaceUnusableDisks() {
     for (ServerHost host : hostsByRole.values()) {
       if (host.findExitCause()
-          .filter(cause -> cause.getMessage().contains("identity"))
+          .filter(cause -> cause.getCause() instanceof DirectoryMismatchException)
           .isPresent()) {
         host.getDisk().erase();
         host.start();

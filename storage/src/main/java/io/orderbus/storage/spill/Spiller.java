@@ -35,7 +35,7 @@ public final class Spiller implements AutoCloseable {
 
   private final Disk disk;
   private final EventLoop eventLoop;
-  private final Catalog catalog;
+  private final GenerationReserve generations;
   private final SegmentIndex index;
   private final WalPool pool;
   private final SpillStore store;
@@ -63,7 +63,7 @@ public final class Spiller implements AutoCloseable {
       throws IOException {
     this.disk = disk;
     this.eventLoop = eventLoop;
-    this.catalog = catalog;
+    this.generations = new GenerationReserve(catalog);
     this.index = index;
     this.pool = pool;
     this.store = store;
@@ -105,6 +105,9 @@ public final class Spiller implements AutoCloseable {
   }
 
   private void planCompaction() {
+    if (!busy) {
+      generations.dropReservation();
+    }
     compactionQueue.clear();
     store.findCompactionCandidates().forEach(compactionQueue::add);
     requestCopy();
@@ -130,19 +133,18 @@ public final class Spiller implements AutoCloseable {
       eventLoop.schedule(pool.isBelowLowWatermark() ? RETRY_DELAY_NANOS : 0, this::finishCopy);
       return;
     }
+    source.pin();
+    generations.takeGeneration(generation -> copyFile(source, generation));
+  }
+
+  private void copyFile(DataFile source, long generation) {
     SpillJob job =
         new SpillJob(
             source,
             store.getDirectory(),
-            catalog.allocateGeneration(),
+            generation,
             eventLoop.getRandom().nextLong(),
             budget.limitBytes() - store.getUsedBytes());
-    source.pin();
-    // So a start can tell the remains of a crash from a file that an outdated manifest omits.
-    catalog.runWhenDurable(() -> runJob(job, source));
-  }
-
-  private void runJob(SpillJob job, DataFile source) {
     thread.submit(
         () -> job.writeFile(disk, window, writeBuffer),
         record -> {
