@@ -1,6 +1,8 @@
 package io.orderbus.storage;
 
 import io.orderbus.node.disk.Disk;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.NodeStatistics.TargetStatistics;
 import io.orderbus.storage.file.Catalog;
@@ -18,6 +20,7 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -39,6 +42,7 @@ final class SegmentStore implements Closeable {
   private final Spiller spiller;
   private final ReadQueue urgentReads;
   private final ReadQueue backgroundReads;
+  private final EntryLocator locator;
 
   /** Corruption that is found later is attributed to its own segment. */
   private final int lastDamagedRunAtStart;
@@ -77,6 +81,7 @@ final class SegmentStore implements Closeable {
                 eventLoop,
                 index,
                 this::reclaimFiles));
+    locator = register(new EntryLocator(disk, eventLoop, index, this::reclaimFiles));
     register(new Scrubber(disk, eventLoop, index, this::reclaimFiles));
     reclaimFiles();
     LOG.info(
@@ -125,6 +130,10 @@ final class SegmentStore implements Closeable {
     return writer;
   }
 
+  EntryLocator getLocator() {
+    return locator;
+  }
+
   ReadQueue getReadQueue(boolean urgent) {
     return urgent ? urgentReads : backgroundReads;
   }
@@ -148,6 +157,16 @@ final class SegmentStore implements Closeable {
   /** Returns whether the scan found corruption that may affect the segments of a run. */
   boolean isRunDamaged(int runNumber) {
     return runNumber <= lastDamagedRunAtStart;
+  }
+
+  void reportCorruption(Consumer<ReportedProblem> sink) {
+    if (!index.getCorruptSegments().isEmpty()) {
+      sink.accept(
+          ReportedProblem.ofNode(
+              Problem.Kind.REPLICA_DAMAGED,
+              "has a corrupt or missing WAL or spill file, which its log names.",
+              "Stop no other target until the owners have copied or offloaded its records. If this recurs, replace the disk."));
+    }
   }
 
   /** Fences and trims as the metadata of {@code streams} allows. */

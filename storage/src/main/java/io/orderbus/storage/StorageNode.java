@@ -29,6 +29,7 @@ import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.FileSystemException;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
@@ -64,6 +65,7 @@ public final class StorageNode implements Node, AutoCloseable {
       SegmentStore store) {
     NodeConfig config = storageConfig.node();
     this.store = store;
+    problems.addSource(store::reportCorruption);
     this.info = config.createNodeInfo(Role.STORAGE, store.getDiskId(), eventLoop.getRandom());
     this.listener = network.listen(config.listen(), new TargetService(store, info.bootId()));
     this.controllers =
@@ -91,7 +93,7 @@ public final class StorageNode implements Node, AutoCloseable {
       store = SegmentStore.open(config, eventLoop, disk);
     } catch (IOException e) {
       // The message of a FileSystemException is often only a path.
-      String cause = e.getClass() == IOException.class ? e.getMessage() : e.toString();
+      String cause = e instanceof FileSystemException ? e.toString() : e.getMessage();
       throw new UncheckedIOException(
           "cannot open data_directory=%s: %s".formatted(config.dataDirectory(), cause), e);
     }

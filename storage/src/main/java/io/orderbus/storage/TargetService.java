@@ -3,6 +3,7 @@ package io.orderbus.storage;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.Command.FenceSegment;
+import io.orderbus.protocol.message.Command.LocateEntry;
 import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.Command.ReadEntries;
@@ -79,6 +80,10 @@ final class TargetService implements ConnectionHandler {
       }
       case Request(long requestId, ReadEntries read) ->
           store.getReadQueue(read.urgent()).submitRead(connection, requestId, read);
+      case Request(long requestId, LocateEntry locate) ->
+          store
+              .getLocator()
+              .locateEntry(locate, result -> connection.send(new Response(requestId, result)));
       case Request request -> throw MalformedDataException.createUnexpected(request.command());
       default -> throw MalformedDataException.createUnexpected(message);
     }

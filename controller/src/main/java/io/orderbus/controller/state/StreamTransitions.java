@@ -6,10 +6,13 @@ import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.StreamChange.AdvanceRetentionClock;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.message.StreamChange.AssessLoss;
+import io.orderbus.protocol.message.StreamChange.ClearGap;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
+import io.orderbus.protocol.message.StreamChange.RecordGap;
 import io.orderbus.protocol.message.StreamChange.ReplaceSegment;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
@@ -40,6 +43,8 @@ final class StreamTransitions {
       case ReplaceSegment replace ->
           replaceSegment(stream, replace)
               .map(chain -> updateLog(stream, chain, watermark, version));
+      case RecordGap(Gap gap) -> Optional.of(stream.withAttribute(gap, version));
+      case ClearGap _ -> Optional.of(stream.withoutAttribute(Gap.class, version));
       case AssessLoss assessment -> assessLoss(stream, assessment, version);
       case AdvanceRetentionClock advance ->
           RetentionTransitions.advanceClock(stream, advance, version);
@@ -62,6 +67,7 @@ final class StreamTransitions {
         stream
             .withLog(List.of(), end.index() - 1, end.offset(), version)
             .withNextEpoch(stream.ownerId(), stream.ownerBootId(), version)
+            .withoutAttribute(Gap.class, version)
             .withAttribute(new Origins(List.copyOf(origins)), version));
   }
 

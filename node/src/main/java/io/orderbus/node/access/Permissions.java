@@ -56,6 +56,7 @@ public final class Permissions {
       case Command.QueryOutcome query ->
           new RightById(Action.APPEND, query.streamId(), query.producerName());
       case Command.ProbeTarget _, Command.PingTarget _ -> Sender.BROKER;
+      case Command.LocateEntry _ -> Sender.BROKER;
       case Command.FenceSegment _, Command.ReadEntries _ -> Sender.BROKER;
     };
   }

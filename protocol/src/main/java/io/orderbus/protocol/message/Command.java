@@ -195,6 +195,13 @@ public sealed interface Command {
       boolean urgent)
       implements TargetCommand {}
 
+  /**
+   * Finds the first valid entry that the target has of a segment, at or after {@code position}.
+   * Result: {@link Result.EntryLocated} or {@link ErrorCode#ENTRY_NOT_FOUND}.
+   */
+  @TypeId(27)
+  record LocateEntry(int streamId, long segmentId, LogPosition position) implements TargetCommand {}
+
   /** Pins the stream's ownership to {@code brokerId}, or removes the pin if that is empty. */
   @TypeId(40)
   record MoveStream(long baseVersion, int streamId, String brokerId)

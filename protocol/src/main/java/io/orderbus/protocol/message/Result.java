@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
 import java.util.List;
@@ -104,6 +105,10 @@ public sealed interface Result {
   /** Concatenated entries. */
   @TypeId(22)
   record EntriesRead(ByteBuf entries) implements Result {}
+
+  /** The index and the base offset of an entry that the target has verified. */
+  @TypeId(27)
+  record EntryLocated(LogPosition position) implements Result {}
 
   /** The command has taken effect. */
   @TypeId(40)

@@ -4,6 +4,7 @@ import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamAttribute;
 
 /**
  * A change that an owner proposes to its stream's metadata. It takes effect only if the proposal's
@@ -54,4 +55,12 @@ public sealed interface StreamChange {
    */
   @TypeId(40)
   record AssessLoss(Origin origin) implements StreamChange {}
+
+  /** Replaces the stream's gap. */
+  @TypeId(45)
+  record RecordGap(StreamAttribute.Gap gap) implements StreamChange {}
+
+  /** Removes the stream's gap, whose first entry is readable again. */
+  @TypeId(46)
+  record ClearGap() implements StreamChange {}
 }

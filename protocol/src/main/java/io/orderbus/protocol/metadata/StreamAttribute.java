@@ -2,6 +2,7 @@ package io.orderbus.protocol.metadata;
 
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.UnreadableRange;
 import java.util.List;
 
 /**
@@ -72,6 +73,21 @@ public sealed interface StreamAttribute {
   /** The parts of the stream that a restore or an accepted loss has ended, in log order. */
   @TypeId(12)
   record Origins(List<Origin> origins) implements StreamAttribute {}
+
+  /**
+   * Committed entries above the watermark that no target has. Offload cannot pass them, and an
+   * accepted loss discards all later records, so the stream takes no new ones.
+   *
+   * @param start may have an unknown index
+   * @param end exclusive
+   */
+  @TypeId(30)
+  record Gap(LogPosition start, LogPosition end) implements StreamAttribute {
+    public UnreadableRange toUnreadableRange() {
+      return new UnreadableRange(
+          start, end, "they are not offloaded, and no target has a valid copy");
+    }
+  }
 
   /** The zone to which balancing moves the stream's ownership. */
   @TypeId(20)
