@@ -42,6 +42,36 @@ tests:
         exp_samples:
           - {labels: '{alertname="OrderbusNodeProblem", node="controller-a", kind="disk_stalled"}', value: 1}
 
+  - name: streams stop while the controllers have no leader
+    interval: 15s
+    input_series:
+      - {series: 'orderbus_stream_available{cluster_id="v", stream="s1"}', values: 1 stale}
+      - {series: 'orderbus_stream_owner_reachable{cluster_id="v", node="broker-a", stream="s1"}', values: 1x3 0x4}
+      - {series: 'orderbus_stream_owner_reachable{cluster_id="v", node="broker-a", stream="s2"}', values: 1x3 0x4}
+      - {series: 'orderbus_stream_owner_reachable{cluster_id="v", node="broker-a", stream="s3"}', values: 0x8}
+      - {series: 'orderbus_stream_owner_reachable{cluster_id="v", node="broker-b", stream="s3"}', values: 1x8}
+    alert_rule_test:
+      - {alertname: OrderbusStreamsUnavailable, eval_time: 45s, exp_alerts: []}
+      - alertname: OrderbusStreamsUnavailable
+        eval_time: 90s
+        exp_alerts:
+          - exp_labels: {cluster_id: v, severity: critical}
+            exp_annotations:
+              summary: 2 streams of v cannot commit.
+              streams: s1, s2
+              action: "`orderbus cluster status` says what they wait for."
+
+  - name: the cluster stays degraded
+    interval: 15s
+    input_series:
+      - {series: 'orderbus_cluster_health{cluster_id="v", verdict="healthy"}', values: 0x24}
+      - {series: 'orderbus_cluster_health{cluster_id="other", verdict="healthy"}', values: 1x18 0x5}
+    promql_expr_test:
+      - expr: 'count by (alertname, cluster_id) (ALERTS{alertstate="firing"})'
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="OrderbusClusterUnhealthy", cluster_id="v"}', value: 1}
+
   - name: a zone is down
     interval: 15s
     input_series:

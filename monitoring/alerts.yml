@@ -15,12 +15,22 @@ groups:
           max by (cluster_id, zone, node) (
             orderbus_spill_free_bytes / (deriv(orderbus_spill_used_bytes[1m]) > 0))
 
+      # Without a leading controller, the brokers' view counts.
+      - record: orderbus:stream_available
+        expr: |
+          max by (cluster_id, stream) (orderbus_stream_available)
+            or max by (cluster_id, stream) (orderbus_stream_owner_reachable)
+
       - alert: OrderbusStreamsUnavailable
-        expr: count by (cluster_id) (max by (cluster_id, stream) (orderbus_stream_available) == 0)
+        expr: count by (cluster_id) (orderbus:stream_available == 0)
         for: 15s
         labels: {severity: critical}
         annotations:
           summary: "{{ $value }} streams of {{ $labels.cluster_id }} cannot commit."
+          streams: >-
+            {{ range $index, $sample := printf "orderbus:stream_available{cluster_id=%q} == 0" $labels.cluster_id
+            | query | sortByLabel "stream" }}{{ if lt $index 20 }}{{ if $index }}, {{ end }}{{ $sample.Labels.stream
+            }}{{ end }}{{ end }}
           action: "`orderbus cluster status` says what they wait for."
 
       # Any node proves that the cluster exists, so this also fires when no controller can be scraped.
@@ -47,6 +57,15 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} reports {{ $labels.kind }}."
+          action: "`orderbus cluster status` gives the cause and the action."
+
+      # Covers the problems that have no rule of their own.
+      - alert: OrderbusClusterUnhealthy
+        expr: max by (cluster_id) (orderbus_cluster_health{verdict="healthy"}) == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.cluster_id }} has not been healthy for 5 minutes."
           action: "`orderbus cluster status` gives the cause and the action."
 
       - alert: OrderbusScrapeFailing
