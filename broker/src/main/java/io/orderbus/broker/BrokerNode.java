@@ -5,6 +5,8 @@ import io.orderbus.broker.archive.ClaimedPrefix;
 import io.orderbus.broker.archive.ObjectStore;
 import io.orderbus.broker.follower.Follower;
 import io.orderbus.broker.follower.PeerPool;
+import io.orderbus.broker.history.HistoryScan;
+import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.read.BackgroundQueue;
@@ -81,6 +83,15 @@ public final class BrokerNode implements Node {
     NodeConfig node = config.node();
     ClusterMetadata metadata = new ClusterMetadata();
     Events events = new Events();
+    var controllers = new ControllerClient(node, eventLoop, network, metadata, events);
+    var archive =
+        new Archive(
+            node.clusterId(),
+            eventLoop,
+            objectStore,
+            streamId ->
+                metadata.findStream(streamId).map(StreamMetadata::getOrigins).orElse(List.of()));
+    var unreadableHistory = new UnreadableHistory(eventLoop, metadata, controllers, archive);
     context =
         new BrokerContext(
             node,
@@ -88,17 +99,10 @@ public final class BrokerNode implements Node {
             node.createNodeInfo(Role.BROKER, 0, eventLoop.getRandom()),
             eventLoop,
             metadata,
-            new ControllerClient(node, eventLoop, network, metadata, events),
+            controllers,
             new TargetPool(node, eventLoop, network, metadata, events),
-            new Archive(
-                node.clusterId(),
-                eventLoop,
-                objectStore,
-                streamId ->
-                    metadata
-                        .findStream(streamId)
-                        .map(StreamMetadata::getOrigins)
-                        .orElse(List.of())),
+            archive,
+            unreadableHistory,
             new TailCache(config.cacheBytes()),
             new BackgroundQueue(eventLoop),
             new ReadAheadBudget(),
@@ -111,6 +115,8 @@ public final class BrokerNode implements Node {
     connections = new InboundConnections(context, streams, policy);
     loadReporter = new LoadReporter(context, streams);
     deletedStreamCleaner = new DeletedStreamCleaner(context);
+    context.problems().addSource(unreadableHistory::reportProblems);
+    HistoryScan.startScans(eventLoop, metadata, context.self(), unreadableHistory);
     listener = network.listen(node.listen(), connections);
     eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);
     eventLoop.scheduleRepeating(StallDetector.SAMPLE_INTERVAL.toNanos(), streams::sampleProgress);

@@ -53,6 +53,7 @@ final class BrokerStream implements ServedStream {
             eventLoop,
             broker.targets(),
             broker.archive(),
+            broker.unreadableHistory(),
             broker.backgroundQueue(),
             broker.readAheadBudget(),
             broker.tuning().fetchBytes());

@@ -40,7 +40,7 @@ public final class RangeCheck {
   /**
    * Only the objects inside the one that holds a position sort before it, and they are far fewer.
    */
-  private static final int PAGE_KEY_COUNT = 1000;
+  static final int PAGE_KEY_COUNT = 1000;
 
   private final ObjectStore store;
   private final int streamId;

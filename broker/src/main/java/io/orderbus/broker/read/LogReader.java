@@ -3,6 +3,7 @@ package io.orderbus.broker.read;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.archive.Archive;
 import io.orderbus.broker.archive.OffsetRange;
+import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
@@ -34,6 +35,7 @@ public final class LogReader {
   private final EventLoop eventLoop;
   private final TargetPool targets;
   private final Archive archive;
+  private final UnreadableHistory unreadableHistory;
   private final BackgroundQueue backgroundQueue;
   private final ReadAheadBudget readAheadBudget;
   private final int fetchBytes;
@@ -51,6 +53,7 @@ public final class LogReader {
       EventLoop eventLoop,
       TargetPool targets,
       Archive archive,
+      UnreadableHistory unreadableHistory,
       BackgroundQueue backgroundQueue,
       ReadAheadBudget readAheadBudget,
       int fetchBytes) {
@@ -59,6 +62,7 @@ public final class LogReader {
     this.eventLoop = eventLoop;
     this.targets = targets;
     this.archive = archive;
+    this.unreadableHistory = unreadableHistory;
     this.backgroundQueue = backgroundQueue;
     this.readAheadBudget = readAheadBudget;
     this.fetchBytes = fetchBytes;
@@ -255,10 +259,7 @@ public final class LogReader {
     private final int scale;
     private final Consumer<ByteBuf> onEntries;
     private final Runnable onExpired;
-
-    @SuppressWarnings("UnusedVariable")
     private final Consumer<UnreadableRange> onUnreadable;
-
     private Cancellable pending = Cancellable.NONE;
 
     Fetch(
@@ -286,7 +287,13 @@ public final class LogReader {
         return;
       }
       if (isOffloaded(position)) {
-        pending = archive.read(log.getStreamId(), position, scale * fetchBytes, this::complete);
+        pending =
+            archive.read(
+                log.getStreamId(),
+                position,
+                scale * fetchBytes,
+                this::complete,
+                this::diagnoseRead);
         return;
       }
       // A first fetch stops at the cache. If later ones did, they would chase its eviction forever.
@@ -300,6 +307,18 @@ public final class LogReader {
               this::complete,
               // The entries may have been trimmed or moved, which newer metadata will show.
               () -> pending = eventLoop.schedule(RETRY_DELAY_NANOS, this::start));
+    }
+
+    private void diagnoseRead(Runnable continueRead) {
+      unreadableHistory.diagnoseRead(
+          metadata.get(),
+          position,
+          range -> {
+            continueRead.run();
+            if (fetches.contains(this)) {
+              range.ifPresent(onUnreadable);
+            }
+          });
     }
 
     private void expire() {

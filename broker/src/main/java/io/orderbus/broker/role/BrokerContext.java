@@ -1,6 +1,7 @@
 package io.orderbus.broker.role;
 
 import io.orderbus.broker.archive.Archive;
+import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.read.BackgroundQueue;
 import io.orderbus.broker.read.ReadAheadBudget;
@@ -22,6 +23,7 @@ public record BrokerContext(
     ControllerClient controllers,
     TargetPool targets,
     Archive archive,
+    UnreadableHistory unreadableHistory,
     TailCache cache,
     BackgroundQueue backgroundQueue,
     ReadAheadBudget readAheadBudget,

@@ -109,7 +109,10 @@ public final class InMemoryObjectStore {
     return getCount;
   }
 
-  /** Returns the number of listings, except those with which a broker claims its prefix. */
+  /**
+   * Returns the number of listings, except those with which a broker claims its prefix or checks
+   * history.
+   */
   public int getListCount() {
     return listCount;
   }
@@ -232,7 +235,8 @@ public final class InMemoryObjectStore {
         Consumer<RuntimeException> onFailure) {
       boolean isClaimCheck =
           prefix.startsWith(".incarnations/") || (prefix.matches("[^/]+/") && maxKeyCount == 1);
-      listCount += isClaimCheck ? 0 : 1;
+      boolean isHistoryCheck = maxKeyCount == RangeCheck.PAGE_KEY_COUNT;
+      listCount += isClaimCheck || isHistoryCheck ? 0 : 1;
       scheduleRequest(
           drawFault(), () -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
     }

@@ -42,6 +42,7 @@ class LogSearchTest {
           eventLoop,
           null,
           null,
+          null,
           new BackgroundQueue(eventLoop),
           new ReadAheadBudget(),
           BrokerTuning.DEFAULT.fetchBytes());

@@ -137,8 +137,11 @@ class RetentionTest {
   @Test
   void failsAReaderWhoseNextObjectExpiresWhileItWaits() {
     venue.appendObjects(producer, 2);
-    venue.getObjects().remove(venue.listKeys().getLast().toString());
-    StreamReader reader = venue.openReader(0);
+    venue.waitForResult(venue.client.getAdmin().moveStreamAsync(STREAM, "broker-a1"));
+    var broker = cluster.getServer("broker-b1");
+    cluster.getNetworkFaults().cutBothWays(venue.clientHost::equals, host -> !host.equals(broker));
+    broker.getObjectStoreClient().setPartitioned(true);
+    StreamReader reader = venue.openReader(10);
     cluster.runFor(ofSeconds(2));
     venue.appendObjects(producer, 1);
 

@@ -119,7 +119,10 @@ final class LongHistoryTest {
 
     assertThat(history.getObjectCount()).isGreaterThan(400_000_000);
     assertThat(producer.hasAckSince(0)).isTrue();
-    assertThat(countRequests()).as("listings and downloads without a cold reader").isOne();
+    assertThat(store.getListCount()).as("listings without a cold reader").isOne();
+    assertThat(store.getGetCount())
+        .as("downloads, at one for each 4 s of the scan")
+        .isLessThanOrEqualTo(3);
     assertThat(codec.encode(cluster.getMetadata(stream)).readableBytes())
         .isEqualTo(emptyStreamBytes);
   }
