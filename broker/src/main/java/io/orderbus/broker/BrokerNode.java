@@ -66,6 +66,7 @@ public final class BrokerNode implements Node {
 
   private final BrokerContext context;
   private final StreamRegistry streams;
+  private final DeletionFences deletionFences;
   private final DeletedStreamCleaner deletedStreamCleaner;
   private final InboundConnections connections;
   private final LoadReporter loadReporter;
@@ -114,6 +115,7 @@ public final class BrokerNode implements Node {
     streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, network));
     connections = new InboundConnections(context, streams, policy);
     loadReporter = new LoadReporter(context, streams);
+    deletionFences = new DeletionFences(context);
     deletedStreamCleaner = new DeletedStreamCleaner(context);
     context.problems().addSource(unreadableHistory::reportProblems);
     HistoryScan.startScans(eventLoop, metadata, context.self(), unreadableHistory);
@@ -213,6 +215,7 @@ public final class BrokerNode implements Node {
         .pacer()
         .addTokens(streams.getOwners().size(), !streams.getUnavailableStreamIds().isEmpty());
     streams.updateRoles();
+    deletionFences.retryRequests();
     loadReporter.sendReportIfDue();
     checkDrained();
   }
@@ -254,6 +257,7 @@ public final class BrokerNode implements Node {
     public void handleMetadataUpdate(MetadataUpdate update) {
       connections.authorizeUndecidedSessions();
       streams.applyUpdate(update);
+      deletionFences.handleMetadataUpdate(update);
       deletedStreamCleaner.handleMetadataUpdate(update);
       checkDrained();
     }

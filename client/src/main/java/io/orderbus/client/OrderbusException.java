@@ -35,7 +35,12 @@ public final class OrderbusException extends RuntimeException {
      * The records are past the retention of their stream. The message names the first retained
      * offset, and so does {@link StreamDescription#startOffset}.
      */
-    EXPIRED
+    EXPIRED,
+    /**
+     * Retained records are missing, corrupt or archived. The message names their offsets. A retry
+     * fails until an operator has repaired them.
+     */
+    UNREADABLE
   }
 
   private final Code code;

@@ -33,7 +33,9 @@ public enum ExitCode {
   /** The named stream, node, zone or cluster does not exist. This says nothing about any write. */
   NOT_FOUND(14),
   /** The request would exceed a limit of the cluster. */
-  LIMIT_EXCEEDED(15);
+  LIMIT_EXCEEDED(15),
+  /** Retained records are missing, corrupt or archived. */
+  UNREADABLE(16);
 
   private final int value;
 
@@ -46,6 +48,7 @@ public enum ExitCode {
       case UNAVAILABLE -> UNAVAILABLE;
       case INVALID_ARGUMENT -> INVALID_INPUT;
       case EXPIRED -> EXPIRED;
+      case UNREADABLE -> UNREADABLE;
       case DATA_LOST -> DATA_LOST;
       case STREAM_NOT_FOUND, NODE_NOT_FOUND -> NOT_FOUND;
       case LIMIT_EXCEEDED -> LIMIT_EXCEEDED;

@@ -116,6 +116,7 @@ final class Operation<T> {
       case LIMIT_EXCEEDED -> Code.LIMIT_EXCEEDED;
       case PERMISSION_DENIED -> Code.PERMISSION_DENIED;
       case EXPIRED -> Code.EXPIRED;
+      case UNREADABLE -> Code.UNREADABLE;
       default -> Code.UNAVAILABLE;
     };
   }

@@ -117,6 +117,7 @@ public final class OwnershipPlanner {
         PinnedMoves.planMove(round, stability, stream);
       }
     }
+    ownerlessStreams.removeIf(StreamMetadata::isDeleting);
     // The heaviest come first, so that the light ones even out the loads.
     ownerlessStreams.sort(
         Comparator.comparingDouble(stream -> -rates.getWeight(stream.streamId())));

@@ -2,6 +2,7 @@ package io.orderbus.controller.state;
 
 import io.orderbus.controller.state.Decision.PutStream;
 import io.orderbus.protocol.message.Command.AcceptLoss;
+import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
 import io.orderbus.protocol.message.Command.DeleteStream;
 import io.orderbus.protocol.message.Command.MoveStream;
@@ -18,6 +19,7 @@ import io.orderbus.protocol.metadata.Placement;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamAttribute.AcceptedLoss;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
+import io.orderbus.protocol.metadata.StreamAttribute.Deleting;
 import io.orderbus.protocol.metadata.StreamAttribute.OperatorVersion;
 import io.orderbus.protocol.metadata.StreamAttribute.PinnedOwner;
 import io.orderbus.protocol.metadata.StreamAttribute.PreferredZone;
@@ -52,6 +54,9 @@ final class OperatorTransitions {
 
   private Decision changeStreamInOrder(
       StreamMetadata stream, StreamOperatorCommand command, long version) {
+    if (stream.isDeleting()) {
+      return changeDeletingStream(stream, command, version);
+    }
     Decision decision = changeStream(stream, command, version);
     if (!(decision instanceof PutStream(StreamMetadata changed))) {
       return decision;
@@ -67,7 +72,9 @@ final class OperatorTransitions {
     return switch (command) {
       case MoveStream move -> moveStream(stream, move, version);
       case SetPreferredZone prefer -> setPreferredZone(stream, prefer.zone(), version);
-      case DeleteStream delete -> deleteStream(stream, delete, version);
+      case DeleteStream delete -> startDeletion(stream, delete, version);
+      // The logs of release 0.1.0 have this command without the first step.
+      case CompleteDeletion complete -> completeDeletion(stream, complete, version);
       case AcceptLoss accept -> acceptLoss(stream, accept, version);
       case SetRetention set -> RetentionTransitions.setRetention(stream, set, version);
       case ConfirmObjectDeletion _ ->
@@ -75,10 +82,22 @@ final class OperatorTransitions {
     };
   }
 
+  private Decision changeDeletingStream(
+      StreamMetadata stream, StreamOperatorCommand command, long version) {
+    if (command instanceof CompleteDeletion complete) {
+      return completeDeletion(stream, complete, version);
+    }
+    return Decision.createFailure(
+        command instanceof DeleteStream ? ErrorCode.UNAVAILABLE : ErrorCode.PRECONDITION_FAILED,
+        "stream \"%s\" is %s".formatted(stream.name(), stream.describePendingDeletion()));
+  }
+
   private Decision changeTombstone(StreamOperatorCommand command, long version) {
     StreamMetadata tombstone = metadata.findDeletedStream(command.streamId()).orElse(null);
     if (tombstone == null
-        || !(command instanceof DeleteStream || command instanceof ConfirmObjectDeletion)) {
+        || !(command instanceof DeleteStream
+            || command instanceof CompleteDeletion
+            || command instanceof ConfirmObjectDeletion)) {
       return Decision.createFailure(
           ErrorCode.STREAM_NOT_FOUND, "streamId=%d does not exist".formatted(command.streamId()));
     }
@@ -125,13 +144,29 @@ final class OperatorTransitions {
             ErrorCode.NODE_NOT_FOUND, "the cluster has no broker in zone \"%s\"".formatted(zone));
   }
 
-  /** The next epoch fences the owner, and with the empty chain it makes every segment obsolete. */
-  private Decision deleteStream(StreamMetadata stream, DeleteStream command, long version) {
+  /** Without an owner the chain is final, so a fence of its open segment prevents every commit. */
+  private Decision startDeletion(StreamMetadata stream, DeleteStream command, long version) {
+    long deletingCount = metadata.getStreams().stream().filter(StreamMetadata::isDeleting).count();
+    if (metadata.getDeletedStreams().size() + deletingCount >= MAX_DELETED_STREAMS) {
+      return refuseDeletion(stream);
+    }
+    return new PutStream(
+        stream
+            .withNextEpoch("", 0, version)
+            .withAttribute(new Deleting(command.deleteObjects()), version));
+  }
+
+  private static Decision refuseDeletion(StreamMetadata stream) {
+    return Decision.createFailure(
+        ErrorCode.LIMIT_EXCEEDED,
+        "cannot delete stream \"%s\": the cluster has its limit of %d deleted streams"
+            .formatted(stream.name(), MAX_DELETED_STREAMS));
+  }
+
+  /** With the empty chain, the next epoch makes every segment obsolete. */
+  private Decision completeDeletion(StreamMetadata stream, CompleteDeletion command, long version) {
     if (metadata.getDeletedStreams().size() >= MAX_DELETED_STREAMS) {
-      return Decision.createFailure(
-          ErrorCode.LIMIT_EXCEEDED,
-          "cannot delete stream \"%s\": the cluster has its limit of %d deleted streams"
-              .formatted(stream.name(), MAX_DELETED_STREAMS));
+      return refuseDeletion(stream);
     }
     return new PutStream(
         new StreamMetadata(

@@ -25,7 +25,7 @@ final class StreamTransitions {
 
   static Optional<StreamMetadata> assignOwner(
       StreamMetadata stream, AssignOwner change, long version) {
-    if (change.epoch() != stream.epoch() + 1) {
+    if (change.epoch() != stream.epoch() + 1 || stream.isDeleting()) {
       return Optional.empty();
     }
     return Optional.of(stream.withNextEpoch(change.ownerId(), change.ownerBootId(), version));

@@ -7,6 +7,7 @@ import io.orderbus.controller.state.Change.ApplyCommand;
 import io.orderbus.controller.state.Change.AssignOwner;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.DeleteStream;
@@ -55,7 +56,10 @@ class OperatorCommandTest {
   @Test
   void ignoresDelayedCreationAndDeletionAfterNameIsReused() {
     OperatorCommand delete = new DeleteStream(getVersion(), 1, true);
-    applyCommand(delete);
+    state.applyChange(new ApplyCommand(delete));
+    assertThat(state.findResult(delete)).containsInstanceOf(Result.Failure.class);
+    assertThat(state.isEffective(new AssignOwner(1, 2, "a", 1))).isFalse();
+    applyCommand(new CompleteDeletion(getVersion(), 1, true));
     assertThat(state.isEffective(new AddStream(new CreateStream("orders", 7)))).isFalse();
     state.applyChange(new AddStream(new CreateStream("orders", 8)));
 
@@ -66,7 +70,7 @@ class OperatorCommandTest {
     restored.installSnapshot(state.createSnapshot());
     for (ClusterState copy : List.of(state, restored)) {
       assertThat(copy.getMetadata().findStream("orders").orElseThrow().streamId()).isEqualTo(2);
-      assertThat(copy.isEffective(new AssignOwner(1, 2, "a", 1))).isFalse();
+      assertThat(copy.isEffective(new AssignOwner(1, 3, "a", 1))).isFalse();
     }
   }
 

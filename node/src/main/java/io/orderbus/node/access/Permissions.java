@@ -39,7 +39,7 @@ public final class Permissions {
       case Command.AcceptLoss accept -> new RightById(Action.ADMINISTER, accept.streamId());
       case Command.SetNodeMode _, Command.DeclareControllerLost _ -> Right.ADMINISTER_CLUSTER;
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());
-      case Command.ConfirmObjectDeletion _ -> Sender.BROKER;
+      case Command.CompleteDeletion _, Command.ConfirmObjectDeletion _ -> Sender.BROKER;
       case Command.GetCondition _ -> Sender.BROKER;
       case Command.DescribeCluster _, Command.InspectCluster _ -> Right.MONITOR;
       case Command.LookupStream lookup -> new Right(Action.LOOK_UP, lookup.name());
@@ -73,6 +73,7 @@ public final class Permissions {
       case ClientMessage.Subscribe subscribe -> new RightById(Action.READ, subscribe.streamId());
       case ClientMessage.ProducerReady _, ClientMessage.ProducerSuspended _ -> Sender.BROKER;
       case ClientMessage.SubscriptionExpired _, ClientMessage.ProducerExpired _ -> Sender.BROKER;
+      case ClientMessage.SubscriptionUnreadable _ -> Sender.BROKER;
       case ClientMessage.ProducerEnded _, ClientMessage.Acks _ -> Sender.BROKER;
       case ClientMessage.Deliver _, ClientMessage.SubscriptionStatus _ -> Sender.BROKER;
     };

@@ -43,6 +43,7 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
     RIGHTS_DIFFER(Verdict.DEGRADED),
     RELOAD_FAILED(Verdict.DEGRADED),
     PRODUCER_TABLE_FULL(Verdict.DEGRADED),
+    STREAM_DELETING(Verdict.DEGRADED),
     STREAM_UNDER_REPLICATED(Verdict.DEGRADED),
     TOO_FEW_ZONES(Verdict.DEGRADED),
     NODE_DRAINING(Verdict.HEALTHY),

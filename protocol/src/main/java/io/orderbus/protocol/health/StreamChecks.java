@@ -80,6 +80,14 @@ final class StreamChecks {
   }
 
   private void checkStream(StreamMetadata stream) {
+    if (stream.isDeleting()) {
+      findings.add(
+          Kind.STREAM_DELETING,
+          stream.name(),
+          stream.describePendingDeletion() + ".",
+          "Start those targets, or restore the network to them. If one is lost for good, run: orderbus node declare-lost TARGET");
+      return;
+    }
     List<Member> ensemble = stream.findOpenSegment().map(Segment::ensemble).orElse(List.of());
     if (!metadata.isServed(stream)) {
       checkTakeover(stream, ensemble);

@@ -5,6 +5,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.UnreadableRange;
 import java.util.List;
 
 /**
@@ -212,6 +213,14 @@ public sealed interface ClientMessage extends Message {
    */
   @TypeId(27)
   record ProducerExpired(int streamId, long producerEpoch, long ackedSequence)
+      implements ClientMessage {}
+
+  /**
+   * Broker to client: the subscription's next entry is in {@code range}, so it delivers nothing
+   * more.
+   */
+  @TypeId(29)
+  record SubscriptionUnreadable(int subscriptionId, UnreadableRange range)
       implements ClientMessage {}
 
   /** Whether a broker can deliver a subscription. */

@@ -212,9 +212,20 @@ public sealed interface Command {
   record SetPreferredZone(long baseVersion, int streamId, String zone)
       implements StreamOperatorCommand {}
 
-  /** Replaces the stream with a tombstone, so that its name is free. */
-  @TypeId(41)
+  /**
+   * Ends the stream's ownership for good, so that the brokers fence it and send {@link
+   * CompleteDeletion}. Until then, the result is {@link ErrorCode#UNAVAILABLE}.
+   */
+  @TypeId(70)
   record DeleteStream(long baseVersion, int streamId, boolean deleteObjects)
+      implements StreamOperatorCommand {}
+
+  /**
+   * From a broker: no entry of the stream can commit. Replaces it with a tombstone, so that its
+   * name is free.
+   */
+  @TypeId(41)
+  record CompleteDeletion(long baseVersion, int streamId, boolean deleteObjects)
       implements StreamOperatorCommand {}
 
   /** Sets the age above which the stream's records expire, or {@link Retention#FOREVER}. */

@@ -17,5 +17,7 @@ public enum ErrorCode {
   /** The client lacks the right that the command requires. */
   PERMISSION_DENIED,
   /** The answer needs entries that are past the retention of their stream. */
-  EXPIRED
+  EXPIRED,
+  /** The answer needs retained entries that are missing, corrupt or archived. */
+  UNREADABLE
 }

@@ -32,6 +32,10 @@ public sealed interface StreamAttribute {
   @TypeId(3)
   record Deleted(boolean objectDeletionPending) implements StreamAttribute {}
 
+  /** The stream gets no further owner, and becomes a tombstone once its open segment is fenced. */
+  @TypeId(70)
+  record Deleting(boolean deleteObjects) implements StreamAttribute {}
+
   /** An operator has accepted a loss of acknowledged records while {@code segmentId} was open. */
   @TypeId(4)
   record AcceptedLoss(long segmentId) implements StreamAttribute {}

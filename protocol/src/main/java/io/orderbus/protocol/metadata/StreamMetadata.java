@@ -123,6 +123,19 @@ public record StreamMetadata(
         .orElse(List.of());
   }
 
+  public boolean isDeleting() {
+    return findAttribute(StreamAttribute.Deleting.class).isPresent();
+  }
+
+  /** Returns a clause that says what a stream that {@link #isDeleting} waits for. */
+  public String describePendingDeletion() {
+    return "being deleted, which completes once a broker reaches all but one of "
+        + findOpenSegment().stream()
+            .flatMap(segment -> segment.ensemble().stream())
+            .map(Member::targetId)
+            .toList();
+  }
+
   public boolean isDeleted() {
     return findAttribute(StreamAttribute.Deleted.class).isPresent();
   }
