@@ -51,6 +51,7 @@ record ClusterLayout(List<Node> nodes) {
     if (zoneCount != NodeConfig.CONTROLLER_COUNT || zoneCount != zones.size()) {
       throw new IllegalArgumentException("give --zone three times, with different names");
     }
+    ZoneLayout.checkHosts(nodes, Node::zone, Node::address);
     return new ClusterLayout(List.copyOf(nodes));
   }
 

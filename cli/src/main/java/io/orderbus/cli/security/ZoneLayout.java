@@ -1,12 +1,18 @@
 package io.orderbus.cli.security;
 
+import io.netty.util.NetUtil;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.metadata.Segment;
+import java.net.InetAddress;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Checks that the nodes of a cluster file survive the loss of any one zone. */
 final class ZoneLayout {
@@ -27,6 +33,32 @@ final class ZoneLayout {
     Set<String> zones = controllerIdsByZone.keySet();
     checkNodes("storage targets", targets, zones, Segment.MAX_ENSEMBLE_SIZE);
     checkNodes("brokers", brokers, zones, Segment.QUORUM);
+    checkHosts(
+        Stream.of(controllers, targets, brokers).flatMap(List::stream).toList(),
+        NodeConfig::zone,
+        NodeConfig::advertise);
+  }
+
+  /** Requires that no two zones share a host, except for loopback in a trial. */
+  static <N> void checkHosts(
+      List<N> nodes, Function<N, String> getZone, Function<N, Address> getAddress) {
+    Map<String, String> zonesByHost = new HashMap<>();
+    for (N node : nodes) {
+      String host = getAddress.apply(node).host();
+      String zone = getZone.apply(node);
+      String firstZone = zonesByHost.computeIfAbsent(host, _ -> zone);
+      if (!firstZone.equals(zone) && !isLoopback(host)) {
+        throw new IllegalArgumentException(
+            "the zones %s and %s share the host %s, so its loss would take both"
+                .formatted(firstZone, zone, host));
+      }
+    }
+  }
+
+  /** Resolves no name. */
+  private static boolean isLoopback(String host) {
+    InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
+    return address == null ? host.equals("localhost") : address.isLoopbackAddress();
   }
 
   private static void checkNodes(

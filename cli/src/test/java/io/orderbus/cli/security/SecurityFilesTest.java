@@ -115,6 +115,10 @@ class SecurityFilesTest {
           cluster.yaml | broker-c:  | broker-d:  | broker-d/ca.crt does not exist
           cluster.yaml | bucket:    | buckets:   | unknown key
           cluster.yaml | 'orders'   | s3://x     | must be the bucket's name, not a URL
+          cluster.yaml | (storage-a:[^']*)'a'    | $1'A' | storage-a has zone=A, which is not one of
+          cluster.yaml | (controller-b:[^']*)'b' | $1'a' | controller-a and controller-b both have zone=a
+          cluster.yaml | (storage-c:[^']*)'c'    | $1'a' | storage targets are in the zones [a, b]
+          cluster.yaml | (broker-.:[^']*)'.'     | $1'a' | brokers are in the zones [a]
           rights.yaml  | administer | admin      | unknown key admin.admin
           """)
   void checkFindsWhatANodeWouldRefuse(
@@ -228,10 +232,11 @@ class SecurityFilesTest {
       delimiter = '|',
       textBlock =
           """
-          init --zone a=h --zone b=h --zone c=h --bucket b --region r | is not empty
+          init --zone a=h --zone b=i --zone c=j --bucket b --region r | is not empty
+          init --zone a=h --zone b=h --zone c=j --bucket b --region r | a and b share the host h
           init --zone a=h --zone a=i --zone c=j --bucket b --region r | three times
           init --zone a=h:1 --zone b=h --zone c=h --bucket b --region r | not the name or IP address
-          init --zone a=h --zone b=h --zone c=h --bucket b --region r --endpoint 127.0.0.1:9 | expected a URL
+          init --zone a=h --zone b=i --zone c=j --bucket b --region r --endpoint 127.0.0.1:9 | expected a URL
           certificate issue broker-a                   | already has a certificate
           certificate issue ../escape                  | the name must be
           certificate issue x --role broker --read y   | only a client has rights

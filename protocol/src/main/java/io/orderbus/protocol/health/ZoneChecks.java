@@ -15,6 +15,10 @@ final class ZoneChecks {
         report.controllers().stream()
             .filter(controller -> controller.state() != ControllerReport.State.UNREACHABLE)
             .toList();
+    if (metadata.getZones().isEmpty() && running.size() < report.controllers().size()) {
+      // The zone of the missing controller, which is a problem of its own, is unknown.
+      return;
+    }
     if (metadata.getZones().isEmpty()) {
       findings.add(
           Kind.WRONG_ZONE,

@@ -4,6 +4,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.broker.BrokerNode;
 import io.orderbus.client.Admin;
 import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.ClusterStatus.Problem;
@@ -14,6 +15,7 @@ import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.util.List;
+import java.util.Objects;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -106,9 +108,11 @@ final class ClusterStatusTest {
         cluster.getMetadata().getStreamsOn(owner.getName()).stream()
             .map(StreamMetadata::name)
             .toList();
+    assertThat(getReachability("orders")).containsOnly(true);
     owner.powerOff();
     loaded.runFor(ofSeconds(2));
     assertThat(getSubjects("stream_unavailable")).containsExactlyInAnyOrderElementsOf(expected);
+    assertThat(getReachability("orders")).containsOnly(false);
 
     owner.start();
     loaded.runFor(ofSeconds(2));
@@ -126,6 +130,15 @@ final class ClusterStatusTest {
     assertThat(getSubjects("no_controller_quorum")).isEmpty();
     assertThat(new Operator(cluster, "b").execute(Admin::getClusterStatusAsync).verdict())
         .isEqualTo(Verdict.DEGRADED);
+  }
+
+  /** Returns the samples of {@code orderbus_stream_owner_reachable}. */
+  private List<Boolean> getReachability(String streamName) {
+    return cluster.getServers(Role.BROKER).stream()
+        .filter(ServerHost::isRunning)
+        .map(broker -> ((BrokerNode) broker.getNode()).getStreamReachability().get(streamName))
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   private ClusterStatus getStatus() {
