@@ -18,7 +18,8 @@ def extract_figures:
       {"send delay p99, ms": (.send_delay_us.p99 | to_millis)},
       {"max stall, ms": (.max_stall_ms | to_number)},
       {"rejected orders": .orders.rejected},
-      {"server cores": .server_cpu_cores} ]
+      {"server cores": .server_cpu_cores},
+      {"steal time, cores": .resources.steal_cores} ]
   | add;
 
 . as $reports

@@ -105,6 +105,7 @@ public final class CheckCommand implements Callable<Integer> {
         FloorRecorder.mergeMeasurements(measurementsByZone),
         null,
         Math.ceilDiv(clockErrorNanos, 1_000),
+        null,
         errors);
   }
 

@@ -5,6 +5,11 @@ import java.io.IOException;
 import java.io.PrintWriter;
 import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 
 /** Controls the process built from {@code delay_line.c}. Not thread-safe. */
 final class DelayLine {
@@ -13,18 +18,26 @@ final class DelayLine {
 
   private static final int MIN_CORES_TO_SPIN = 16;
 
+  /** A thread also runs the receiver's TCP input, which limits it to about 100,000 packets/s. */
+  private static final int CORES_PER_QUEUE = 11;
+
+  private static final Pattern LATENESS_BUCKET = Pattern.compile("(\\d+):(\\d+)");
+
+  private final int queueCount;
   private final PrintWriter commands;
   private final BufferedReader replies;
   private final ProcessHandle process;
 
   DelayLine(Path directory) {
     Path program =
-        Commands.compileResource("delay_line.c", directory.resolve("delay_line"), "-pthread");
+        Commands.compileResource(
+            "delay_line.c", directory.resolve("delay_line"), "-pthread", "-fno-strict-aliasing");
     int coreCount = Runtime.getRuntime().availableProcessors();
+    queueCount = Math.ceilDiv(coreCount, CORES_PER_QUEUE);
     long spinNanos = coreCount < MIN_CORES_TO_SPIN ? 0 : SPIN_NANOS;
     try {
       Process started =
-          new ProcessBuilder(program.toString(), "" + spinNanos)
+          new ProcessBuilder(program.toString(), "" + queueCount, "" + spinNanos)
               .redirectError(Redirect.INHERIT)
               .start();
       commands = new PrintWriter(started.outputWriter());
@@ -36,17 +49,13 @@ final class DelayLine {
     flushCommands();
   }
 
-  /** Returns the TUN device to which delayed packets for {@code destination} must be routed. */
-  static String getDevice(Host destination) {
-    return "tun" + destination.index();
+  int getThreadCount() {
+    return queueCount;
   }
 
-  /**
-   * Gives {@code destination} its own device and thread, so that no other host's load delays it.
-   */
-  void addDestination(Host destination) {
-    commands.println("device " + getDevice(destination));
-    flushCommands();
+  /** Returns the netfilter queue in which the delayed packets of a link must wait. */
+  int getQueueNumber(Host source, Host destination) {
+    return (source.index() + destination.index()) % queueCount;
   }
 
   /** Takes effect by the next {@link #flushCommands()}. */
@@ -62,14 +71,29 @@ final class DelayLine {
 
   /** Waits until all commands are applied. Returns the count of packets lost to full queues. */
   long flushCommands() {
-    commands.println("sync");
+    return Long.parseLong(sendRequest("sync"));
+  }
+
+  /** Returns the count of packets since the last call, by their time past the deadline. */
+  Map<Duration, Long> takeLatenessCounts() {
+    return LATENESS_BUCKET
+        .matcher(sendRequest("lateness"))
+        .results()
+        .collect(
+            Collectors.toMap(
+                bucket -> Duration.of(Long.parseLong(bucket.group(1)), ChronoUnit.MICROS),
+                bucket -> Long.valueOf(bucket.group(2))));
+  }
+
+  private String sendRequest(String command) {
+    commands.println(command);
     commands.flush();
     try {
       String reply = replies.readLine();
       if (reply == null) {
         throw new EnvironmentException("the delay line exited; its error is on standard error");
       }
-      return Long.parseLong(reply);
+      return reply;
     } catch (IOException e) {
       throw new EnvironmentException("cannot read from the delay line", e);
     }

@@ -38,7 +38,7 @@ public final class Disk {
   /** Mounts a tmpfs, which the sandbox frees, on the new directory {@code directory}. */
   public static Path mountMemoryDirectory(Path directory) {
     Commands.runCommand("mkdir", directory.toString());
-    Commands.runCommand("mount", "-t", "tmpfs", "tmpfs", directory.toString());
+    Commands.runCommand("mount", "-t", "tmpfs", "-o", "size=75%", "tmpfs", directory.toString());
     return directory;
   }
 

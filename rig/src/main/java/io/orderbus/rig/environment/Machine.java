@@ -7,6 +7,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,7 @@ public final class Machine {
   private final Path logFile;
   private final DirectoryMirror snapshot;
   private final IntConsumer unexpectedExitHandler;
+  private @Nullable CoreSet cores;
   private List<String> command = List.of();
   private volatile @Nullable Incarnation incarnation;
   private boolean poweredOff;
@@ -73,6 +75,11 @@ public final class Machine {
     return current != null && current.process.isAlive();
   }
 
+  /** Returns the id of the last process that was started. */
+  public long getProcessId() {
+    return Objects.requireNonNull(incarnation, "no process was started").process.pid();
+  }
+
   /** Returns the CPU time of all runs, each counted until the last call during that run. */
   public synchronized Duration getCpuTime() {
     Incarnation current = incarnation;
@@ -81,6 +88,11 @@ public final class Machine {
     }
     current.process.info().totalCpuDuration().ifPresent(time -> current.cpuTime = time);
     return earlierCpuTime.plus(current.cpuTime);
+  }
+
+  /** Sets the cores of the processes that start from now on. */
+  public void setCores(CoreSet newCores) {
+    cores = newCores;
   }
 
   /** Starts {@code newCommand}, which must be one process: a launcher script has to exec. */
@@ -96,6 +108,9 @@ public final class Machine {
     }
     powerOn();
     List<String> hostCommand = new ArrayList<>(List.of("nsenter", "--net=" + host.namespaceFile()));
+    if (cores != null) {
+      hostCommand.addAll(List.of("taskset", "--cpu-list", cores.toString()));
+    }
     hostCommand.addAll(command);
     ProcessBuilder builder =
         new ProcessBuilder(hostCommand)

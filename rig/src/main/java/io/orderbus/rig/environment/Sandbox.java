@@ -52,11 +52,13 @@ public final class Sandbox {
   /** Throws, with the remedy, if this user cannot create a sandbox on this machine. */
   public static void checkAvailable() {
     try {
-      Commands.runWithInput("", prefixWithUnshare(List.of("ip", "tuntap", "add", "mode", "tun")));
+      Commands.runWithInput(
+          "*filter\n-A FORWARD -j NFQUEUE\nCOMMIT\n",
+          prefixWithUnshare(List.of("sh", "-c", "ip link set lo up && iptables-restore --wait")));
     } catch (EnvironmentException e) {
       throw new EnvironmentException(
-          "the rig needs Linux with util-linux and iproute2, and either root or unprivileged user"
-              + " namespaces with access to /dev/net/tun: "
+          "the rig needs Linux with util-linux, iproute2 and iptables, and either root or unprivileged user"
+              + " namespaces: "
               + e.getMessage());
     }
   }

@@ -8,8 +8,11 @@ import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
+import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.List;
 
 /** The Linux system calls that the JDK does not offer. Thread-safe. */
 final class SystemCalls {
@@ -26,8 +29,20 @@ final class SystemCalls {
   private static final MethodHandle IOCTL = findFunction("ioctl", JAVA_INT, JAVA_LONG, ADDRESS);
   private static final MethodHandle SETNS = findFunction("setns", JAVA_INT, JAVA_INT);
   private static final MethodHandle CLOSE = findFunction("close", JAVA_INT);
+  private static final MethodHandle SCHED_SETAFFINITY =
+      findFunction("sched_setaffinity", JAVA_INT, JAVA_LONG, ADDRESS);
 
   private SystemCalls() {}
+
+  /** Does nothing if the thread has exited. */
+  static void setAffinity(int threadId, List<Integer> coreNumbers) {
+    BitSet mask = new BitSet();
+    coreNumbers.forEach(mask::set);
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment words = arena.allocateFrom(JAVA_LONG, mask.toLongArray());
+      callFunction(SCHED_SETAFFINITY, threadId, words.byteSize(), words);
+    }
+  }
 
   /** Does nothing if {@code process} has exited. */
   static void sendSignal(Process process, int signal) {

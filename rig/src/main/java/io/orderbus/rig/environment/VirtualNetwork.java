@@ -5,18 +5,20 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.BiFunction;
 
 /**
  * Hosts in a star around the sandbox's own network namespace, which routes between them.
  *
- * <p>The router has one routing table per source host. A destination in that table is either a
- * blackhole (a cut) or the delay line (delay or loss); any other packet is forwarded directly and
- * never enters user space. The process that owns this object runs in the router, so it reaches
- * every connected host without delay, whatever the conditions. Thread-safe.
+ * <p>The router has one routing table per source host. A cut is a blackhole route in that table. A
+ * link with delay or loss has a netfilter rule that passes its packets to the delay line. The
+ * process that owns this object runs in the router, so it reaches every connected host without
+ * delay, whatever the conditions. Thread-safe.
  */
 public final class VirtualNetwork {
   private static final String ROUTER_ADDRESS = "10.213.0.1";
@@ -27,8 +29,6 @@ public final class VirtualNetwork {
   /** The delay line's cost is per packet, so packets are as large as on loopback. */
   private static final int MTU = 65_000;
 
-  private static final int TUN_QUEUE_LENGTH = 16_384;
-
   /** Reno, because BBR paces with a timer per connection on a kernel without the fq qdisc. */
   private static final String HOST_SETUP_SCRIPT =
       "echo reno > /proc/sys/net/ipv4/tcp_congestion_control && ip -batch -";
@@ -38,7 +38,9 @@ public final class VirtualNetwork {
   private final Path directory;
   private final DelayLine delayLine;
   private final List<Host> hosts = new ArrayList<>();
-  private final Map<Link, LinkCondition> conditions = new HashMap<>();
+  private final Set<Host> sourcesWithTable = new HashSet<>();
+  private final Set<Link> cutLinks = new HashSet<>();
+  private final Set<Link> delayedLinks = new LinkedHashSet<>();
 
   /** Configures the current network namespace, which must be a sandbox's, as the router. */
   public VirtualNetwork(Path directory) {
@@ -47,10 +49,6 @@ public final class VirtualNetwork {
     }
     this.directory = directory;
     writeKernelParameter("ip_forward", "1");
-    // A delayed packet reenters on the TUN device, not on the route back to its source.
-    writeKernelParameter("conf/all/rp_filter", "0");
-    writeKernelParameter("conf/default/rp_filter", "0");
-    writeKernelParameter("conf/all/accept_local", "1");
     // The default route makes a disconnected host silent instead of unreachable.
     runIpCommands(
         """
@@ -70,11 +68,6 @@ public final class VirtualNetwork {
     }
     Host host = new Host(name, hosts.size() + 1, directory.resolve(name + ".netns"));
     Commands.runCommand("touch", host.namespaceFile().toString());
-    runIpCommands("rule add iif " + getVethDevice(host) + " table " + host.index() + "\n");
-    delayLine.addDestination(host);
-    runIpCommands(
-        "link set %s mtu %s txqueuelen %s up\n"
-            .formatted(DelayLine.getDevice(host), MTU, TUN_QUEUE_LENGTH));
     connectHost(host);
     hosts.add(host);
     return host;
@@ -118,6 +111,7 @@ public final class VirtualNetwork {
 
   /** Sets every link to the condition that the function returns for (source, destination). */
   public synchronized void setConditions(BiFunction<Host, Host, LinkCondition> getCondition) {
+    Set<Link> previousDelayedLinks = Set.copyOf(delayedLinks);
     StringBuilder routeChanges = new StringBuilder();
     for (Host source : hosts) {
       for (Host destination : hosts) {
@@ -128,6 +122,9 @@ public final class VirtualNetwork {
       }
     }
     delayLine.flushCommands();
+    if (!delayedLinks.equals(previousDelayedLinks)) {
+      replaceQueueRules();
+    }
     runIpCommands(routeChanges.toString());
   }
 
@@ -136,27 +133,63 @@ public final class VirtualNetwork {
     return delayLine.flushCommands();
   }
 
-  /** Returns the CPU time that the delay line has used. */
-  public Duration getDelayLineCpuTime() {
-    return delayLine.getProcess().info().totalCpuDuration().orElse(Duration.ZERO);
+  /** Returns the count of delayed packets since the last call, by their time past the deadline. */
+  public synchronized Map<Duration, Long> takeLatenessCounts() {
+    return delayLine.takeLatenessCounts();
   }
 
-  /** Returns the {@code ip} command that completes the change, or "" if there is none. */
+  public int getDelayLineThreadCount() {
+    return delayLine.getThreadCount();
+  }
+
+  public long getDelayLineProcessId() {
+    return delayLine.getProcess().pid();
+  }
+
+  /** Returns the count of packets from {@code host} since it was connected, or 0 if it is not. */
+  public long getSentPacketCount(Host host) {
+    List<Long> counters = ProcFiles.readRow("/proc/net/dev", getVethDevice(host) + ":");
+    return counters.isEmpty() ? 0 : counters.get(1);
+  }
+
+  /** Returns the {@code ip} commands that complete the change, or "" if there are none. */
   private String updateLink(Host source, Host destination, LinkCondition condition) {
     Link link = new Link(source, destination);
-    if (condition.equals(conditions.getOrDefault(link, LinkCondition.DIRECT))) {
-      return "";
-    }
-    conditions.put(link, condition);
-    String route = destination.getAddress() + " table " + source.index();
-    if (condition.equals(LinkCondition.DIRECT)) {
-      return "route delete " + route + "\n";
-    }
+    String route = "blackhole " + destination.getAddress() + " table " + source.index() + "\n";
     if (condition.isCut()) {
-      return "route replace blackhole " + route + "\n";
+      // Every packet passes the list of rules, so a source gets one only with its first cut.
+      String rule =
+          sourcesWithTable.add(source)
+              ? "rule add iif " + getVethDevice(source) + " table " + source.index() + "\n"
+              : "";
+      return cutLinks.add(link) ? rule + "route add " + route : "";
     }
     delayLine.setLink(source, destination, condition);
-    return "route replace " + route + " dev " + DelayLine.getDevice(destination) + "\n";
+    if (condition.equals(LinkCondition.DIRECT)) {
+      delayedLinks.remove(link);
+    } else {
+      delayedLinks.add(link);
+    }
+    return cutLinks.remove(link) ? "route delete " + route : "";
+  }
+
+  /** Without {@code --noflush}, the table would be recreated, which drops the queued packets. */
+  private void replaceQueueRules() {
+    StringBuilder rules = new StringBuilder("*filter\n");
+    hosts.forEach(host -> rules.append(":from%s - [0:0]\n".formatted(host.index())));
+    rules.append("-F FORWARD\n");
+    for (Host host : hosts) {
+      rules.append("-A FORWARD -s %s -g from%s\n".formatted(host.getAddress(), host.index()));
+    }
+    for (Link link : delayedLinks) {
+      rules.append(
+          "-A from%s -d %s -j NFQUEUE --queue-num %s\n"
+              .formatted(
+                  link.source.index(),
+                  link.destination.getAddress(),
+                  delayLine.getQueueNumber(link.source, link.destination)));
+    }
+    Commands.runWithInput(rules + "COMMIT\n", List.of("iptables-restore", "--wait", "--noflush"));
   }
 
   private static String getVethDevice(Host host) {

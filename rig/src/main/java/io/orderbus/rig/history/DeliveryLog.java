@@ -12,6 +12,9 @@ public final class DeliveryLog {
   /** The value of an offset that was never recorded. */
   public static final long NO_OFFSET = -1;
 
+  /** A low estimate for a busy stream. A slow stream has shorter runs, but few page faults. */
+  static final int EXPECTED_RECORDS_PER_RUN = 8;
+
   private static final int RUN_NANOS = 0;
   private static final int RUN_FIRST_OFFSET = 1;
   private static final int RUN_END_INDEX = 2;
@@ -31,6 +34,12 @@ public final class DeliveryLog {
     records = new MappedLongArray(directory.resolve(name + ".records"), expectedRecordCount);
     runs = new MappedTable(directory.resolve(name + ".runs"), 3, expectedRecordCount);
     openRunStartIndex = getRecordCount();
+  }
+
+  /** Takes the page faults of writing {@code recordCount} records now. */
+  public void makeResident(long recordCount) {
+    records.makeResident(recordCount);
+    runs.makeResident(recordCount / EXPECTED_RECORDS_PER_RUN);
   }
 
   /** Records the offset from which the reader asked to read. */

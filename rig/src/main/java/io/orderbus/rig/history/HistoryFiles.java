@@ -11,15 +11,12 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 
 /** Opens the logs in a run's history directory. A log that does not exist is created empty. */
 public final class HistoryFiles {
-  private static final int STREAMS_PER_COLLECTION = 100;
 
   private final Path directory;
-  private final AtomicInteger deletedStreamCount = new AtomicInteger();
   private final Map<WorkerPlan, MappedTable> startTables = new ConcurrentHashMap<>();
 
   public HistoryFiles(Path directory) {
@@ -74,10 +71,6 @@ public final class HistoryFiles {
         Files.write(file, new byte[0]);
         Files.delete(file);
       }
-    }
-    // Linux allows a process only 65,530 mappings, and a stream needs dozens.
-    if (deletedStreamCount.incrementAndGet() % STREAMS_PER_COLLECTION == 0) {
-      System.gc();
     }
   }
 

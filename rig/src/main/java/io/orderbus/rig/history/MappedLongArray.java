@@ -21,6 +21,7 @@ import java.nio.file.StandardOpenOption;
 public final class MappedLongArray {
   private static final long FORMAT_VERSION = 1;
   private static final long MIN_MAPPING_BYTES = 1 << 16;
+  private static final long ELEMENTS_PER_PAGE = 4096 / Long.BYTES;
   private static final VarHandle ELEMENTS = ValueLayout.JAVA_LONG.arrayElementVarHandle();
 
   private final Path file;
@@ -35,6 +36,13 @@ public final class MappedLongArray {
     if (version != 0 && version != FORMAT_VERSION) {
       throw new IllegalStateException(
           "%s has version=%d, expected %d".formatted(file, version, FORMAT_VERSION));
+    }
+  }
+
+  /** Takes the page faults of the first {@code length} elements now, and changes no value. */
+  void makeResident(long length) {
+    for (long index = 0; index < length; index += ELEMENTS_PER_PAGE) {
+      long _ = (long) ELEMENTS.getAndAdd(getMapping(index), (long) Long.BYTES, index, 0L);
     }
   }
 

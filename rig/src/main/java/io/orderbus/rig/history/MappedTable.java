@@ -15,6 +15,10 @@ final class MappedTable {
     this.columnCount = columnCount;
   }
 
+  void makeResident(long rowCount) {
+    cells.makeResident(getCellIndex(rowCount, 0));
+  }
+
   long getRowCount() {
     return cells.get(0);
   }

@@ -42,6 +42,11 @@ public final class OrderLog {
     repeatedOutcomes = new MappedTable(directory.resolve(name + ".repeated"), 2, 0);
   }
 
+  /** Takes the page faults of writing {@code orderCount} orders now. */
+  public void makeResident(long orderCount) {
+    orders.makeResident(orderCount);
+  }
+
   /** Records an order before it is handed to the client library, and returns its index. */
   public long addSentOrder(long scheduledNanos, long sendNanos) {
     return addOrder(scheduledNanos, UNRESOLVED, encodeDelay(sendNanos - scheduledNanos) << 32);

@@ -14,6 +14,11 @@ public final class OutputLog {
     rows = new MappedTable(directory.resolve(name + ".outputs"), 4, expectedRowCount);
   }
 
+  /** Takes the page faults of recording the batches for {@code inputCount} inputs now. */
+  public void makeResident(long inputCount) {
+    rows.makeResident(inputCount / DeliveryLog.EXPECTED_RECORDS_PER_RUN);
+  }
+
   /** Records an acknowledged batch, which starts with the first output of an order. */
   public synchronized void recordBatch(
       long nowNanos, long cursor, long firstOrderOffset, long firstOutputOffset) {

@@ -56,6 +56,9 @@ final class MatcherTask implements Task, AnswerListener {
     this.matcherIndex = matcherIndex;
     this.inputs = inputs;
     outputs = context.files().openOutputLog(stream, stream.matchers().get(matcherIndex));
+    if (context.control().getPhase() == Phase.CONNECT && isActive()) {
+      outputs.makeResident(stream.getMaxRecordCount());
+    }
     payloadBuffer =
         ByteBuffer.allocate(Objects.requireNonNull(stream.group().matcher()).size().getMaxBytes());
   }

@@ -31,6 +31,9 @@ final class OrderProducer implements AnswerListener {
     this.stream = stream;
     this.plan = plan;
     orders = context.files().openOrderLog(stream, plan);
+    if (control.getPhase() == Phase.CONNECT) {
+      orders.makeResident(plan.maxOrderCount());
+    }
     resolver = new OutcomeResolver(control, client, stream, plan, orders);
     openRequest =
         new RetriedRequest<>(

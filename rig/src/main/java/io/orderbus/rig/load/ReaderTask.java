@@ -37,6 +37,9 @@ final class ReaderTask implements Task, BusReader.Handler {
     this.plan = plan;
     deliveries = context.files().openDeliveryLog(stream, plan);
     lastPhase = plan.equals(stream.finalReader()) ? Phase.FINAL_READ : Phase.CATCH_UP;
+    if (context.control().getPhase() == Phase.CONNECT && lastPhase != Phase.FINAL_READ) {
+      deliveries.makeResident(stream.getMaxRecordCount());
+    }
     creditNanos = plan.startNanos();
     String name = plan.name() + " of " + stream.getName();
     openRequest =

@@ -2,10 +2,12 @@ package io.orderbus.rig.report;
 
 import java.math.BigDecimal;
 import java.math.RoundingMode;
+import java.time.Duration;
+import java.util.Map;
 import org.HdrHistogram.Histogram;
 
 /** Latencies at microsecond resolution, some of which may be infinite. Not thread-safe. */
-final class LatencyDistribution {
+public final class LatencyDistribution {
   static final long INFINITE = Long.MAX_VALUE;
 
   private static final BigDecimal HUNDRED = BigDecimal.valueOf(100);
@@ -16,6 +18,16 @@ final class LatencyDistribution {
 
   LatencyDistribution(int significantDigits) {
     finiteMicros = new Histogram(significantDigits);
+  }
+
+  /** Returns a distribution with the given count of samples of each latency. */
+  public static LatencyDistribution of(Map<Duration, Long> countsByLatency) {
+    LatencyDistribution distribution = new LatencyDistribution(3);
+    countsByLatency.forEach(
+        (latency, count) ->
+            distribution.finiteMicros.recordValueWithCount(latency.toNanos() / 1_000, count));
+    distribution.maxFiniteMicros = distribution.finiteMicros.getMaxValue();
+    return distribution;
   }
 
   void recordNanos(long latencyNanos) {

@@ -16,11 +16,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
 
 /** The verdict and figures of a run. The text and the HTML page are both views of the JSON. */
 public final class Report {
+  private static final int STREAMS_PER_COLLECTION = 100;
   private static final String TEMPLATE_PLACEHOLDER = "{/* report */}";
 
   private final JsonNode json;
@@ -58,17 +60,23 @@ public final class Report {
             null));
     TimeSeries timeSeries = new TimeSeries(workload);
     StreamResult[] streamResults = new StreamResult[history.plan().streams().size()];
+    AtomicInteger checkedStreamCount = new AtomicInteger();
     history.plan().streams().parallelStream()
         .forEach(
-            stream ->
-                loader.runWithLogs(
-                    stream,
-                    () ->
-                        streamResults[stream.index()] =
-                            new StreamResult(
-                                HistoryChecker.findViolations(history, stream),
-                                StreamAnalyzer.analyzeStream(
-                                    history, stream, windows, timeSeries))));
+            stream -> {
+              loader.runWithLogs(
+                  stream,
+                  () ->
+                      streamResults[stream.index()] =
+                          new StreamResult(
+                              HistoryChecker.findViolations(history, stream),
+                              StreamAnalyzer.analyzeStream(history, stream, windows, timeSeries)));
+              // Linux allows a process 65,530 mappings. A stream's logs take dozens, until they are
+              // collected.
+              if (checkedStreamCount.incrementAndGet() % STREAMS_PER_COLLECTION == 0) {
+                System.gc();
+              }
+            });
     List<Violation> violations =
         Arrays.stream(streamResults).flatMap(result -> result.violations().stream()).toList();
     List<List<Figures>> figuresByStream =

@@ -6,6 +6,8 @@ import io.orderbus.rig.history.RunHistory;
 import io.orderbus.rig.history.Violation;
 import io.orderbus.rig.report.Figures.Count;
 import io.orderbus.rig.report.Figures.Maximum;
+import io.orderbus.rig.report.ResourceUsage.CpuUsage;
+import io.orderbus.rig.report.ResourceUsage.ProcessUsage;
 import io.orderbus.rig.workload.Window;
 import java.math.BigDecimal;
 import java.util.List;
@@ -66,6 +68,8 @@ final class ReportJson {
     root.put("duration_s", toSeconds(wholeRun.window().toNanos()));
     putFigures(root, wholeRun);
     root.put("server_cpu_cores", observations.serverCpuCores());
+    ResourceUsage usage = observations.resourceUsage();
+    root.set("resources", usage == null ? NODES.nullNode() : toJson(usage));
     List<FloorSample> floorSamples = observations.floorSamples();
     root.set("floor", floorSamples.isEmpty() ? NODES.nullNode() : toJson(Floor.of(floorSamples)));
     root.putArray("windows").addAll(windows.stream().map(this::toJson).toList());
@@ -99,6 +103,39 @@ final class ReportJson {
             .filter(change -> window.contains(change.timeNanos()))
             .count();
     node.put("owner_changes", observations.ownershipSamples().isEmpty() ? null : changeCount);
+  }
+
+  private JsonNode toJson(ResourceUsage usage) {
+    ObjectNode node =
+        createCpuNode(usage.sumThreads(CpuUsage::cpuCores), usage.sumThreads(CpuUsage::waitCores));
+    node.put("steal_cores", roundCores(usage.stealCores()));
+    node.set("delay_line_lateness_us", toJson(usage.delayLineLateness()));
+    node.put("delay_line_overflows", usage.overflowPacketCount());
+    ObjectNode processes = node.putObject("processes");
+    usage.processesByName().forEach((name, process) -> processes.set(name, toJson(process)));
+    return node;
+  }
+
+  private JsonNode toJson(ProcessUsage usage) {
+    ObjectNode node =
+        createCpuNode(usage.sumThreads(CpuUsage::cpuCores), usage.sumThreads(CpuUsage::waitCores));
+    node.put("sent_packets_per_second", Math.round(usage.sentPacketsPerSecond()));
+    ObjectNode threads = node.putObject("threads");
+    usage
+        .threadsByName()
+        .forEach((name, cpu) -> threads.set(name, createCpuNode(cpu.cpuCores(), cpu.waitCores())));
+    return node;
+  }
+
+  private static ObjectNode createCpuNode(double cpuCores, double waitCores) {
+    return NODES
+        .objectNode()
+        .put("cpu_cores", roundCores(cpuCores))
+        .put("run_queue_wait_cores", roundCores(waitCores));
+  }
+
+  private static double roundCores(double cores) {
+    return Math.round(cores * 1e3) / 1e3;
   }
 
   private JsonNode toJson(WindowResult result) {

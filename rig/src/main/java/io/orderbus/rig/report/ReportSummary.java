@@ -67,6 +67,29 @@ final class ReportSummary {
       double cores = report.get("server_cpu_cores").doubleValue();
       addLine("server CPU", String.format(Locale.ROOT, "%.2f cores", cores));
     }
+    if (report.hasNonNull("resources")) {
+      addResources(report.get("resources"));
+    }
+  }
+
+  private void addResources(JsonNode resources) {
+    addLine(
+        "machine",
+        "%s cores used, %s of run-queue wait, %s of steal time"
+            .formatted(
+                resources.get("cpu_cores"),
+                resources.get("run_queue_wait_cores"),
+                resources.get("steal_cores")));
+    JsonNode lateness = resources.get("delay_line_lateness_us");
+    if (!lateness.isNull()) {
+      addLine(
+          "delay line",
+          "late by p50 %s, p99 %s; %s packets overflowed"
+              .formatted(
+                  formatMillis(lateness.get("p50"), 1e-3),
+                  formatMillis(lateness.get("p99"), 1e-3),
+                  resources.get("delay_line_overflows")));
+    }
   }
 
   private void addFloor(JsonNode floor) {

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param floorSamples empty if the floor was not measured
  * @param emulatedSyncMicros null unless the disks were memory with this delay per sync
  * @param clockErrorMicros null on one machine; otherwise a bound on the error of any worker's clock
+ * @param resourceUsage null unless the rig started every process
  * @param errors failures of the run itself, such as a crashed process; any of them fails the run
  */
 public record ServerObservations(
@@ -23,16 +24,17 @@ public record ServerObservations(
     List<FloorSample> floorSamples,
     @Nullable Long emulatedSyncMicros,
     @Nullable Long clockErrorMicros,
+    @Nullable ResourceUsage resourceUsage,
     List<String> errors) {
 
-  /** Creates observations of a run on one machine. */
+  /** Creates observations of a run on one machine, without its resource usage. */
   public ServerObservations(
       List<OwnershipSample> ownershipSamples,
       @Nullable Double serverCpuCores,
       List<FloorSample> floorSamples,
       @Nullable Long emulatedSyncMicros,
       List<String> errors) {
-    this(ownershipSamples, serverCpuCores, floorSamples, emulatedSyncMicros, null, errors);
+    this(ownershipSamples, serverCpuCores, floorSamples, emulatedSyncMicros, null, null, errors);
   }
 
   /** Creates observations of a real disk, without a floor. */

@@ -15,7 +15,6 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 
 /**
  * Samples the cluster's assignments and the servers' CPU time on its own threads, so that a
@@ -64,18 +63,18 @@ public final class ClusterMonitor implements AutoCloseable {
     return List.copyOf(ownershipSamples);
   }
 
-  Duration getServerCpuTime() {
+  private Duration getServerCpuTime() {
     return servers.stream().map(Machine::getCpuTime).reduce(Duration.ZERO, Duration::plus);
   }
 
-  /** Returns the mean cores that {@code cpuTime} accounts for from time 0 to {@code endNanos}. */
-  CompletableFuture<Double> measureCores(Supplier<Duration> cpuTime, long endNanos) {
+  /** Returns the mean cores that the servers use from time 0 to {@code endNanos}. */
+  CompletableFuture<Double> measureServerCores(long endNanos) {
     return CompletableFuture.supplyAsync(
         () -> {
           Polling.sleepUntil(timeZeroNanos);
-          Duration startTime = cpuTime.get();
+          Duration startTime = getServerCpuTime();
           Polling.sleepUntil(timeZeroNanos + endNanos);
-          return (double) cpuTime.get().minus(startTime).toNanos() / endNanos;
+          return (double) getServerCpuTime().minus(startTime).toNanos() / endNanos;
         },
         executor);
   }

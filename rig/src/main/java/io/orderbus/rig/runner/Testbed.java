@@ -1,5 +1,6 @@
 package io.orderbus.rig.runner;
 
+import io.orderbus.rig.environment.CoreSet;
 import io.orderbus.rig.environment.Disk;
 import io.orderbus.rig.environment.Host;
 import io.orderbus.rig.environment.LinkCondition;
@@ -81,6 +82,17 @@ final class Testbed {
     Host host = network.addHost("probe-" + zone);
     probeZones.put(host, zone);
     return host;
+  }
+
+  /** Applies a {@link CoreAssignment}. Call it after adding the last machine, before any starts. */
+  CoreAssignment assignCores() {
+    var assignment =
+        new CoreAssignment(CoreSet.readAllowedCores(), network.getDelayLineThreadCount());
+    assignment.getDelayLineCores().spreadThreads(network.getDelayLineProcessId());
+    for (FaultableProcess process : getProcesses()) {
+      process.getMachine().setCores(assignment.getZoneCores(process.getZone()));
+    }
+    return assignment;
   }
 
   VirtualNetwork getNetwork() {

@@ -6,14 +6,15 @@ import io.orderbus.rig.environment.Disk;
 import io.orderbus.rig.environment.EnvironmentException;
 import io.orderbus.rig.environment.JavaCommand;
 import io.orderbus.rig.environment.Machine;
+import io.orderbus.rig.environment.MemoryBallast;
 import io.orderbus.rig.environment.Polling;
-import io.orderbus.rig.environment.VirtualNetwork;
 import io.orderbus.rig.history.RunHistory;
 import io.orderbus.rig.load.LoadSession;
 import io.orderbus.rig.objectstore.ObjectStoreServer;
 import io.orderbus.rig.plan.WorkerPlan;
 import io.orderbus.rig.report.FloorSample;
 import io.orderbus.rig.report.Report;
+import io.orderbus.rig.report.ResourceUsage;
 import io.orderbus.rig.report.ServerObservations;
 import io.orderbus.rig.system.ClusterState;
 import io.orderbus.rig.system.Deployment;
@@ -28,7 +29,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -99,6 +99,7 @@ final class WorkloadRun {
       FloorSampler floorSampler =
           new FloorSampler(testbed, serverDirectory, options.getEmulatedSyncLatency());
       Deployment deployment = buildTopology(load);
+      CoreAssignment assignment = testbed.assignCores();
       if (options.tls) {
         system.enableTls(deployment);
       }
@@ -106,7 +107,7 @@ final class WorkloadRun {
       try (ClusterAdmin admin = system.connectAdmin(deployment)) {
         ClusterState state = startCluster(deployment, admin, load.getStreamNames());
         startWorkers(load, deployment);
-        report = runTraffic(load, admin, state, floorSampler);
+        report = runTraffic(load, admin, state, floorSampler, assignment);
       }
       report.writeFiles(options.report.file);
       passed = report.hasPassed();
@@ -171,12 +172,16 @@ final class WorkloadRun {
 
   /** A real object store has its own disks, so this one shares the servers' only if it must. */
   private Path chooseObjectStoreDirectory() throws IOException {
-    if (workload.getPayloadBytes(options.workload.rateFactor) * MEMORY_BYTES_PER_PAYLOAD_BYTE
-        < Files.getFileStore(memoryDirectory).getUsableSpace()) {
+    if (estimateMemoryBytes() < Files.getFileStore(memoryDirectory).getUsableSpace()) {
       return memoryDirectory;
     }
     log.printProgress("the objects do not fit in memory, so uploads share the servers' disk");
     return runDirectory;
+  }
+
+  private long estimateMemoryBytes() {
+    return (long)
+        (workload.getPayloadBytes(options.workload.rateFactor) * MEMORY_BYTES_PER_PAYLOAD_BYTE);
   }
 
   private ClusterState startCluster(
@@ -229,21 +234,25 @@ final class WorkloadRun {
   }
 
   private Report runTraffic(
-      LoadSession load, ClusterAdmin admin, ClusterState initialState, FloorSampler floorSampler)
+      LoadSession load,
+      ClusterAdmin admin,
+      ClusterState initialState,
+      FloorSampler floorSampler,
+      CoreAssignment assignment)
       throws InterruptedException {
     SelectorResolver resolver = SelectorResolver.create(servers, load);
     List<Machine> machines = servers.stream().map(s -> testbed.getMachine(s.name())).toList();
-    VirtualNetwork network = testbed.getNetwork();
+    MemoryBallast.start(estimateMemoryBytes());
+    assignment.getZoneCores(null).confineProcess(ProcessHandle.current().pid());
     long timeZeroNanos =
         load.startTraffic(servers.stream().collect(toMap(ServerPlan::name, ServerPlan::zone)));
     log.setTimeZero(timeZeroNanos);
     log.printProgress("traffic started");
     ClusterMonitor monitor =
         new ClusterMonitor(admin, initialState, resolver, machines, timeZeroNanos, log);
-    CompletableFuture<Double> serverCores =
-        monitor.measureCores(monitor::getServerCpuTime, workload.durationNanos());
-    CompletableFuture<Double> delayLineCores =
-        monitor.measureCores(network::getDelayLineCpuTime, workload.durationNanos());
+    CompletableFuture<Double> serverCores = monitor.measureServerCores(workload.durationNanos());
+    CompletableFuture<ResourceUsage> resourceUsage =
+        new ResourceSampler(testbed).startSampling(timeZeroNanos, workload.durationNanos());
     CompletableFuture<List<FloorSample>> floorSamples =
         floorSampler.startSampling(timeZeroNanos, workload.durationNanos());
     new FaultScheduler(
@@ -255,12 +264,9 @@ final class WorkloadRun {
         .runSchedule(timeZeroNanos);
     load.waitUntilTrafficEnds();
     monitor.close();
-    log.printProgress(
-        String.format(
-            Locale.ROOT,
-            "traffic ended; the delay line used %.2f cores, and %d packets overflowed its queues",
-            delayLineCores.join(),
-            network.getOverflowPacketCount()));
+    ResourceUsage usage = resourceUsage.join();
+    log.printProgress("traffic ended");
+    assignment.cores().confineProcess(ProcessHandle.current().pid());
     isFinishing = true;
     RunHistory history = load.finishRun();
     log.printProgress("checking the history");
@@ -271,6 +277,8 @@ final class WorkloadRun {
             serverCores.join(),
             floorSamples.join(),
             options.emulatedSyncMicros,
+            null,
+            usage,
             log.getErrors()));
   }
 

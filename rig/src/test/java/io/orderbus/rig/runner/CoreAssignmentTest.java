@@ -1,0 +1,44 @@
+package io.orderbus.rig.runner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.rig.environment.CoreSet;
+import io.orderbus.rig.workload.Zone;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class CoreAssignmentTest {
+  @ParameterizedTest
+  @ValueSource(ints = {24, 31, 32, 96})
+  void assignsEachCoreOfALargeMachineOnceAndEquallyToZones(int coreCount) {
+    CoreSet cores = createCores(coreCount);
+    CoreAssignment assignment = new CoreAssignment(cores, 2);
+
+    List<Integer> assigned = new ArrayList<>(assignment.getZoneCores(null).numbers());
+    for (Zone zone : Zone.values()) {
+      List<Integer> numbers = assignment.getZoneCores(zone).numbers();
+      assertThat(numbers).hasSize((coreCount - 4) / 3);
+      assigned.addAll(numbers);
+    }
+    assigned.addAll(assignment.getDelayLineCores().numbers());
+
+    assertThat(assigned).isEqualTo(cores.numbers());
+  }
+
+  @Test
+  void sharesAllCoresOfASmallMachine() {
+    CoreSet cores = createCores(2);
+    CoreAssignment assignment = new CoreAssignment(cores, 1);
+
+    assertThat(assignment.getZoneCores(Zone.C)).isEqualTo(cores);
+    assertThat(assignment.getDelayLineCores()).isEqualTo(cores);
+  }
+
+  private static CoreSet createCores(int count) {
+    return new CoreSet(IntStream.range(0, count).map(index -> 2 * index).boxed().toList());
+  }
+}
