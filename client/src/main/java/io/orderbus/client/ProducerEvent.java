@@ -42,7 +42,13 @@ public record ProducerEvent(
     /** {@link OrderbusClient#getAppendOutcome} named an uncommitted write of the epoch. */
     OUTCOME_QUERY,
     /** The cluster was restored from its bucket while the epoch was open. */
-    RESTORE
+    RESTORE,
+
+    /**
+     * The stream had over 8,000 open epochs, and this one was among those idle for longest. An
+     * instance that is alive opens a new epoch at its next write.
+     */
+    EVICTED
   }
 
   /** Returns whether the epoch has ended, for any reason. */

@@ -18,7 +18,7 @@ public final class Limits {
   /** Largest wire frame. */
   public static final int MAX_FRAME_BYTES = 16 << 20;
 
-  /** Most distinct producer names in one stream. Their checkpoint fits in one entry. */
+  /** Most rows of a stream's producer table. Their checkpoint fits in one entry. */
   public static final int MAX_PRODUCERS_PER_STREAM = 10_000;
 
   /** Most tags in one reader's filter. */

@@ -22,7 +22,7 @@ public final class Producer {
   private boolean hasCursor;
   private long cursor;
 
-  Producer(ProducerState state) {
+  public Producer(ProducerState state) {
     EpochSummary epoch = state.getNewestEpoch();
     initialState = state;
     producerEpoch = epoch.producerEpoch();

@@ -3,20 +3,26 @@ package io.orderbus.broker.log;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.orderbus.protocol.log.Checkpoint;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** Every producer of a stream, as of one entry. */
+/** A stream's producers as of one entry: the resident rows, and the pages of the evicted ones. */
 public final class ProducerTable {
   private final Map<String, Producer> producersByName = new TreeMap<>();
   private final LongObjectMap<Producer> openProducersByEpoch = new LongObjectHashMap<>();
+  private final PageDirectory pages;
 
   public ProducerTable(Checkpoint checkpoint) {
+    pages = new PageDirectory(checkpoint.pages());
     checkpoint.producers().forEach(this::put);
   }
 
+  /** Returns the row of {@code name}, unless it is evicted. */
   public @Nullable Producer findByName(String name) {
     return producersByName.get(name);
   }
@@ -42,7 +48,28 @@ public final class ProducerTable {
     }
   }
 
+  public PageDirectory getPages() {
+    return pages;
+  }
+
+  /** Applies {@code change}, which is the entry at {@code position}. */
+  public void applyChange(PagingChange change, LogPosition position) {
+    switch (change) {
+      case PagingChange.EvictRows(List<ProducerState> rows) -> {
+        List<String> names = rows.stream().map(ProducerState::name).toList();
+        names.forEach(producersByName::remove);
+        pages.addPage(position, names);
+      }
+      case PagingChange.LoadRow(long pageId, ProducerState row) -> {
+        put(row);
+        pages.releaseRow(pageId);
+      }
+      case PagingChange.CopyPage copy -> pages.movePage(copy.pageId(), position);
+    }
+  }
+
   public Checkpoint toCheckpoint() {
-    return new Checkpoint(producersByName.values().stream().map(Producer::toState).toList());
+    return new Checkpoint(
+        producersByName.values().stream().map(Producer::toState).toList(), pages.getPages());
   }
 }

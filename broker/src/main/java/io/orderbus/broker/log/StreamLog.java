@@ -8,6 +8,7 @@ import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -263,6 +264,10 @@ public final class StreamLog {
         checkpointIndex = entry.getIndex();
         checkpointOffset = entry.getBaseOffset();
       }
+      case PRODUCER_PAGING ->
+          producers.applyChange(
+              PagingChange.CODEC.decode(entry.getBody()),
+              new LogPosition(entry.getIndex(), entry.getBaseOffset()));
       case BARRIER -> {}
       case SELECTION ->
           throw new InvariantViolationError(

@@ -1,11 +1,11 @@
 package io.orderbus.broker.owner;
 
 import io.orderbus.broker.log.Producer;
-import io.orderbus.broker.log.ProducerTable;
 import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.read.ProducerSearch.Row;
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.log.CloseReason;
+import io.orderbus.protocol.log.PagingChange.LoadRow;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.message.Command.CheckEpoch;
 import io.orderbus.protocol.message.Command.CloseProducer;
@@ -21,6 +21,8 @@ import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.ProducerInfo;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Executes stream commands on the owner. Each one first orders its effect, if it has one, and then
@@ -32,6 +34,8 @@ final class CommandExecutor {
   private final StreamLog log;
   private final int generation;
   private final Sequencer sequencer;
+  private final ProducerResolver producers;
+  private final ProducerEvictor evictor;
   private final OutcomeResolver outcomes;
   private final TimeResolver times;
   private final EpochResolver epochs;
@@ -42,9 +46,11 @@ final class CommandExecutor {
     this.log = stream.log();
     this.generation = stream.getMetadata().getGeneration();
     this.sequencer = sequencer;
-    this.outcomes = new OutcomeResolver(stream);
+    this.producers = new ProducerResolver(stream);
+    this.evictor = new ProducerEvictor(sequencer, stream.broker().tuning().maxProducerCount());
+    this.outcomes = new OutcomeResolver(stream, producers);
     this.times = new TimeResolver(stream);
-    this.epochs = new EpochResolver(stream);
+    this.epochs = new EpochResolver(stream, producers);
   }
 
   void execute(StreamCommand command, Consumer<Result> callback) {
@@ -53,7 +59,17 @@ final class CommandExecutor {
       return;
     }
     switch (command) {
-      case OpenProducer open -> orderOpen(open);
+      case OpenProducer open -> {
+        producers.findRow(
+            open.producerName(),
+            sequencer::getProducers,
+            row -> {
+              orderOpen(open, row);
+              sequencer.awaitBarrier(() -> answer(open, callback));
+            },
+            callback::accept);
+        return;
+      }
       case CloseProducer close ->
           orderClose(
               close.producerName(),
@@ -72,6 +88,7 @@ final class CommandExecutor {
   }
 
   void close() {
+    producers.close();
     outcomes.close();
     times.close();
     epochs.close();
@@ -79,10 +96,13 @@ final class CommandExecutor {
 
   private void answer(StreamCommand command, Consumer<Result> callback) {
     switch (command) {
-      case OpenProducer open -> callback.accept(getOpenResult(open));
-      case CloseProducer close -> callback.accept(describeProducer(close.producerName()));
+      case OpenProducer open ->
+          answerFromRow(open.producerName(), producer -> getOpenResult(open, producer), callback);
+      case CloseProducer close ->
+          answerFromRow(close.producerName(), CommandExecutor::describeProducer, callback);
       case QueryOutcome query -> outcomes.resolve(query, callback);
-      case DescribeProducer describe -> callback.accept(describeProducer(describe.producerName()));
+      case DescribeProducer describe ->
+          answerFromRow(describe.producerName(), CommandExecutor::describeProducer, callback);
       case GetEndOffset _ ->
           callback.accept(
               new EndOffset(log.getCommitOffset(), log.getCommitIndex() + 1, generation));
@@ -91,15 +111,23 @@ final class CommandExecutor {
     }
   }
 
-  private void orderOpen(OpenProducer open) {
-    ProducerTable producers = sequencer.getProducers();
-    Producer previous = producers.findByName(open.producerName());
-    boolean isAllowed =
-        previous == null
-            ? open.expectedEpoch() == 0
-                && producers.getProducerCount() < Limits.MAX_PRODUCERS_PER_STREAM
-            : open.expectedEpoch() == previous.getProducerEpoch();
-    if (isAllowed) {
+  private void answerFromRow(
+      String producerName,
+      Function<@Nullable Producer, Result> toResult,
+      Consumer<Result> callback) {
+    producers.findRow(
+        producerName, row -> callback.accept(toResult.apply(row.producer())), callback::accept);
+  }
+
+  private void orderOpen(OpenProducer open, Row row) {
+    Producer previous = row.producer();
+    if (open.expectedEpoch() == describeProducer(previous).producerEpoch()) {
+      if (previous == null) {
+        evictor.ensureCapacity();
+      } else if (row.page() != null) {
+        evictor.ensureCapacity();
+        sequencer.appendPagingChange(new LoadRow(row.page().pageId(), previous.toState()));
+      }
       ProducerState state =
           Producer.createOpenedState(
               open.producerName(),
@@ -123,13 +151,7 @@ final class CommandExecutor {
     }
   }
 
-  private Result getOpenResult(OpenProducer open) {
-    Producer producer = log.getProducers().findByName(open.producerName());
-    if (producer == null && open.expectedEpoch() == 0) {
-      return new Failure(
-          ErrorCode.LIMIT_EXCEEDED,
-          "the stream already has %d producer names".formatted(Limits.MAX_PRODUCERS_PER_STREAM));
-    }
+  private static Result getOpenResult(OpenProducer open, @Nullable Producer producer) {
     if (producer != null && producer.getNonce() == open.nonce()) {
       return producer.toInfo();
     }
@@ -138,12 +160,11 @@ final class CommandExecutor {
         "producer %s is at producerEpoch=%d, not %d"
             .formatted(
                 open.producerName(),
-                describeProducer(open.producerName()).producerEpoch(),
+                describeProducer(producer).producerEpoch(),
                 open.expectedEpoch()));
   }
 
-  private ProducerInfo describeProducer(String producerName) {
-    Producer producer = log.getProducers().findByName(producerName);
+  private static ProducerInfo describeProducer(@Nullable Producer producer) {
     return producer == null ? UNKNOWN_PRODUCER : producer.toInfo();
   }
 }

@@ -1,5 +1,6 @@
 package io.orderbus.broker.owner;
 
+import io.orderbus.broker.log.Producer;
 import io.orderbus.broker.owner.SharedSearches.Search;
 import io.orderbus.broker.read.EpochSearch;
 import io.orderbus.broker.role.StreamContext;
@@ -9,14 +10,17 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EpochChecked;
 import io.orderbus.protocol.message.Result.Failure;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up in the committed log whether an epoch belongs to a producer. */
 final class EpochResolver {
   private final StreamContext stream;
+  private final ProducerResolver producers;
   private final SharedSearches searches = new SharedSearches();
 
-  EpochResolver(StreamContext stream) {
+  EpochResolver(StreamContext stream, ProducerResolver producers) {
     this.stream = stream;
+    this.producers = producers;
   }
 
   void checkEpoch(CheckEpoch query, Consumer<Result> callback) {
@@ -26,7 +30,14 @@ final class EpochResolver {
               ErrorCode.INVALID_ARGUMENT,
               "producerEpoch=%d does not exist yet".formatted(query.producerEpoch())));
     } else {
-      searches.resolveQuery(query, search -> startSearch(query, search), callback);
+      searches.resolveQuery(
+          query,
+          search ->
+              producers.findRow(
+                  query.producerName(),
+                  row -> startSearch(query, row.producer(), search),
+                  search::complete),
+          callback);
     }
   }
 
@@ -34,7 +45,7 @@ final class EpochResolver {
     searches.close();
   }
 
-  private void startSearch(CheckEpoch query, Search search) {
+  private void startSearch(CheckEpoch query, @Nullable Producer producer, Search search) {
     EpochSearch step =
         new EpochSearch(
             stream.reader(),
@@ -42,6 +53,6 @@ final class EpochResolver {
             found -> search.complete(new EpochChecked(found.isPresent())),
             () -> search.complete(stream.createExpiryFailure("the producer epoch has expired")));
     search.setStep(step);
-    step.start(stream.log().getProducers().findByName(query.producerName()));
+    step.start(producer);
   }
 }

@@ -14,26 +14,35 @@ import io.orderbus.protocol.message.Result.WriteCommitted;
 import io.orderbus.protocol.message.Result.WriteNotCommitted;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Looks up the outcome of writes in the committed log. */
 final class OutcomeResolver {
   private final StreamContext stream;
+  private final ProducerResolver producers;
   private final SharedSearches searches = new SharedSearches();
 
-  OutcomeResolver(StreamContext stream) {
+  OutcomeResolver(StreamContext stream, ProducerResolver producers) {
     this.stream = stream;
+    this.producers = producers;
   }
 
   void resolve(QueryOutcome query, Consumer<Result> callback) {
-    searches.resolveQuery(query, search -> startSearch(query, search), callback);
+    searches.resolveQuery(
+        query,
+        search ->
+            producers.findRow(
+                query.producerName(),
+                row -> startSearch(query, row.producer(), search),
+                search::complete),
+        callback);
   }
 
   void close() {
     searches.close();
   }
 
-  private void startSearch(QueryOutcome query, Search search) {
-    Producer producer = stream.log().getProducers().findByName(query.producerName());
+  private void startSearch(QueryOutcome query, @Nullable Producer producer, Search search) {
     if (producer != null
         && producer.isOpen(query.producerEpoch())
         && producer.getLastSequence() < query.sequence()) {

@@ -211,6 +211,7 @@ public final class Owner implements StreamRole {
     if (serving != null) {
       serving.sequencer.close();
       serving.commands.close();
+      serving.retentionClock.close();
       serving.repair.cancel();
     }
     if (offloader != null) {

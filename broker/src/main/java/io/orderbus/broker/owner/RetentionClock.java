@@ -24,6 +24,7 @@ final class RetentionClock {
   private final EventLoop eventLoop;
   private final ChangeProposer proposer;
   private final Sequencer sequencer;
+  private final PageCopier pageCopier;
   private Retention retention;
   private long intervalStartNanos;
   private long nextProposalNanos;
@@ -33,6 +34,7 @@ final class RetentionClock {
     this.eventLoop = stream.broker().eventLoop();
     this.proposer = proposer;
     this.sequencer = sequencer;
+    this.pageCopier = new PageCopier(stream, sequencer);
     this.retention = stream.getMetadata().getRetention();
     startInterval();
   }
@@ -47,19 +49,28 @@ final class RetentionClock {
     }
     StreamLog log = stream.log();
     if (retention.maxAgeMillis() == Retention.FOREVER
-        || isFullyExpired(log, metadata.getRetainedStart())
-        || eventLoop.getTimeNanos() - nextProposalNanos < 0) {
+        || isFullyExpired(log, metadata.getRetainedStart())) {
       return;
     }
-    LogPosition checkpoint = log.getCheckpointPosition();
-    if (checkpoint.offset() < log.getCommitOffset() && sequencer.hasBarrierCapacity()) {
+    pageCopier.update();
+    if (eventLoop.getTimeNanos() - nextProposalNanos < 0) {
+      return;
+    }
+    if (log.getCheckpointPosition().offset() < log.getCommitOffset()
+        && sequencer.hasBarrierCapacity()) {
       // The log of an idle stream may name no checkpoint. One follows any new entry.
       sequencer.awaitBarrier(() -> {});
     }
     long nowNanos = eventLoop.getTimeNanos();
     nextProposalNanos = nowNanos + RETRY_INTERVAL_NANOS;
     long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - intervalStartNanos);
-    proposer.propose(new AdvanceRetentionClock(retention.clockMillis(), elapsedMillis, checkpoint));
+    proposer.propose(
+        new AdvanceRetentionClock(
+            retention.clockMillis(), elapsedMillis, pageCopier.getExpirableCheckpoint()));
+  }
+
+  void close() {
+    pageCopier.close();
   }
 
   /**

@@ -14,6 +14,7 @@ import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
@@ -154,6 +155,12 @@ final class Sequencer {
     producers.put(state);
     ProducerState.CODEC.encode(state, nextEntry);
     appendEntry(state.open() ? EntryType.PRODUCER_OPENED : EntryType.PRODUCER_CLOSED);
+  }
+
+  void appendPagingChange(PagingChange change) {
+    producers.applyChange(change, getNextPosition());
+    PagingChange.CODEC.encode(change, nextEntry);
+    appendEntry(EntryType.PRODUCER_PAGING);
   }
 
   boolean hasBarrierCapacity() {

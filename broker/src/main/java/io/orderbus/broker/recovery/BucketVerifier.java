@@ -10,6 +10,7 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.RecordReader;
 import java.time.Duration;
@@ -122,6 +123,7 @@ public final class BucketVerifier {
         case DATA -> records.verifyEntry(entry, key.streamId());
         case PRODUCER_OPENED, PRODUCER_CLOSED -> ProducerState.CODEC.decode(entry.getBody());
         case CHECKPOINT -> Checkpoint.CODEC.decode(entry.getBody());
+        case PRODUCER_PAGING -> PagingChange.CODEC.decode(entry.getBody());
         case BARRIER -> {}
         case SELECTION ->
             throw new MalformedDataException(

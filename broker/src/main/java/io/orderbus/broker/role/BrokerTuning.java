@@ -1,5 +1,6 @@
 package io.orderbus.broker.role;
 
+import io.orderbus.protocol.Limits;
 import java.time.Duration;
 
 /**
@@ -14,6 +15,7 @@ import java.time.Duration;
  * @param maxLagEntries a follower that lacks more committed entries skips them
  * @param fetchBytes the size of a read from a target or an object
  * @param auditInterval how long the watermark may be stuck before closed segments are audited
+ * @param maxProducerCount the rows of a producer table, above which some are evicted to the log
  */
 public record BrokerTuning(
     int entryBytes,
@@ -22,7 +24,8 @@ public record BrokerTuning(
     long uncommittedBytes,
     int maxLagEntries,
     int fetchBytes,
-    Duration auditInterval) {
+    Duration auditInterval,
+    int maxProducerCount) {
   public static final BrokerTuning DEFAULT =
       new BrokerTuning(
           256 << 10,
@@ -32,4 +35,36 @@ public record BrokerTuning(
           4096,
           256 << 10,
           Duration.ofSeconds(10));
+
+  /** Uses the default {@code maxProducerCount}. */
+  public BrokerTuning(
+      int entryBytes,
+      int checkpointBytes,
+      Duration checkpointInterval,
+      long uncommittedBytes,
+      int maxLagEntries,
+      int fetchBytes,
+      Duration auditInterval) {
+    this(
+        entryBytes,
+        checkpointBytes,
+        checkpointInterval,
+        uncommittedBytes,
+        maxLagEntries,
+        fetchBytes,
+        auditInterval,
+        Limits.MAX_PRODUCERS_PER_STREAM);
+  }
+
+  public BrokerTuning withMaxProducerCount(int rowCount) {
+    return new BrokerTuning(
+        entryBytes,
+        checkpointBytes,
+        checkpointInterval,
+        uncommittedBytes,
+        maxLagEntries,
+        fetchBytes,
+        auditInterval,
+        rowCount);
+  }
 }

@@ -6,6 +6,7 @@ import io.orderbus.broker.read.EpochSearch;
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.read.LogReader;
 import io.orderbus.broker.read.OffsetSearch;
+import io.orderbus.broker.read.ProducerSearch;
 import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.EntryType;
@@ -129,14 +130,19 @@ final class ProducerSession {
     updateReadiness();
     // A follower can be behind the entry that opened the epoch.
     if (search == null && log.getCommitIndex() >= producerEpoch) {
-      Producer producer = log.getProducers().findByName(producerName);
-      boolean isOpen = producer != null && producer.isOpen(producerEpoch);
-      EpochSearch epochSearch =
-          new EpochSearch(
-              getReader(), producerEpoch, epoch -> handleEpoch(epoch, isOpen), this::handleExpiry);
-      search = epochSearch;
-      epochSearch.start(producer);
+      var producerSearch = new ProducerSearch(log, getReader(), producerName);
+      search = producerSearch;
+      producerSearch.findRow(
+          log::getProducers, row -> searchEpoch(row.producer()), _ -> handleExpiry());
     }
+  }
+
+  private void searchEpoch(@Nullable Producer producer) {
+    EpochSearch epochSearch =
+        new EpochSearch(
+            getReader(), producerEpoch, epoch -> handleEpoch(epoch, producer), this::handleExpiry);
+    search = epochSearch;
+    epochSearch.start(producer);
   }
 
   void close() {
@@ -176,9 +182,9 @@ final class ProducerSession {
     }
   }
 
-  private void handleEpoch(Optional<EpochSummary> found, boolean isOpen) {
+  private void handleEpoch(Optional<EpochSummary> found, @Nullable Producer producer) {
     search = null;
-    if (found.isEmpty() || ackedSequence < found.get().firstSequence() - 1) {
+    if (producer == null || found.isEmpty() || ackedSequence < found.get().firstSequence() - 1) {
       reject("the producer has no such epoch, or the sequence precedes it");
       return;
     }
@@ -196,8 +202,7 @@ final class ProducerSession {
       searchingObjects = getReader().isCold(epoch.endOffset() - 1);
       updateReadiness();
       offsetSearch.start();
-    } else if (!isOpen) {
-      Producer producer = Objects.requireNonNull(log.getProducers().findByName(producerName));
+    } else if (!producer.isOpen(producerEpoch)) {
       boolean isSuperseded = producer.getProducerEpoch() != producerEpoch;
       client.send(
           new ProducerEnded(getStreamId(), producerEpoch, epoch.lastSequence(), isSuperseded));

@@ -14,7 +14,6 @@ import io.orderbus.protocol.log.BatchWriter;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
-import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
@@ -155,7 +154,7 @@ class InputLimitsTest {
   }
 
   @Test
-  void refusesTooManyProducerNames() throws IOException {
+  void opensMoreProducerNamesThanTheTableHolds() throws IOException {
     int streamIdAtLimit = cluster.createStream("at-limit");
     int windowSize = 250;
     try (TestPeer peer = cluster.connectPeer("load", "broker-a")) {
@@ -177,9 +176,7 @@ class InputLimitsTest {
 
       assertThat(
               peer.callUntilAvailable(createOpen(streamIdAtLimit, Limits.MAX_PRODUCERS_PER_STREAM)))
-          .isEqualTo(
-              new Result.Failure(
-                  ErrorCode.LIMIT_EXCEEDED, "the stream already has 10000 producer names"));
+          .isInstanceOf(Result.ProducerInfo.class);
     }
   }
 

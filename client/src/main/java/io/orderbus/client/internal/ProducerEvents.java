@@ -58,6 +58,7 @@ public final class ProducerEvents {
       case WRITE_TIMEOUT -> ProducerEvent.Type.WRITE_TIMEOUT;
       case OUTCOME_QUERY -> ProducerEvent.Type.OUTCOME_QUERY;
       case RESTORE -> ProducerEvent.Type.RESTORE;
+      case EVICTED -> ProducerEvent.Type.EVICTED;
     };
   }
 }

@@ -227,7 +227,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
           case DATA -> true;
           case SELECTION -> options.hasProducerEvents() || !options.getTags().isEmpty();
           case PRODUCER_OPENED, PRODUCER_CLOSED -> options.hasProducerEvents();
-          case CHECKPOINT, BARRIER -> false;
+          case CHECKPOINT, BARRIER, PRODUCER_PAGING -> false;
         };
     if (!isExpectedType || entry.getBaseOffset() > nextOffset) {
       throw new MalformedDataException(

@@ -4,22 +4,31 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.codec.Codec;
+import java.util.Map;
+import java.util.function.Function;
 
 /**
  * The encoding of a control entry's body: the negated format version as an int32, then the value.
  */
 public final class BodyCodec<T> {
-  private static final int FORMAT_VERSION = 2;
-
+  private final int formatVersion;
   private final Codec<T> codec;
+  private final Map<Integer, Function<ByteBuf, T>> olderDecoders;
 
-  BodyCodec(Class<T> type) {
+  BodyCodec(Class<T> type, int formatVersion) {
+    this(type, formatVersion, Map.of());
+  }
+
+  /** Also reads the versions that are keys of {@code olderDecoders}. */
+  BodyCodec(Class<T> type, int formatVersion, Map<Integer, Function<ByteBuf, T>> olderDecoders) {
+    this.formatVersion = formatVersion;
     this.codec = Codec.of(type);
+    this.olderDecoders = olderDecoders;
   }
 
   /** Appends {@code value} to {@code output}. */
   public void encode(T value, ByteBuf output) {
-    codec.encode(value, output.writeInt(-FORMAT_VERSION));
+    codec.encode(value, output.writeInt(-formatVersion));
   }
 
   /** Returns {@code value} in a new heap buffer, which needs no release. */
@@ -40,11 +49,13 @@ public final class BodyCodec<T> {
     }
     // Version 1 started with a length or a count, which is never negative.
     int version = Math.max(1, -input.readInt());
-    if (version != FORMAT_VERSION) {
+    Function<ByteBuf, T> decoder =
+        version == formatVersion ? codec::decode : olderDecoders.get(version);
+    if (decoder == null) {
       throw new MalformedDataException(
           "control entry has format version=%d; this release reads version=%d"
-              .formatted(version, FORMAT_VERSION));
+              .formatted(version, formatVersion));
     }
-    return codec.decode(input);
+    return decoder.apply(input);
   }
 }

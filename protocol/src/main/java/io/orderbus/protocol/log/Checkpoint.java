@@ -1,8 +1,30 @@
 package io.orderbus.protocol.log;
 
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.codec.Codec;
 import java.util.List;
+import java.util.Map;
 
-/** The body of a checkpoint entry: the producer table after all earlier entries. */
-public record Checkpoint(List<ProducerState> producers) {
-  public static final BodyCodec<Checkpoint> CODEC = new BodyCodec<>(Checkpoint.class);
+/**
+ * The body of a checkpoint entry: the producer table after all earlier entries.
+ *
+ * @param pages the locations of the evicted rows, oldest first
+ */
+public record Checkpoint(List<ProducerState> producers, List<ProducerPage> pages) {
+  public static final BodyCodec<Checkpoint> CODEC =
+      new BodyCodec<>(Checkpoint.class, 3, Map.of(2, Version2::decodeCheckpoint));
+
+  /** A checkpoint in format version 2. */
+  public record Version2(List<ProducerState> producers) {
+    private static final Codec<Version2> CODEC = Codec.of(Version2.class);
+
+    private static Checkpoint decodeCheckpoint(ByteBuf input) {
+      return new Checkpoint(CODEC.decode(input).producers());
+    }
+  }
+
+  /** Creates the checkpoint of a table that has evicted no row. */
+  public Checkpoint(List<ProducerState> producers) {
+    this(producers, List.of());
+  }
 }

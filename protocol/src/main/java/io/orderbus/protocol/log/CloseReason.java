@@ -20,5 +20,8 @@ public enum CloseReason {
   /** An outcome query named a write of the epoch that was not committed. */
   OUTCOME_QUERY,
   /** The stream continued after a restore or an accepted loss. */
-  RESTORE
+  RESTORE,
+
+  /** The producer table was full, and the epoch was among those idle for longest. */
+  EVICTED
 }

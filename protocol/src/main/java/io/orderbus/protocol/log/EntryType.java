@@ -17,5 +17,8 @@ public enum EntryType {
    * What a reader's filter selects from a range of offsets; see {@link SelectionFormat}. Sent only
    * to readers, and never part of a log.
    */
-  SELECTION
+  SELECTION,
+
+  /** A {@link PagingChange}. */
+  PRODUCER_PAGING
 }

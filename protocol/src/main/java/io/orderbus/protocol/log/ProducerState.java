@@ -23,7 +23,7 @@ public record ProducerState(
     List<EpochSummary> epochs,
     int sessionTimeoutMillis,
     CloseReason closeReason) {
-  public static final BodyCodec<ProducerState> CODEC = new BodyCodec<>(ProducerState.class);
+  public static final BodyCodec<ProducerState> CODEC = new BodyCodec<>(ProducerState.class, 2);
 
   public ProducerState {
     if (epochs.isEmpty()) {

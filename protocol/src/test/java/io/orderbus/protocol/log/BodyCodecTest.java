@@ -29,6 +29,20 @@ class BodyCodecTest {
   }
 
   @Test
+  void readsCheckpointVersion2() {
+    assertThat(
+            Checkpoint.CODEC.decode(
+                Bytes.parseHex("fffffffe 00000001 " + ROW_HEX.formatted("01") + " 00000000 00")))
+        .isEqualTo(new Checkpoint(List.of(createRow(true, 0, CloseReason.NONE))));
+  }
+
+  @Test
+  void writesPinnedNameFilter() {
+    assertThat(NameFilter.of(List.of("gateway")).bits())
+        .isEqualTo(Bytes.parseHex("2294981000000000"));
+  }
+
+  @Test
   void rejectsVersion1() {
     assertThatThrownBy(() -> ProducerState.CODEC.decode(Bytes.parseHex(ROW_HEX.formatted("00"))))
         .isInstanceOf(MalformedDataException.class)
@@ -37,9 +51,9 @@ class BodyCodecTest {
 
   @Test
   void rejectsUnknownVersionAndTruncation() {
-    assertThatThrownBy(() -> Checkpoint.CODEC.decode(Bytes.parseHex("fffffffd 00000000")))
+    assertThatThrownBy(() -> Checkpoint.CODEC.decode(Bytes.parseHex("fffffffc 00000000")))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("version=3");
+        .hasMessageContaining("version=4");
     assertThatThrownBy(() -> Checkpoint.CODEC.decode(Bytes.parseHex("ffff")))
         .isInstanceOf(MalformedDataException.class);
   }

@@ -5,6 +5,7 @@ import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.log.PagingChange;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -54,7 +55,8 @@ final class MessageReference {
 
   static String createMarkdown(DocComments comments) {
     MessageReference reference = new MessageReference(comments);
-    List.of(Message.class, Checkpoint.class, EntryType.class).forEach(reference::collectTypes);
+    List.of(Message.class, PagingChange.class, Checkpoint.class, EntryType.class)
+        .forEach(reference::collectTypes);
     reference.unions.forEach(reference::addUnion);
     reference.blocks.add("## Records");
     reference.otherTypes.stream()

@@ -7,6 +7,7 @@ import io.orderbus.protocol.Bytes;
 import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Checkpoint;
+import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.metadata.StreamAttribute;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
@@ -39,6 +40,7 @@ public final class Samples {
               Result.class,
               StreamChange.class,
               StreamAttribute.class,
+              PagingChange.class,
               Checkpoint.class)
           .flatMap(Samples::getSchemaTypes)
           .toList();

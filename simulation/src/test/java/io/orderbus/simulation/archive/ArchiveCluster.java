@@ -48,7 +48,14 @@ final class ArchiveCluster {
 
   /** Starts the cluster {@code old} with the empty stream {@link #STREAM}. */
   ArchiveCluster() {
-    this(new SimulatedCluster(1, CONFIG, created -> created.setClusterId("old")));
+    this(CONFIG);
+  }
+
+  /** The same, with {@code config} except for its cache size. */
+  ArchiveCluster(ClusterConfig config) {
+    this(
+        new SimulatedCluster(
+            1, config.withCacheBytes(CONFIG.cacheBytes()), created -> created.setClusterId("old")));
     createStream(STREAM);
   }
 

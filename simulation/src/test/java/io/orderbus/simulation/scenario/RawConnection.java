@@ -12,12 +12,13 @@ import io.orderbus.transport.Network;
 import io.orderbus.transport.simulated.SimulatedEventLoop;
 
 /** A connection on which a test sends messages of its own, and ignores all that arrive. */
-final class RawConnection implements Link.Listener {
+public final class RawConnection implements Link.Listener {
   private final Link link;
   private int disconnectCount;
 
   /** Connects from the address of {@code source}, in a process of its own, and waits. */
-  RawConnection(SimulatedCluster cluster, Host source, Identity identity, ServerHost server) {
+  public RawConnection(
+      SimulatedCluster cluster, Host source, Identity identity, ServerHost server) {
     var eventLoop =
         new SimulatedEventLoop(
             cluster.getSimulator(),
@@ -28,7 +29,7 @@ final class RawConnection implements Link.Listener {
     cluster.waitUntil("a connection to " + server, ofSeconds(1), link::isConnected);
   }
 
-  void send(Message message) {
+  public void send(Message message) {
     link.send(message);
   }
 
