@@ -31,7 +31,8 @@ public final class PageRead implements Cancellable {
         reader.openCursor(
             page.position(),
             this::visitEntry,
-            () -> reportFailure(ErrorCode.EXPIRED, "it has expired"));
+            () -> reportFailure(ErrorCode.EXPIRED, "it has expired"),
+            range -> reportFailure(ErrorCode.UNREADABLE, range.cause()));
     cursor.resumeLater();
   }
 

@@ -9,6 +9,7 @@ import io.orderbus.broker.read.OffsetSearch;
 import io.orderbus.broker.read.ProducerSearch;
 import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.CloseReason;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.LogPosition;
@@ -17,6 +18,8 @@ import io.orderbus.protocol.message.ClientMessage.ProducerEnded;
 import io.orderbus.protocol.message.ClientMessage.ProducerExpired;
 import io.orderbus.protocol.message.ClientMessage.ProducerReady;
 import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
@@ -133,7 +136,7 @@ final class ProducerSession {
       var producerSearch = new ProducerSearch(log, getReader(), producerName);
       search = producerSearch;
       producerSearch.findRow(
-          log::getProducers, row -> searchEpoch(row.producer()), _ -> handleExpiry());
+          log::getProducers, row -> searchEpoch(row.producer()), this::handlePageFailure);
     }
   }
 
@@ -205,7 +208,12 @@ final class ProducerSession {
     } else if (!producer.isOpen(producerEpoch)) {
       boolean isSuperseded = producer.getProducerEpoch() != producerEpoch;
       client.send(
-          new ProducerEnded(getStreamId(), producerEpoch, epoch.lastSequence(), isSuperseded));
+          new ProducerEnded(
+              getStreamId(),
+              producerEpoch,
+              epoch.lastSequence(),
+              isSuperseded,
+              producer.toState().closeReason() == CloseReason.EVICTED));
       client.removeSession(this);
     } else {
       caughtUp = true;
@@ -263,6 +271,14 @@ final class ProducerSession {
     Objects.requireNonNull(search).cancel();
     search = null;
     update();
+  }
+
+  private void handlePageFailure(Failure failure) {
+    // The next update searches again.
+    search = null;
+    if (failure.code() == ErrorCode.EXPIRED) {
+      handleExpiry();
+    }
   }
 
   private void handleExpiry() {

@@ -58,10 +58,18 @@ public sealed interface ClientMessage extends Message {
    * commit in it. Follows all acknowledgements of the session, and ends the session.
    *
    * @param superseded whether a newer epoch of the producer has been opened
+   * @param evicted whether the epoch ended because the producer table was full. An idle client
+   *     should open the next epoch only for a write, since that can evict other producers.
    */
   @TypeId(14)
-  record ProducerEnded(int streamId, long producerEpoch, long lastSequence, boolean superseded)
-      implements ClientMessage {}
+  record ProducerEnded(
+      int streamId, long producerEpoch, long lastSequence, boolean superseded, boolean evicted)
+      implements ClientMessage {
+    /** Ends an epoch that was not evicted. */
+    public ProducerEnded(int streamId, long producerEpoch, long lastSequence, boolean superseded) {
+      this(streamId, producerEpoch, lastSequence, superseded, false);
+    }
+  }
 
   /**
    * Client to broker, and follower to owner: concatenated batches, of any streams. The owner orders

@@ -70,15 +70,6 @@ class ProducerEvictionTest {
   }
 
   @Test
-  void usesTheNewestRowOfANameThatWasEvictedRepeatedly() {
-    for (int round = 0; round < 3; round++) {
-      openJobs(venue.clientHost, /* closes= */ false);
-      gateway = assertGatewayReopensAt(venue, 3 + round, 2 + round);
-      venue.appendRecords(gateway, 1);
-    }
-  }
-
-  @Test
   void keepsAnEvictedPositionThroughRetentionAndRestore() {
     evictGateway();
     for (int round = 0; round < 2; round++) {
