@@ -3,16 +3,23 @@ package io.orderbus.rig.environment;
 import static java.util.stream.Collectors.joining;
 
 import java.math.BigInteger;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** The numbers of some of this machine's cores, in increasing order. */
+/** The numbers of some of this machine's cores. */
 public record CoreSet(List<Integer> numbers) {
   /** Returns the cores on which this process may run. */
   public static CoreSet readAllowedCores() {
     String output = Commands.runCommand("taskset", "--pid", "" + ProcessHandle.current().pid());
     BigInteger mask = new BigInteger(output.substring(output.lastIndexOf(' ') + 1), 16);
     return new CoreSet(IntStream.range(0, mask.bitLength()).filter(mask::testBit).boxed().toList());
+  }
+
+  /** Returns these cores, with those last that handle the most disk interrupts. */
+  public CoreSet sortByDiskInterrupts() {
+    List<Long> counts = ProcFiles.readRow("/proc/softirqs", "BLOCK:");
+    return new CoreSet(numbers.stream().sorted(Comparator.comparing(counts::get)).toList());
   }
 
   public int getCount() {

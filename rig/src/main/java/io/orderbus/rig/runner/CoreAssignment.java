@@ -5,8 +5,8 @@ import io.orderbus.rig.workload.Zone;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Divides a large machine's cores: first the object store and the runner, then each zone, and last
- * the delay line. On a small machine, all processes share all cores.
+ * Divides a large machine's cores: first the delay line, then each zone, and last the object store
+ * and the runner. On a small machine, all processes share all cores.
  */
 record CoreAssignment(CoreSet cores, int delayLineCoreCount) {
   /** With fewer, a zone could not absorb a burst that the idle cores of the others can. */
@@ -15,7 +15,7 @@ record CoreAssignment(CoreSet cores, int delayLineCoreCount) {
   private static final int MIN_SHARED_CORE_COUNT = 2;
 
   CoreSet getDelayLineCores() {
-    return getRange(cores.getCount() - delayLineCoreCount, cores.getCount());
+    return getRange(0, delayLineCoreCount);
   }
 
   /** Returns the cores of {@code zone}, or for null those of the processes in no zone. */
@@ -23,11 +23,10 @@ record CoreAssignment(CoreSet cores, int delayLineCoreCount) {
     int zoneCount = Zone.values().length;
     int availableCount = cores.getCount() - delayLineCoreCount;
     int countPerZone = (availableCount - MIN_SHARED_CORE_COUNT) / zoneCount;
-    int sharedCount = availableCount - zoneCount * countPerZone;
     if (zone == null) {
-      return getRange(0, sharedCount);
+      return getRange(delayLineCoreCount + zoneCount * countPerZone, cores.getCount());
     }
-    int fromIndex = sharedCount + zone.ordinal() * countPerZone;
+    int fromIndex = delayLineCoreCount + zone.ordinal() * countPerZone;
     return getRange(fromIndex, fromIndex + countPerZone);
   }
 

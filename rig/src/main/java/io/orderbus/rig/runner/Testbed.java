@@ -87,7 +87,8 @@ final class Testbed {
   /** Applies a {@link CoreAssignment}. Call it after adding the last machine, before any starts. */
   CoreAssignment assignCores() {
     var assignment =
-        new CoreAssignment(CoreSet.readAllowedCores(), network.getDelayLineThreadCount());
+        new CoreAssignment(
+            CoreSet.readAllowedCores().sortByDiskInterrupts(), network.getDelayLineThreadCount());
     assignment.getDelayLineCores().spreadThreads(network.getDelayLineProcessId());
     for (FaultableProcess process : getProcesses()) {
       process.getMachine().setCores(assignment.getZoneCores(process.getZone()));

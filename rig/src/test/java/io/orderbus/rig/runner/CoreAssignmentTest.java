@@ -18,13 +18,13 @@ class CoreAssignmentTest {
     CoreSet cores = createCores(coreCount);
     CoreAssignment assignment = new CoreAssignment(cores, 2);
 
-    List<Integer> assigned = new ArrayList<>(assignment.getZoneCores(null).numbers());
+    List<Integer> assigned = new ArrayList<>(assignment.getDelayLineCores().numbers());
     for (Zone zone : Zone.values()) {
       List<Integer> numbers = assignment.getZoneCores(zone).numbers();
       assertThat(numbers).hasSize((coreCount - 4) / 3);
       assigned.addAll(numbers);
     }
-    assigned.addAll(assignment.getDelayLineCores().numbers());
+    assigned.addAll(assignment.getZoneCores(null).numbers());
 
     assertThat(assigned).isEqualTo(cores.numbers());
   }

@@ -1,0 +1,52 @@
+# A rig that measures the product
+
+**Problem.** At e377bc5, `venue-peak.yaml` as written (emulated sync of 400 µs, about 4 cores of steal time) had an ack p99 of 105 ms,
+rejected orders and changed owners 16 times. The TUN delay line used 3.55 cores, and the generator's own delay had a p99 of 13 ms.
+No report said how much of that was the rig, the host or the product.
+
+All runs here use the product of e377bc5, on 32 virtual cores. Each is one run of 12 s after the file's warm-up, so it is a hint.
+None of this is a gain of the product.
+
+## Delay line
+
+Packets now stay in a netfilter queue, and a thread reads 20 bytes of each. The deadline counts from the kernel's arrival time, so
+the reported lateness includes the thread's own backlog. Cuts are still blackhole routes, and loss is a verdict.
+
+| Variant | Workload | Lateness p99, ms | Steal |
+|---|---|---|---|
+| Two threads on shared cores | venue peak | 1.1 | 0.35 |
+| Two threads on their own cores | venue peak | 0.2 | 0.22 |
+| Three threads on their own cores (kept) | venue peak | 0.1 | 0.11 |
+| Two, and then three threads, on the last cores | light load, real disk | 537; 95 | 0.28; 1.47 |
+| The same, each thread on one core | light load, real disk | 192 | 1.41 |
+
+Both first guesses for the last two rows were wrong: too few threads, and two threads on one core. The disk's interrupts all go to the
+last core, and took a third of it. So cores are now sorted by their disk interrupts, and the busiest goes to the object store.
+
+## Cores
+
+This kernel often queues a woken thread on a busy core while others are idle.
+
+| Layout | Venue peak, ack p50/p99 (steal) | Hot stream (steal) |
+|---|---|---|
+| All shared | 5.0/17.7 (0.35) | |
+| The delay line apart | 4.7/22.4 (0.22) | 2.3/9.1 (2.8) |
+| Also 9 cores for each zone (kept) | 5.0/22.1 (0.25) | 1.7/3.8 (0.12) |
+| Also apart within a zone: brokers 3, each target 1, clients 4 | 3.3/31.5 (0.06) | |
+
+A layout by zone needs no knowledge of the system, so the peers get the same.
+
+## Memory
+
+Writing 4 GB to a tmpfs ran at 265 MB/s the first time, at 1,200 MB/s directly after freeing them, and at 586 MB/s after 8 s: the
+hypervisor backs a page at its first write, and takes free pages back. Venue peak needs 400 MB/s of new pages.
+
+- Preallocated files for the object store would cover only that. `MemoryBallast` covers socket buffers and emulated disks too.
+  It also hides the product's own first writes, as a physical machine would.
+- It was not enough for the histories. One hot-stream run had three episodes of 40 to 115 ms, all of them in the generator's send delay.
+  With the histories' pages mapped before the traffic, the send delay's p99 fell from 37 to 0.2 ms. These resemble the episodes of
+  [latency-episodes.md](latency-episodes.md).
+
+## The account's own cost
+
+Reading every thread's `schedstat` each second took 0.2 cores, so it is read every 5 s.
