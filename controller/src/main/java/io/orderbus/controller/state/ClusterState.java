@@ -136,7 +136,8 @@ public final class ClusterState {
       case UpdateStream(ProposeChange proposal) ->
           metadata
               .findStream(proposal.streamId())
-              .flatMap(stream -> StreamTransitions.applyProposal(stream, proposal, version))
+              .flatMap(
+                  stream -> StreamTransitions.applyProposal(metadata, stream, proposal, version))
               .map(ClusterState::toUpdate);
     };
   }

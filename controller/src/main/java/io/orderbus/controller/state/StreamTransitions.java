@@ -8,12 +8,15 @@ import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.message.StreamChange.AssessLoss;
 import io.orderbus.protocol.message.StreamChange.ClearGap;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
+import io.orderbus.protocol.message.StreamChange.RecordBucket;
 import io.orderbus.protocol.message.StreamChange.RecordGap;
 import io.orderbus.protocol.message.StreamChange.ReplaceSegment;
+import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,7 +35,7 @@ final class StreamTransitions {
   }
 
   static Optional<StreamMetadata> applyProposal(
-      StreamMetadata stream, ProposeChange proposal, long version) {
+      ClusterMetadata metadata, StreamMetadata stream, ProposeChange proposal, long version) {
     if (proposal.epoch() != stream.epoch() || stream.ownerId().isEmpty()) {
       return Optional.empty();
     }
@@ -45,14 +48,40 @@ final class StreamTransitions {
               .map(chain -> updateLog(stream, chain, watermark, version));
       case RecordGap(Gap gap) -> Optional.of(stream.withAttribute(gap, version));
       case ClearGap _ -> Optional.of(stream.withoutAttribute(Gap.class, version));
+      case RecordBucket bucket -> recordBucket(metadata, stream, bucket, version);
       case AssessLoss assessment -> assessLoss(stream, assessment, version);
       case AdvanceRetentionClock advance ->
           RetentionTransitions.advanceClock(stream, advance, version);
       case AdvanceWatermark advance ->
           advance.offloadedIndex() > stream.offloadedIndex()
-              ? Optional.of(updateLog(stream, stream.chain(), advance, version))
+              ? Optional.of(recordOffload(updateLog(stream, stream.chain(), advance, version)))
               : Optional.empty();
     };
+  }
+
+  private static Optional<StreamMetadata> recordBucket(
+      ClusterMetadata metadata, StreamMetadata stream, RecordBucket change, long version) {
+    Optional<RecordedBucket> recorded = stream.findAttribute(RecordedBucket.class);
+    boolean isSecondBucket =
+        change.isFirst()
+            && metadata.getStreams().stream()
+                .flatMap(other -> other.findAttribute(RecordedBucket.class).stream())
+                .anyMatch(bucket -> !bucket.location().equals(change.location()));
+    if (isSecondBucket
+        || recorded.map(RecordedBucket::location).equals(Optional.of(change.location()))) {
+      return Optional.empty();
+    }
+    long offloadVersion = recorded.map(RecordedBucket::offloadVersion).orElse(0L);
+    return Optional.of(
+        stream.withAttribute(new RecordedBucket(change.location(), offloadVersion), version));
+  }
+
+  private static StreamMetadata recordOffload(StreamMetadata stream) {
+    return stream
+        .findAttribute(RecordedBucket.class)
+        .map(bucket -> new RecordedBucket(bucket.location(), stream.version()))
+        .map(bucket -> stream.withAttribute(bucket, stream.version()))
+        .orElse(stream);
   }
 
   private static Optional<StreamMetadata> assessLoss(

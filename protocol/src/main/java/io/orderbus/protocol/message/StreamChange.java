@@ -63,4 +63,13 @@ public sealed interface StreamChange {
   /** Removes the stream's gap, whose first entry is readable again. */
   @TypeId(46)
   record ClearGap() implements StreamChange {}
+
+  /**
+   * Records the location of the bucket to which the owner offloads.
+   *
+   * @param isFirst whether the owner accepted the bucket while no location was recorded. If so,
+   *     this requires that no stream has another location.
+   */
+  @TypeId(60)
+  record RecordBucket(String location, boolean isFirst) implements StreamChange {}
 }

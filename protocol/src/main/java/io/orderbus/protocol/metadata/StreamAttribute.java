@@ -96,4 +96,13 @@ public sealed interface StreamAttribute {
   /** The zone to which balancing moves the stream's ownership. */
   @TypeId(20)
   record PreferredZone(String zone) implements StreamAttribute {}
+
+  /**
+   * The bucket that has the stream's objects.
+   *
+   * @param location its endpoint and name, as the stream's latest owner uses them
+   * @param offloadVersion the metadata version at which the watermark last advanced, or 0
+   */
+  @TypeId(60)
+  record RecordedBucket(String location, long offloadVersion) implements StreamAttribute {}
 }
