@@ -96,6 +96,9 @@ final class NodeEndpoints {
 
   private void addProblems(MetricSet metrics) throws UnavailableException {
     Map<Problem.Kind, Integer> countsByKind = new EnumMap<>(Problem.Kind.class);
+    for (Problem.Kind kind : Problem.Kind.values()) {
+      countsByKind.put(kind, 0);
+    }
     for (ReportedProblem problem : problems.getResult()) {
       countsByKind.merge(problem.kind(), Math.max(1, problem.streamIds().size()), Integer::sum);
     }
