@@ -5,6 +5,7 @@ import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.owner.LossAssessment;
 import io.orderbus.broker.owner.Owner;
+import io.orderbus.broker.read.GapFinder;
 import io.orderbus.broker.read.LogReader;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.BrokerContext;
@@ -13,6 +14,7 @@ import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.session.ServedStream;
 import io.orderbus.broker.session.StreamClients;
 import io.orderbus.protocol.metadata.Placement;
+import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics;
 import io.orderbus.protocol.statistics.StreamStatistics.Acknowledgements;
@@ -53,6 +55,8 @@ final class BrokerStream implements ServedStream {
             eventLoop,
             broker.targets(),
             broker.archive(),
+            new GapFinder(
+                log, () -> metadata, broker.metadata(), broker.targets(), broker.controllers()),
             broker.unreadableHistory(),
             broker.backgroundQueue(),
             broker.readAheadBudget(),
@@ -123,6 +127,7 @@ final class BrokerStream implements ServedStream {
       role.close();
     }
     metadata = newMetadata;
+    clients.setGapRecorded(metadata.findAttribute(Gap.class).isPresent());
     context.reader().expireFetches();
     BrokerContext broker = context.broker();
     standby =

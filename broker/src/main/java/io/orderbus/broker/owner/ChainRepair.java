@@ -3,44 +3,48 @@ package io.orderbus.broker.owner;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
 import io.orderbus.broker.targets.Target;
-import io.orderbus.protocol.message.Command.FenceSegment;
-import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.message.Result.SegmentStatus;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.StreamChange.ReplaceSegment;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
-import io.orderbus.transport.Link;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps every closed segment in two zones. Offload normally removes a closed segment within
- * seconds. If the watermark is stuck, this asks the segments' members what they hold, and replaces
- * a segment that fewer than two of them hold with a copy.
+ * Restores the redundancy of a stream's segments. Offload normally removes a closed segment within
+ * seconds. If the watermark is stuck, this audits the chain, and replaces a closed segment with a
+ * copy if a member is damaged or fewer than two hold it. A damaged open segment is closed first.
  */
-final class ChainRepair {
+final class ChainRepair implements ChainAudit.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ChainRepair.class);
-  private static final long AUDIT_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final StreamContext stream;
   private final ChangeProposer proposer;
   private final TickClock clock;
-  private final List<Cancellable> auditCalls = new ArrayList<>();
-
+  private final ChainAudit audit;
+  private final GapMonitor gapMonitor;
+  private final ReplacedDisks replacedDisks = new ReplacedDisks();
+  private final Cancellable problemSource;
   private long auditNanos;
   private long offloadedIndex;
   private @Nullable SegmentCopy copy;
   private long replacedSegmentId;
 
+  /** Whether the latest audit has found a segment to repair. */
+  private boolean repairNeeded;
+
   ChainRepair(StreamContext stream, ChangeProposer proposer) {
+    this.audit = new ChainAudit(stream, this);
+    this.gapMonitor = new GapMonitor(stream, proposer);
+    this.problemSource = stream.broker().problems().addSource(this::reportProblems);
     this.stream = stream;
     this.proposer = proposer;
     this.clock = stream.broker().clock();
@@ -48,9 +52,11 @@ final class ChainRepair {
   }
 
   void update() {
+    gapMonitor.update();
     StreamMetadata metadata = stream.getMetadata();
     if (metadata.offloadedIndex() != offloadedIndex) {
       offloadedIndex = metadata.offloadedIndex();
+      repairNeeded = false;
       auditNanos = clock.getTimeNanos();
     }
     if (copy == null) {
@@ -58,10 +64,14 @@ final class ChainRepair {
         auditChain();
       }
     } else if (!isInChain(replacedSegmentId)) {
-      cancel();
+      cancelCopy();
       auditChain();
     } else if (copy.isStalled() || metadata.isObsolete(copy.getSegment().segmentId())) {
-      cancel();
+      if (copy.isStalled()) {
+        // Targets delete an abandoned copy only once a later segment is open.
+        proposer.retireSegmentIds();
+      }
+      cancelCopy();
     } else if (copy.isComplete()) {
       proposer.propose(new ReplaceSegment(replacedSegmentId, copy.getSegment()));
     }
@@ -73,9 +83,30 @@ final class ChainRepair {
     }
   }
 
+  @Override
+  public void handleBadCopy(Segment segment, long lastIndex, int copyCount, boolean isDamaged) {
+    boolean lacksQuorum = copyCount < Segment.QUORUM;
+    repairNeeded |= lacksQuorum || isDamaged;
+    // A third copy must not take the last space of the targets.
+    if (lacksQuorum || (isDamaged && stream.broker().targets().getFullTargetCount() == 0)) {
+      startCopy(segment, lastIndex, copyCount);
+    }
+  }
+
+  @Override
+  public void handleDamagedOpenSegment() {
+    repairNeeded = true;
+    proposer.retireSegmentIds();
+  }
+
   void cancel() {
-    auditCalls.forEach(Cancellable::cancel);
-    auditCalls.clear();
+    problemSource.cancel();
+    audit.cancel();
+    gapMonitor.cancel();
+    cancelCopy();
+  }
+
+  private void cancelCopy() {
     if (copy != null) {
       copy.cancel();
       copy = null;
@@ -83,48 +114,42 @@ final class ChainRepair {
   }
 
   private void auditChain() {
-    cancel();
     auditNanos = clock.getTimeNanos();
-    List<Segment> chain = stream.getMetadata().chain();
-    for (int index = 0; index + 1 < chain.size(); index++) {
-      auditSegment(chain.get(index), chain.get(index + 1).startIndex() - 1);
+    repairNeeded = false;
+    audit.start();
+  }
+
+  private void reportProblems(Consumer<ReportedProblem> sink) {
+    if (repairNeeded) {
+      sink.accept(
+          ReportedProblem.ofStream(
+              Problem.Kind.REPLICA_DAMAGED,
+              stream.getStreamId(),
+              "a copy of records that are not offloaded is corrupt or missing.",
+              "Stop no target until the owner has copied or offloaded them."));
     }
   }
 
-  private void auditSegment(Segment segment, long lastIndex) {
-    // A fence at the current epoch changes nothing, and returns what the target holds.
-    var fence =
-        new FenceSegment(stream.getStreamId(), stream.getMetadata().epoch(), segment.segmentId());
-    List<String> lackingTargetIds = new ArrayList<>();
-    for (Member member : segment.ensemble()) {
-      Consumer<Result> handleReply =
-          result -> {
-            if (result instanceof SegmentStatus status
-                && status.intact()
-                && status.lastIndex() >= lastIndex) {
-              return;
-            }
-            lackingTargetIds.add(member.targetId());
-            if (segment.ensemble().size() - lackingTargetIds.size() < Segment.QUORUM) {
-              startCopy(segment, lastIndex, lackingTargetIds);
-            }
-          };
-      Link link = stream.broker().targets().getTarget(member.targetId()).getLink();
-      auditCalls.add(link.call(fence, AUDIT_TIMEOUT_NANOS, handleReply));
-    }
-  }
-
-  private void startCopy(Segment segment, long lastIndex, List<String> lackingTargetIds) {
+  private void startCopy(Segment segment, long lastIndex, int copyCount) {
     StreamMetadata metadata = stream.getMetadata();
-    List<Member> ensemble = stream.broker().targets().getPreferredEnsemble();
-    if (copy != null || ensemble.isEmpty() || !isInChain(segment.segmentId())) {
+    List<Member> ensemble =
+        replacedDisks.restrictEnsemble(
+            stream.broker().targets().getPreferredEnsemble(), metadata.chain());
+    boolean hasGap =
+        metadata
+            .findAttribute(Gap.class)
+            .filter(
+                gap ->
+                    segment.startIndex() < gap.end().index() && gap.end().index() <= lastIndex + 1)
+            .isPresent();
+    if (copy != null || hasGap || ensemble.size() <= copyCount || !isInChain(segment.segmentId())) {
       return;
     }
     LOG.warn(
-        "Stream {} copies segment {}, which {} cannot serve",
+        "Stream {} copies segment {}, which has at most {} good copies",
         metadata.name(),
         Segment.formatId(segment.segmentId()),
-        lackingTargetIds);
+        copyCount);
     replacedSegmentId = segment.segmentId();
     long startIndex = Math.max(segment.startIndex(), metadata.offloadedIndex() + 1);
     long startOffset = Math.max(segment.startOffset(), metadata.offloadedOffset());

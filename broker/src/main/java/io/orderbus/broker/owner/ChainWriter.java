@@ -147,7 +147,9 @@ final class ChainWriter {
     if (next == null
         && !deposed
         && !ensemble.isEmpty()
-        && (current == null || !current.isHealthyOn(ensemble))
+        && (current == null
+            || proposer.isRetired(current.getSegmentId())
+            || !current.isHealthyOn(ensemble))
         && clock.hasElapsed(rollIntervalNanos, rollStartNanos)
         && (isRollUrgent() || stream.broker().pacer().tryAcquire())) {
       rollIntervalNanos = Math.min(2 * rollIntervalNanos, MAX_ROLL_INTERVAL_NANOS);

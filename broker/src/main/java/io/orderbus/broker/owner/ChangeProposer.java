@@ -12,6 +12,7 @@ final class ChangeProposer {
   private final int streamId;
   private final int epoch;
   private int nextOrdinal;
+  private long firstActiveSegmentId;
 
   ChangeProposer(StreamContext stream) {
     controllers = stream.broker().controllers();
@@ -22,6 +23,15 @@ final class ChangeProposer {
   /** Returns an id above all earlier ones of the stream. */
   long allocateSegmentId() {
     return Segment.createId(epoch, nextOrdinal++);
+  }
+
+  /** Makes the owner roll to a segment whose id is above all that are allocated now. */
+  void retireSegmentIds() {
+    firstActiveSegmentId = Segment.createId(epoch, nextOrdinal);
+  }
+
+  boolean isRetired(long segmentId) {
+    return segmentId < firstActiveSegmentId;
   }
 
   /** Sends {@code change} once. The caller repeats it until the metadata shows it. */

@@ -35,6 +35,7 @@ public final class LogReader {
   private final EventLoop eventLoop;
   private final TargetPool targets;
   private final Archive archive;
+  private final GapFinder gapFinder;
   private final UnreadableHistory unreadableHistory;
   private final BackgroundQueue backgroundQueue;
   private final ReadAheadBudget readAheadBudget;
@@ -53,6 +54,7 @@ public final class LogReader {
       EventLoop eventLoop,
       TargetPool targets,
       Archive archive,
+      GapFinder gapFinder,
       UnreadableHistory unreadableHistory,
       BackgroundQueue backgroundQueue,
       ReadAheadBudget readAheadBudget,
@@ -62,6 +64,7 @@ public final class LogReader {
     this.eventLoop = eventLoop;
     this.targets = targets;
     this.archive = archive;
+    this.gapFinder = gapFinder;
     this.unreadableHistory = unreadableHistory;
     this.backgroundQueue = backgroundQueue;
     this.readAheadBudget = readAheadBudget;
@@ -110,6 +113,10 @@ public final class LogReader {
         visitor,
         onExpired,
         onUnreadable);
+  }
+
+  public GapFinder getGapFinder() {
+    return gapFinder;
   }
 
   /** Returns the position of the first entry that has not expired. */
@@ -261,6 +268,7 @@ public final class LogReader {
     private final Runnable onExpired;
     private final Consumer<UnreadableRange> onUnreadable;
     private Cancellable pending = Cancellable.NONE;
+    private boolean searchingGap;
 
     Fetch(
         LogPosition position,
@@ -305,8 +313,23 @@ public final class LogReader {
               scale * fetchBytes,
               targets::sortForReading,
               this::complete,
-              // The entries may have been trimmed or moved, which newer metadata will show.
-              () -> pending = eventLoop.schedule(RETRY_DELAY_NANOS, this::start));
+              this::handleTargetsFailed);
+    }
+
+    private void handleTargetsFailed() {
+      // The entries may have been trimmed or moved, which newer metadata will show.
+      pending = eventLoop.schedule(RETRY_DELAY_NANOS, this::start);
+      if (!searchingGap) {
+        searchingGap = true;
+        gapFinder.startSearch(position, this::handleFinding);
+      }
+    }
+
+    private void handleFinding(GapFinder.Finding finding) {
+      searchingGap = false;
+      if (finding instanceof GapFinder.Finding.Missing missing && fetches.contains(this)) {
+        onUnreadable.accept(missing.gap().toUnreadableRange());
+      }
     }
 
     private void diagnoseRead(Runnable continueRead) {

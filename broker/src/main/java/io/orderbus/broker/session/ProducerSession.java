@@ -170,6 +170,9 @@ final class ProducerSession {
           case NO_SPACE -> SuspendReason.NO_SPACE;
           case AVAILABLE -> throttleTimer == null ? null : SuspendReason.OVERLOADED;
         };
+    if (stream.getClients().isGapRecorded()) {
+      reason = SuspendReason.UNAVAILABLE;
+    }
     if (!caughtUp || log.getProducers().findOpen(producerEpoch) == null) {
       reason =
           searchingObjects && reason != SuspendReason.UNAVAILABLE

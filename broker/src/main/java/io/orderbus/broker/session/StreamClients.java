@@ -17,6 +17,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   private final LongObjectMap<List<ProducerSession>> sessionsByEpoch = new LongObjectHashMap<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
   private Availability availability = Availability.UNAVAILABLE;
+  private boolean gapRecorded;
   private long ackedRecordCount;
   private long slowRecordCount;
   private long latencySumMicros;
@@ -46,6 +47,18 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     availability = newAvailability;
     updateSessions();
     updateSubscriptions();
+  }
+
+  /** Suspends the producers while the stream's metadata has a gap. */
+  public void setGapRecorded(boolean recorded) {
+    if (gapRecorded != recorded) {
+      gapRecorded = recorded;
+      updateSessions();
+    }
+  }
+
+  boolean isGapRecorded() {
+    return gapRecorded;
   }
 
   /** Reports to each reader whether this broker can deliver to it. */

@@ -43,6 +43,7 @@ class LogSearchTest {
           null,
           null,
           null,
+          null,
           new BackgroundQueue(eventLoop),
           new ReadAheadBudget(),
           BrokerTuning.DEFAULT.fetchBytes());

@@ -20,6 +20,7 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamAttribute.AcceptedLoss;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleting;
+import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamAttribute.OperatorVersion;
 import io.orderbus.protocol.metadata.StreamAttribute.PinnedOwner;
 import io.orderbus.protocol.metadata.StreamAttribute.PreferredZone;
@@ -201,9 +202,10 @@ final class OperatorTransitions {
             .withAttribute(new AcceptedLoss(command.openSegmentId()), version));
   }
 
-  /** Returns whether the stream needs a takeover, or has a segment whose disks are all gone. */
+  /** Returns whether the stream needs a takeover, or has entries that no target has. */
   private boolean mayNeedLoss(StreamMetadata stream) {
     return (!metadata.isServed(stream) && !stream.chain().isEmpty())
+        || stream.findAttribute(Gap.class).isPresent()
         || metadata.hasLostSegment(stream);
   }
 

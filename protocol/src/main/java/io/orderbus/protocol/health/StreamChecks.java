@@ -8,6 +8,7 @@ import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
+import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamAttribute.PinnedOwner;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.HashSet;
@@ -50,6 +51,8 @@ final class StreamChecks {
 
   void checkStreams() {
     metadata.getStreams().forEach(this::checkStream);
+    metadata.getStreams().forEach(this::checkDisks);
+    metadata.getStreams().forEach(this::checkGap);
     metadata.getStreams().forEach(this::checkPin);
     for (StreamMetadata tombstone : metadata.getDeletedStreams()) {
       if (tombstone
@@ -63,6 +66,34 @@ final class StreamChecks {
             "If this lasts, check the object store and the brokers' right to delete in it.");
       }
     }
+  }
+
+  private void checkDisks(StreamMetadata stream) {
+    stream.chain().stream()
+        .flatMap(segment -> segment.ensemble().stream())
+        .filter(member -> metadata.hasLostDisk(member) && !metadata.isLost(member.targetId()))
+        .map(Member::targetId)
+        .distinct()
+        .forEach(
+            targetId ->
+                findings.add(
+                    Kind.REPLICA_DAMAGED,
+                    stream.name(),
+                    "%s runs on another disk than the one with its copy of records that are not offloaded."
+                        .formatted(targetId),
+                    "If its disk was not replaced, mount or correct its data_directory. Stop no other target until the owner has copied or offloaded them."));
+  }
+
+  private void checkGap(StreamMetadata stream) {
+    stream
+        .findAttribute(Gap.class)
+        .ifPresent(
+            gap ->
+                findings.add(
+                    Kind.STREAM_DATA_MISSING,
+                    stream.name(),
+                    gap.toUnreadableRange().describe() + ".",
+                    "Restore the disk or the files of a target. Otherwise run: orderbus stream accept-loss STREAM"));
   }
 
   private void checkPin(StreamMetadata stream) {
@@ -140,6 +171,12 @@ final class StreamChecks {
           "the disks of %s are lost or corrupt, and may have had the only copies of acknowledged records."
               .formatted(String.join(", ", lostIds)),
           "Start one of them with its original disk. Otherwise run: orderbus stream accept-loss STREAM");
+    } else if (!lossAccepted && metadata.hasLostSegment(stream)) {
+      findings.add(
+          Kind.STREAM_DATA_MISSING,
+          stream.name(),
+          "every disk of a segment that is not offloaded is lost.",
+          "Start the targets with their original disks. Otherwise run: orderbus stream accept-loss STREAM");
     } else {
       findings.add(
           Kind.STREAM_UNAVAILABLE,

@@ -1,0 +1,147 @@
+package io.orderbus.simulation.scenario;
+
+import static io.orderbus.protocol.metadata.Role.BROKER;
+import static io.orderbus.protocol.metadata.Role.STORAGE;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.node.disk.SimulatedDisk;
+import io.orderbus.simulation.cluster.RecordingProducer;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Copies of a backlog disappear from the targets while the object store is down. */
+final class MissingDataTest {
+  private final LoadedCluster venue = new LoadedCluster();
+  private final SimulatedCluster cluster = venue.cluster;
+  private final Operator operator = new Operator(cluster, "c");
+  private final List<ServerHost> targets = cluster.getServers(STORAGE);
+  private final long segmentId = venue.getMetadata().getOpenSegmentId();
+
+  @BeforeEach
+  void commitBacklog() {
+    venue.setObjectStoreDown(true);
+    venue.commitBulkData(4);
+  }
+
+  @Test
+  void keepsRecordsWhenEveryDataDirectoryIsChangedAndReverted() {
+    Map<ServerHost, SimulatedDisk.Snapshot> originalDisks = new LinkedHashMap<>();
+    for (ServerHost target : targets) {
+      target.kill();
+      originalDisks.put(target, target.getDisk().takeSnapshot());
+      target.getDisk().erase();
+      target.start();
+      venue.runFor(ofSeconds(2));
+    }
+    operator.waitForProblem("stream_data_missing");
+
+    originalDisks.forEach(
+        (target, snapshot) -> {
+          target.kill();
+          target.getDisk().restore(snapshot);
+          target.start();
+        });
+    cluster.getServers(BROKER).forEach(LoadedCluster::restartHost);
+
+    venue.verifyWritesResume();
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void reportsReplacedDiskUntilBacklogIsCopied() {
+    for (ServerHost target : targets) {
+      target.kill();
+      target.getDisk().erase();
+      target.start();
+      operator.waitForProblem("replica_damaged");
+      waitUntilRepaired();
+    }
+
+    cluster.getServers(BROKER).forEach(LoadedCluster::restartHost);
+    cluster.verifyHistories();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"open", "idle", "closed"})
+  void repairsFirstCorruptCopy(String segmentState) {
+    if (segmentState.equals("closed")) {
+      LoadedCluster.restartHost(venue.getOwner());
+      venue.verifyWritesResume();
+    } else if (segmentState.equals("idle")) {
+      venue.getProducers().forEach(RecordingProducer::stopLoad);
+    }
+    venue.runFor(ofSeconds(6));
+    SimulatedDisk disk = venue.getTarget("b").getDisk();
+    listSpillFiles(disk).forEach(file -> disk.flipBit(file, 100, 0));
+
+    operator.waitForProblem("replica_damaged");
+    waitUntilRepaired();
+
+    assertThat(venue.getMetadata().chain()).noneMatch(segment -> segment.segmentId() == segmentId);
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void reportsRecordsOnNoTargetAndAcceptsTheirLoss() {
+    targets.forEach(MissingDataTest::deleteSpillFiles);
+    cluster.expectEnd(venue.stream);
+
+    assertThat(operator.waitForProblem("stream_data_missing").description())
+        .contains("offsets 0 to ");
+    venue.runFor(ofSeconds(1));
+    venue.verifyWritesAreRefused(ofSeconds(3));
+
+    venue.setObjectStoreDown(false);
+    operator.execute(admin -> admin.acceptDataLossAsync("orders"));
+    operator.waitUntilHealthy();
+    assertThat(venue.getMetadata().getOrigins()).hasSize(1);
+  }
+
+  @Test
+  void resumesWhenFilesOfOneTargetReturn() throws IOException {
+    SimulatedDisk disk = venue.getTarget("b").getDisk();
+    Map<Path, byte[]> contents = new LinkedHashMap<>();
+    for (Path file : listSpillFiles(disk)) {
+      contents.put(file, disk.readFile(file));
+    }
+    targets.forEach(MissingDataTest::deleteSpillFiles);
+    operator.waitForProblem("stream_data_missing");
+
+    for (Map.Entry<Path, byte[]> file : contents.entrySet()) {
+      disk.replaceFile(file.getKey(), ByteBuffer.wrap(file.getValue()));
+    }
+
+    waitUntilRepaired();
+    venue.verifyWritesResume();
+    cluster.verifyHistories();
+  }
+
+  private void waitUntilRepaired() {
+    operator.waitForStatus(
+        "the repair",
+        status ->
+            status.problems().stream()
+                .noneMatch(problem -> problem.kind().equals("replica_damaged")));
+  }
+
+  private static void deleteSpillFiles(ServerHost target) {
+    listSpillFiles(target.getDisk()).forEach(target.getDisk()::delete);
+  }
+
+  private static List<Path> listSpillFiles(SimulatedDisk disk) {
+    return disk.listFiles().stream()
+        .filter(file -> file.getFileName().toString().startsWith("spill-"))
+        .toList();
+  }
+}
