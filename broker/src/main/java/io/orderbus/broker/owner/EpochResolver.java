@@ -51,7 +51,11 @@ final class EpochResolver {
             stream.reader(),
             query.producerEpoch(),
             found -> search.complete(new EpochChecked(found.isPresent())),
-            () -> search.complete(stream.createExpiryFailure("the producer epoch has expired")));
+            () -> search.complete(stream.createExpiryFailure("the producer epoch has expired")),
+            range ->
+                search.complete(
+                    stream.createUnreadableFailure(
+                        "the producer epoch cannot be looked up", range)));
     search.setStep(step);
     step.start(producer);
   }

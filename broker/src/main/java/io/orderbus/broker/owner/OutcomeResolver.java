@@ -58,7 +58,10 @@ final class OutcomeResolver {
             () ->
                 search.complete(
                     stream.createExpiryFailure(
-                        "the producer epoch has expired, so the outcome cannot be determined")));
+                        "the producer epoch has expired, so the outcome cannot be determined")),
+            range ->
+                search.complete(
+                    stream.createUnreadableFailure("the outcome cannot be determined", range)));
     search.setStep(step);
     step.start(producer);
   }
@@ -87,7 +90,11 @@ final class OutcomeResolver {
               offset -> search.complete(new WriteCommitted(offset)),
               () ->
                   search.complete(
-                      stream.createExpiryFailure("the write was committed, and has expired")));
+                      stream.createExpiryFailure("the write was committed, and has expired")),
+              range ->
+                  search.complete(
+                      stream.createUnreadableFailure(
+                          "the write was committed, and its offset cannot be determined", range)));
       search.setStep(step);
       step.start();
     }

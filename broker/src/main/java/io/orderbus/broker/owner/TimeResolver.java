@@ -39,7 +39,11 @@ final class TimeResolver {
             offset -> search.complete(new OffsetFound(offset)),
             () ->
                 search.complete(
-                    stream.createExpiryFailure("records from that time on have expired")));
+                    stream.createExpiryFailure("records from that time on have expired")),
+            range ->
+                search.complete(
+                    stream.createUnreadableFailure(
+                        "the offset of that time cannot be determined", range)));
     search.setStep(step);
     step.start();
   }

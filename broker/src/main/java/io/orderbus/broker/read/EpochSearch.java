@@ -5,6 +5,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.transport.Cancellable;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,7 @@ public final class EpochSearch implements Cancellable {
   private final long producerEpoch;
   private final Consumer<Optional<EpochSummary>> callback;
   private final Runnable onExpired;
+  private final @Nullable Consumer<UnreadableRange> onUnreadable;
   private Cancellable cursor = Cancellable.NONE;
 
   /**
@@ -30,6 +32,17 @@ public final class EpochSearch implements Cancellable {
       long producerEpoch,
       Consumer<Optional<EpochSummary>> callback,
       Runnable onExpired) {
+    this(reader, producerEpoch, callback, onExpired, null);
+  }
+
+  /** The same, but with {@code onUnreadable} it ends at an unreadable entry instead of waiting. */
+  public EpochSearch(
+      LogReader reader,
+      long producerEpoch,
+      Consumer<Optional<EpochSummary>> callback,
+      Runnable onExpired,
+      @Nullable Consumer<UnreadableRange> onUnreadable) {
+    this.onUnreadable = onUnreadable;
     this.onExpired = onExpired;
     this.reader = reader;
     this.producerEpoch = producerEpoch;
@@ -55,7 +68,15 @@ public final class EpochSearch implements Cancellable {
     EpochSummary oldest = epochs.getLast();
     LogCursor opened =
         reader.openCursor(
-            new LogPosition(oldest.producerEpoch(), oldest.openOffset()), this::visit, onExpired);
+            new LogPosition(oldest.producerEpoch(), oldest.openOffset()),
+            this::visit,
+            onExpired,
+            range -> {
+              if (onUnreadable != null) {
+                cursor.cancel();
+                onUnreadable.accept(range);
+              }
+            });
     cursor = opened;
     // One hop per task: a long history must not overflow the stack or block the event loop.
     opened.resumeLater();

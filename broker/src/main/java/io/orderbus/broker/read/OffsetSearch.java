@@ -6,8 +6,11 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.transport.Cancellable;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the offset of a committed write. A producer's sequences increase with the offset, so this
@@ -26,6 +29,8 @@ public final class OffsetSearch implements Cancellable {
   private final long sequence;
   private final LongConsumer callback;
   private final Runnable onExpired;
+  private final boolean waitsForRepair;
+  private final UnreadableProbes unreadableProbes;
   private final BatchReader batchReader = new BatchReader();
 
   // The write's offset is at least lowOffset and below highOffset.
@@ -45,6 +50,22 @@ public final class OffsetSearch implements Cancellable {
       long sequence,
       LongConsumer callback,
       Runnable onExpired) {
+    this(reader, epoch, sequence, callback, onExpired, null);
+  }
+
+  /**
+   * The same, but with {@code onUnreadable} it waits for no unreadable entry, and calls that if
+   * they hide the write.
+   */
+  public OffsetSearch(
+      LogReader reader,
+      EpochSummary epoch,
+      long sequence,
+      LongConsumer callback,
+      Runnable onExpired,
+      @Nullable Consumer<UnreadableRange> onUnreadable) {
+    this.waitsForRepair = onUnreadable == null;
+    this.unreadableProbes = new UnreadableProbes(onUnreadable == null ? _ -> {} : onUnreadable);
     this.onExpired = onExpired;
     this.reader = reader;
     this.producerEpoch = epoch.producerEpoch();
@@ -72,16 +93,30 @@ public final class OffsetSearch implements Cancellable {
             ? lowOffset
             : highOffset - Math.min(stepRecords, rangeRecords / 2);
     stepRecords = Math.min(4 * stepRecords, rangeRecords);
-    probeOffset = reader.clampToTier(offset, highOffset);
-    LogCursor opened =
-        reader.openCursor(LogPosition.atOffset(probeOffset), this::visit, this::start);
-    cursor = opened;
-    opened.resumeLater();
+    unreadableProbes.startProbe(
+        reader.clampToTier(offset, highOffset), lowOffset, highOffset, this::scanFrom);
   }
 
   @Override
   public void cancel() {
     cursor.cancel();
+  }
+
+  private void scanFrom(long offset) {
+    probeOffset = offset;
+    LogCursor opened =
+        reader.openCursor(
+            LogPosition.atOffset(offset), this::visit, this::start, this::handleUnreadable);
+    cursor = opened;
+    opened.resumeLater();
+  }
+
+  private void handleUnreadable(UnreadableRange range) {
+    if (!waitsForRepair) {
+      cursor.cancel();
+      unreadableProbes.addFailure(probeOffset, range);
+      start();
+    }
   }
 
   private boolean visit(Entry entry) {

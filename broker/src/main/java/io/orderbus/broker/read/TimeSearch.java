@@ -3,7 +3,9 @@ package io.orderbus.broker.read;
 import io.orderbus.broker.archive.OffsetRange;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.transport.Cancellable;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +22,8 @@ public final class TimeSearch implements Cancellable {
   private final long timestampMicros;
   private final LongConsumer callback;
   private final Runnable onExpired;
+  private final Consumer<UnreadableRange> onUnreadable;
+  private final UnreadableProbes unreadableProbes;
 
   // All records below lowOffset are earlier than the time, and none from highOffset on is.
   private long lowOffset;
@@ -36,8 +40,11 @@ public final class TimeSearch implements Cancellable {
       long timestampMicros,
       long endOffset,
       LongConsumer callback,
-      Runnable onExpired) {
+      Runnable onExpired,
+      Consumer<UnreadableRange> onUnreadable) {
+    this.unreadableProbes = new UnreadableProbes(onUnreadable);
     this.onExpired = onExpired;
+    this.onUnreadable = onUnreadable;
     this.reader = reader;
     this.timestampMicros = timestampMicros;
     this.highOffset = endOffset;
@@ -51,7 +58,7 @@ public final class TimeSearch implements Cancellable {
     if (highOffset < retained.offset()) {
       onExpired.run();
     } else if (highOffset == retained.offset() && highOffset > 0) {
-      readEntry(retained, this::visitRetainedStart);
+      readEntry(retained, this::visitRetainedStart, onUnreadable);
     } else if (lowOffset >= highOffset) {
       callback.accept(highOffset);
     } else if (estimate == null && reader.isCold(highOffset - 1)) {
@@ -64,7 +71,7 @@ public final class TimeSearch implements Cancellable {
                 start();
               });
     } else {
-      readEntry(LogPosition.atOffset(chooseProbe()), this::visitProbedEntry);
+      unreadableProbes.startProbe(chooseProbe(), lowOffset, highOffset, this::probeOffset);
     }
   }
 
@@ -88,8 +95,27 @@ public final class TimeSearch implements Cancellable {
         .orElse(middleOffset);
   }
 
-  private void readEntry(LogPosition position, LogCursor.Visitor visitor) {
-    LogCursor cursor = reader.openCursor(position, visitor, this::start);
+  private void probeOffset(long offset) {
+    readEntry(
+        LogPosition.atOffset(offset),
+        this::visitProbedEntry,
+        range -> {
+          unreadableProbes.addFailure(offset, range);
+          start();
+        });
+  }
+
+  private void readEntry(
+      LogPosition position, LogCursor.Visitor visitor, Consumer<UnreadableRange> onFailure) {
+    LogCursor cursor =
+        reader.openCursor(
+            position,
+            visitor,
+            this::start,
+            range -> {
+              step.cancel();
+              onFailure.accept(range);
+            });
     step = cursor;
     cursor.resumeLater();
   }

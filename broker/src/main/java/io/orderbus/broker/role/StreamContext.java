@@ -2,6 +2,7 @@ package io.orderbus.broker.role;
 
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.read.LogReader;
+import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -30,6 +31,13 @@ public record StreamContext(
         ErrorCode.EXPIRED,
         "%s: the first retained offset of stream \"%s\" is %d"
             .formatted(cause, stream.name(), stream.getRetainedStart().offset()));
+  }
+
+  /** Returns an {@code UNREADABLE} failure that names {@code consequence} and the offsets. */
+  public Failure createUnreadableFailure(String consequence, UnreadableRange range) {
+    return new Failure(
+        ErrorCode.UNREADABLE,
+        "%s: %s".formatted(consequence, range.describe(getMetadata().name())));
   }
 
   public int getStreamId() {

@@ -7,11 +7,14 @@ import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.TickClock;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.UnreadableRange;
+import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.ClientMessage.Deliver;
 import io.orderbus.protocol.message.ClientMessage.Subscribe;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionExpired;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionStatus;
+import io.orderbus.protocol.message.ClientMessage.SubscriptionUnreadable;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
 import io.orderbus.transport.Connection;
 import java.util.concurrent.TimeUnit;
@@ -57,7 +60,9 @@ final class Subscription {
     this.reader = stream.getContext().reader();
     this.start = filter.getStartPosition(reader.getRetainedStart());
     this.startsCold = reader.isCold(start.offset());
-    this.cursor = reader.openDeliveryCursor(start, this::visitEntry, this::handleExpiry, _ -> {});
+    this.cursor =
+        reader.openDeliveryCursor(
+            start, this::visitEntry, this::handleExpiry, this::handleUnreadable);
     clients.addSubscription(this);
   }
 
@@ -160,9 +165,17 @@ final class Subscription {
   }
 
   private void handleExpiry() {
+    endDelivery(new SubscriptionExpired(subscriptionId, reader.getRetainedStart()));
+  }
+
+  private void handleUnreadable(UnreadableRange range) {
+    endDelivery(new SubscriptionUnreadable(subscriptionId, range));
+  }
+
+  private void endDelivery(ClientMessage cause) {
     cursor.cancel();
     filter.sendProgress();
-    connection.send(new SubscriptionExpired(subscriptionId, reader.getRetainedStart()));
+    connection.send(cause);
   }
 
   private void sendEntry(Entry entry) {

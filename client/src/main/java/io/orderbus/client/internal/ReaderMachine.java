@@ -9,6 +9,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.RecordReader;
 import io.orderbus.protocol.log.TagFilter;
+import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import java.util.LinkedHashMap;
@@ -129,6 +130,19 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
                 nextOffset,
                 route.getStreamName(),
                 retainedStart.offset()));
+  }
+
+  void handleUnreadable(BrokerLink broker, UnreadableRange range) {
+    LogPosition end = range.end();
+    boolean lacksEvents =
+        options.hasProducerEvents() && nextOffset == end.offset() && nextIndex < end.index();
+    if (nextOffset >= end.offset() && !lacksEvents) {
+      // Another subscription has delivered the records, or the range has only control entries.
+      attach(broker);
+      return;
+    }
+    selector.stop();
+    handle.failAfterEntries(Code.UNREADABLE, range.describe(route.getStreamName()));
   }
 
   void handleEntry(BrokerLink broker, Entry entry) {

@@ -140,6 +140,9 @@ final class SessionTable {
     } else if (message instanceof ClientMessage.SubscriptionExpired expired) {
       Optional.ofNullable(readersBySubscriptionId.get(expired.subscriptionId()))
           .ifPresent(reader -> reader.handleExpired(broker, expired.retainedStart()));
+    } else if (message instanceof ClientMessage.SubscriptionUnreadable unreadable) {
+      Optional.ofNullable(readersBySubscriptionId.get(unreadable.subscriptionId()))
+          .ifPresent(reader -> reader.handleUnreadable(broker, unreadable.range()));
     } else if (message instanceof ClientMessage.ProducerExpired expired) {
       Optional.ofNullable(findEpoch(expired.streamId(), expired.producerEpoch()))
           .ifPresent(handler -> handler.handleExpired(expired.ackedSequence()));
