@@ -22,7 +22,8 @@ files before recovery changes anything.
   unless a later file exists.
 - **The way back.** Emptying both directories always works, but discards intact files that may be the last copies. A setting or
   a flag would stay in a unit file and disable the check for good. The file `accept-missing-files` applies to one start of one target.
-- **Controllers** refuse a log without an identity. An empty or old directory still starts, since the vote gate makes it catch up.
+- **Controllers** refuse another node's directory. An empty or old one still starts, since the vote gate makes it catch up.
+  Refusing a log without an identity failed `RestoreTest`: a restore creates exactly that.
 
 ## What only the cluster can tell
 

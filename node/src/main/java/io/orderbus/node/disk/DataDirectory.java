@@ -32,8 +32,8 @@ public final class DataDirectory implements Closeable {
   private static final String LOCK_FILE = "lock";
   private static final List<String> IDENTITY_FILES = List.of("identity", "identity.copy");
 
-  /** The files in which a target or a controller keeps entries. */
-  private static final Pattern DATA_FILE_NAME = Pattern.compile("(wal|spill)-[0-9]+|raft\\.log");
+  /** Excludes the Raft log, which a restore creates before the identity. */
+  private static final Pattern DATA_FILE_NAME = Pattern.compile("(wal|spill)-[0-9]+");
 
   private final Disk disk;
   private final Path path;
@@ -79,7 +79,7 @@ public final class DataDirectory implements Closeable {
     return !Collections.disjoint(listNames(disk, path), IDENTITY_FILES);
   }
 
-  /** Returns a WAL, spill or Raft log file in {@code path}. Blocks. */
+  /** Returns a WAL or spill file in {@code path}. Blocks. */
   public static Optional<Path> findDataFile(Disk disk, Path path) throws IOException {
     return listNames(disk, path).stream()
         .filter(DATA_FILE_NAME.asMatchPredicate())

@@ -85,7 +85,7 @@ class DataDirectoryTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"raft.log", "wal-1", "spill-12"})
+  @ValueSource(strings = {"wal-1", "spill-12"})
   void refusesDataWithoutIdentity(String name) throws IOException {
     disk.createDirectories(PATH);
     disk.replaceFile(PATH.resolve(name), ByteBuffer.allocate(1));
