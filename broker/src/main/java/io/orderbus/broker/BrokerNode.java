@@ -1,7 +1,7 @@
 package io.orderbus.broker;
 
 import io.orderbus.broker.archive.Archive;
-import io.orderbus.broker.archive.ClaimedPrefix;
+import io.orderbus.broker.archive.BucketGate;
 import io.orderbus.broker.archive.ObjectStore;
 import io.orderbus.broker.follower.Follower;
 import io.orderbus.broker.follower.PeerPool;
@@ -79,17 +79,17 @@ public final class BrokerNode implements Node {
       BrokerConfig config,
       EventLoop eventLoop,
       Network network,
-      ObjectStore objectStore,
+      ClusterMetadata metadata,
+      BucketGate bucket,
       AccessPolicy policy) {
     NodeConfig node = config.node();
-    ClusterMetadata metadata = new ClusterMetadata();
     Events events = new Events();
     var controllers = new ControllerClient(node, eventLoop, network, metadata, events);
     var archive =
         new Archive(
             node.clusterId(),
             eventLoop,
-            objectStore,
+            bucket,
             streamId ->
                 metadata.findStream(streamId).map(StreamMetadata::getOrigins).orElse(List.of()));
     var unreadableHistory = new UnreadableHistory(eventLoop, metadata, controllers, archive);
@@ -102,6 +102,7 @@ public final class BrokerNode implements Node {
             metadata,
             controllers,
             new TargetPool(node, eventLoop, network, metadata, events),
+            bucket,
             archive,
             unreadableHistory,
             new TailCache(config.cacheBytes()),
@@ -116,6 +117,7 @@ public final class BrokerNode implements Node {
     connections = new InboundConnections(context, streams, policy);
     loadReporter = new LoadReporter(context, streams);
     deletionFences = new DeletionFences(context);
+    context.problems().addSource(bucket::reportProblems);
     deletedStreamCleaner = new DeletedStreamCleaner(context);
     context.problems().addSource(unreadableHistory::reportProblems);
     HistoryScan.startScans(eventLoop, metadata, context.self(), unreadableHistory);
@@ -140,14 +142,15 @@ public final class BrokerNode implements Node {
       Network network,
       ObjectStore objectStore,
       AccessPolicy policy) {
-    var prefix = new ClaimedPrefix(objectStore, config.node().clusterId(), eventLoop);
+    var metadata = new ClusterMetadata();
+    var bucket = new BucketGate(objectStore, config.node().clusterId(), eventLoop, metadata);
     var peers =
         new IncarnationCheckingNetwork(
             new RoleCheckingNetwork(network, Role.BROKER),
             eventLoop,
             Role.BROKER,
-            prefix::claimPrefix);
-    return new BrokerNode(config, eventLoop, peers, prefix, policy);
+            bucket::startChecks);
+    return new BrokerNode(config, eventLoop, peers, metadata, bucket, policy);
   }
 
   /** Replaces the clients' rights, and ends the sessions and subscriptions that lose theirs. */

@@ -10,7 +10,11 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -19,21 +23,41 @@ import java.util.concurrent.TimeUnit;
 /**
  * Deletes the objects of deleted streams, on the first broker by id that is up. A tombstone is
  * final, so it is harmless if two brokers do so at once.
+ *
+ * <p>An upload can arrive at any later time: it was queued, timed out, or came from an owner that
+ * is cut off from the controllers. So the bucket is compared with each tombstone again and again,
+ * at doubling intervals.
  */
 final class DeletedStreamCleaner {
+  private record Sweep(int streamId, long dueNanos, long intervalNanos) {}
+
+  private static final long MIN_SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long MAX_SWEEP_INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int MAX_RUNNING_COUNT = 16;
   private static final long CONFIRMATION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final BrokerContext broker;
   private final SortedSet<Integer> pendingStreamIds = new TreeSet<>();
   private final Map<Integer, Cancellable> runningDeletions = new TreeMap<>();
+  private final Set<Integer> sweptStreamIds = new HashSet<>();
+  private final Queue<Sweep> sweeps =
+      new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
+  private boolean sweeping;
 
   DeletedStreamCleaner(BrokerContext broker) {
     this.broker = broker;
+    broker.eventLoop().scheduleRepeating(MIN_SWEEP_INTERVAL_NANOS, this::startDueSweep);
   }
 
   void handleMetadataUpdate(MetadataUpdate update) {
     for (StreamMetadata stream : update.streams()) {
+      if (stream
+              .findAttribute(Deleted.class)
+              .filter(deleted -> !deleted.objectDeletionPending())
+              .isPresent()
+          && sweptStreamIds.add(stream.streamId())) {
+        scheduleSweep(stream.streamId(), MIN_SWEEP_INTERVAL_NANOS);
+      }
       if (stream.findAttribute(Deleted.class).filter(Deleted::objectDeletionPending).isPresent()) {
         pendingStreamIds.add(stream.streamId());
       } else if (pendingStreamIds.remove(stream.streamId())) {
@@ -48,6 +72,33 @@ final class DeletedStreamCleaner {
           .toList()
           .forEach(this::startDeletion);
     }
+  }
+
+  private void scheduleSweep(int streamId, long intervalNanos) {
+    sweeps.add(
+        new Sweep(streamId, broker.eventLoop().getTimeNanos() + intervalNanos, intervalNanos));
+  }
+
+  private void startDueSweep() {
+    Sweep sweep = sweeps.peek();
+    if (sweeping
+        || sweep == null
+        || broker.eventLoop().getTimeNanos() - sweep.dueNanos < 0
+        || !isFirstLiveBroker(broker.metadata())) {
+      return;
+    }
+    sweeps.remove();
+    sweeping = true;
+    broker
+        .archive()
+        .sweepDeletedStream(
+            sweep.streamId,
+            () -> {
+              sweeping = false;
+              scheduleSweep(
+                  sweep.streamId, Math.min(2 * sweep.intervalNanos, MAX_SWEEP_INTERVAL_NANOS));
+              startDueSweep();
+            });
   }
 
   private boolean isFirstLiveBroker(ClusterMetadata metadata) {

@@ -1,5 +1,6 @@
 package io.orderbus.cli;
 
+import io.orderbus.cli.bucket.AdoptBucketCommand;
 import io.orderbus.cli.bucket.RestoreCommand;
 import io.orderbus.cli.bucket.VerifyCommand;
 import io.orderbus.cli.client.ConsumeCommand;
@@ -61,6 +62,7 @@ public final class Main {
           OutcomeCommand.class,
           VerifyCommand.class,
           RestoreCommand.class,
+          AdoptBucketCommand.class,
           BrokerCommand.class,
           StorageCommand.class,
           ControllerCommand.class);

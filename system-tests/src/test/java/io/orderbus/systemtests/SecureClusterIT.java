@@ -75,11 +75,6 @@ class SecureClusterIT {
             () ->
                 assertThat(directory.resolve("objects"))
                     .isDirectoryRecursivelyContaining("regex:.*clusters.*"));
-    Path other = initializeCluster("other", Ports.findFreeRange(206));
-    Launcher.Result refused = startNode(other, "broker", "a").waitForResult();
-    assertThat(refused.stderr() + refused.stdout())
-        .contains("the bucket belongs to cluster_id=venue");
-    assertThat(refused.exitCode()).isEqualTo(2);
   }
 
   private Path initializeCluster(String clusterId, int port) throws IOException {

@@ -80,37 +80,14 @@ public final class Archive {
     return cleaner.applyDescriptor(stream, onFinished);
   }
 
-  /**
-   * Waits until no object of a stream ends after {@code end}, and reports one that does as a
-   * failure. It is from another log under the same cluster id, which this one would overwrite.
-   */
-  public Cancellable awaitUnusedPrefix(int streamId, LogPosition end, Runnable onUnused) {
-    String prefix = ObjectKey.formatPrefix(clusterId, streamId);
-    return retries.retryCommand(
-        "check",
-        streamId,
-        (onSuccess, onFailure) ->
-            store.list(
-                prefix,
-                ObjectKey.formatStartAfter(prefix, end),
-                /* maxKeyCount= */ 1,
-                page -> {
-                  if (page.objects().isEmpty()) {
-                    onSuccess.run();
-                  } else {
-                    onFailure.accept(
-                        new IllegalStateException(
-                            "%s has the history of an earlier cluster with this cluster_id, so the stream is not offloaded. Stop this cluster, and use orderbus restore."
-                                .formatted(prefix)));
-                  }
-                },
-                onFailure),
-        onUnused);
-  }
-
   /** Marks a stream as deleted in the bucket, and then deletes its objects. */
   public Cancellable deleteStream(int streamId, Runnable onFinished) {
     return cleaner.deleteStream(streamId, onFinished);
+  }
+
+  /** Deletes the objects of a deleted stream that were stored after {@link #deleteStream}. */
+  public Cancellable sweepDeletedStream(int streamId, Runnable onFinished) {
+    return cleaner.sweepDeletedStream(streamId, onFinished);
   }
 
   /**
@@ -183,7 +160,7 @@ public final class Archive {
 
   /** Returns the message of a failure of the object store, or empty if it works. */
   public String getRecentFailure() {
-    return store.findWriteProblem().orElseGet(store::getFailure);
+    return store.getFailure();
   }
 
   /** Returns for how long this broker has been unable to upload, or 0 if it is not known to be. */

@@ -7,8 +7,11 @@ import io.orderbus.broker.archive.StepSequence.Step;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
@@ -16,14 +19,12 @@ import java.util.function.Supplier;
  * after the bucket says that the objects are not needed, so an interruption leaves no gap.
  */
 final class ArchiveCleaner {
-  /** Longer than the timeout of an upload that a deleted stream's owner had started. */
-  private static final long LATE_UPLOAD_NANOS = TimeUnit.SECONDS.toNanos(7);
-
   private final String clusterId;
   private final EventLoop loop;
   private final ObjectStore store;
   private final RetryScheduler retries;
   private final Archive archive;
+  private final Map<Integer, SweepProgress> progressByStreamId = new HashMap<>();
 
   ArchiveCleaner(
       String clusterId,
@@ -51,40 +52,62 @@ final class ArchiveCleaner {
         new ObjectKey(
             clusterId, streamId, start, new LogPosition(start.index() + 1, start.offset()));
     String prefix = ObjectKey.formatPrefix(clusterId, streamId);
+    SweepProgress progress = progressByStreamId.computeIfAbsent(streamId, _ -> new SweepProgress());
+    Optional<StreamDescriptor> swept = progress.findSweepStart(stream, loop.getTimeNanos());
+    AtomicBoolean isCopied = new AtomicBoolean();
     Selection expiredObjects =
         new Selection(
             prefix,
+            swept
+                .map(earlier -> ObjectKey.formatStartAfter(prefix, earlier.start()))
+                .orElse(prefix),
             ObjectKey.formatStartAfter(prefix, checkpointKey.end()),
             key ->
-                ObjectKey.parse(key).filter(parsed -> !parsed.equals(checkpointKey)).isPresent());
+                ObjectKey.parse(key)
+                    .filter(
+                        parsed ->
+                            isCopied.get() ? !parsed.equals(checkpointKey) : !parsed.covers(start))
+                    .isPresent());
     return new StepSequence(
         List.of(
             storeDescriptor,
-            onCopied -> copyEntry(checkpointKey, onCopied),
+            onCopied -> copyEntry(checkpointKey, isCopied, onCopied),
             createSweep(streamId, expiredObjects),
-            createDescriptorSweep(streamId, stream.formatKey())),
-        onFinished);
+            createDescriptorSweep(streamId, swept, stream.formatKey())),
+        () -> {
+          progress.recordSweep(stream, swept.isEmpty(), loop.getTimeNanos());
+          onFinished.run();
+        });
   }
 
   Cancellable deleteStream(int streamId, Runnable onFinished) {
+    progressByStreamId.remove(streamId);
     String tombstoneKey = StreamDescriptor.formatTombstoneKey(clusterId, streamId);
-    String prefix = ObjectKey.formatPrefix(clusterId, streamId);
-    String endKey = ObjectKey.formatPrefixEnd(clusterId, streamId);
-    Step deleteObjects =
-        createSweep(
-            streamId, new Selection(prefix, endKey, key -> ObjectKey.parse(key).isPresent()));
     return new StepSequence(
         List.of(
             createPut(streamId, tombstoneKey, StreamDescriptor::encodeTombstone),
-            deleteObjects,
-            onElapsed -> loop.schedule(LATE_UPLOAD_NANOS, onElapsed),
-            deleteObjects,
-            createDescriptorSweep(streamId, tombstoneKey)),
+            onSwept -> sweepDeletedStream(streamId, onSwept)),
         onFinished);
   }
 
-  /** Stores the entry at the start of {@code key} as an object of its own. */
-  private Cancellable copyEntry(ObjectKey key, Runnable onStored) {
+  Cancellable sweepDeletedStream(int streamId, Runnable onFinished) {
+    String prefix = ObjectKey.formatPrefix(clusterId, streamId);
+    String endKey = ObjectKey.formatPrefixEnd(clusterId, streamId);
+    String tombstoneKey = StreamDescriptor.formatTombstoneKey(clusterId, streamId);
+    return new StepSequence(
+        List.of(
+            createSweep(
+                streamId,
+                new Selection(prefix, prefix, endKey, key -> ObjectKey.parse(key).isPresent())),
+            createDescriptorSweep(streamId, Optional.empty(), tombstoneKey)),
+        onFinished);
+  }
+
+  /**
+   * Stores the entry at the start of {@code key} as an object of its own, and sets {@code
+   * isCopied}. Does neither if its object is missing or in an archive tier.
+   */
+  private Cancellable copyEntry(ObjectKey key, AtomicBoolean isCopied, Runnable onFinished) {
     ByteBuf entry = Unpooled.buffer();
     Step read =
         onRead ->
@@ -94,10 +117,12 @@ final class ArchiveCleaner {
                 /* maxBytes= */ 1,
                 entries -> {
                   entry.writeBytes(entries);
+                  isCopied.set(true);
                   onRead.run();
-                });
+                },
+                _ -> onFinished.run());
     Step store = createPut(key.streamId(), key.toString(), () -> ArchivedObject.encode(key, entry));
-    return new StepSequence(List.of(read, store), onStored);
+    return new StepSequence(List.of(read, store), onFinished);
   }
 
   private Step createPut(int streamId, String key, Supplier<ByteBuf> encoder) {
@@ -109,10 +134,16 @@ final class ArchiveCleaner {
             onFinished);
   }
 
-  private Step createDescriptorSweep(int streamId, String currentKey) {
-    return createSweep(
-        streamId,
-        new Selection(StreamDescriptor.formatPrefix(clusterId, streamId), currentKey, _ -> true));
+  private Step createDescriptorSweep(
+      int streamId, Optional<StreamDescriptor> first, String currentKey) {
+    String prefix = StreamDescriptor.formatPrefix(clusterId, streamId);
+    // A key without its last digit sorts shortly before the key.
+    String startAfter =
+        first
+            .map(StreamDescriptor::formatKey)
+            .map(key -> key.substring(0, key.length() - 1))
+            .orElse(prefix);
+    return createSweep(streamId, new Selection(prefix, startAfter, currentKey, _ -> true));
   }
 
   private Step createSweep(int streamId, Selection selection) {

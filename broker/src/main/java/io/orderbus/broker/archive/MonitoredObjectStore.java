@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashSet;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
 import java.util.concurrent.TimeUnit;
@@ -139,8 +138,8 @@ final class MonitoredObjectStore implements ObjectStore {
   }
 
   @Override
-  public Optional<String> findWriteProblem() {
-    return store.findWriteProblem();
+  public String getLocation() {
+    return store.getLocation();
   }
 
   @Override

@@ -49,6 +49,11 @@ public record ObjectKey(String clusterId, int streamId, LogPosition start, LogPo
     return String.format(Locale.ROOT, "%s/%010d/", clusterId, streamId);
   }
 
+  /** Returns the prefix of the keys of a stream's objects that end at {@code end}. */
+  static String formatEndPrefix(String clusterId, int streamId, LogPosition end) {
+    return formatPrefix(clusterId, streamId) + formatPosition(end) + "-";
+  }
+
   /** Returns the text after which the keys of all objects that end after {@code position} sort. */
   public static String formatStartAfter(String prefix, LogPosition position) {
     long index = position.index() == LogPosition.UNKNOWN_INDEX ? Long.MAX_VALUE : position.index();

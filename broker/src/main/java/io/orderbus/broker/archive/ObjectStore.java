@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.MalformedDataException;
 import java.io.Serial;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -18,9 +17,9 @@ import java.util.function.Supplier;
  * not delay the event loop. A {@link RuntimeException} from it fails the request.
  */
 public interface ObjectStore {
-  /** Returns why a write would fail now, if that is known without a request. */
-  default Optional<String> findWriteProblem() {
-    return Optional.empty();
+  /** Returns the bucket's endpoint and name. A store that is within the process has neither. */
+  default String getLocation() {
+    return "in-memory";
   }
 
   /**

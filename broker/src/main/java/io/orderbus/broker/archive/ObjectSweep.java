@@ -14,10 +14,10 @@ import java.util.function.Predicate;
  */
 final class ObjectSweep implements Cancellable {
   /**
-   * The objects to delete: those that have {@code prefix}, sort before {@code endKey} and satisfy
-   * {@code filter}.
+   * The objects to delete: those that have {@code prefix}, sort between {@code startAfter} and
+   * {@code endKey} and satisfy {@code filter}.
    */
-  record Selection(String prefix, String endKey, Predicate<String> filter) {}
+  record Selection(String prefix, String startAfter, String endKey, Predicate<String> filter) {}
 
   private static final int PAGE_KEY_COUNT = 256;
   private static final int MAX_DELETION_COUNT = 16;
@@ -44,7 +44,7 @@ final class ObjectSweep implements Cancellable {
     this.streamId = streamId;
     this.selection = selection;
     this.onFinished = onFinished;
-    this.lastListedKey = selection.prefix();
+    this.lastListedKey = selection.startAfter();
     continueSweep();
   }
 

@@ -1,7 +1,6 @@
 package io.orderbus.broker.owner;
 
 import io.orderbus.broker.archive.StreamDescriptor;
-import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
 import io.orderbus.protocol.log.LogPosition;
@@ -30,7 +29,6 @@ final class ArchiveMaintenance {
   private long runNanos;
   private long repeatNanos = FIRST_REPEAT_NANOS;
   private boolean hasFinishedRun;
-  private boolean isPrefixChecked;
 
   ArchiveMaintenance(StreamContext stream) {
     this.stream = stream;
@@ -45,12 +43,6 @@ final class ArchiveMaintenance {
   /** Call it once the takeover has recovered the log. */
   void update() {
     StreamMetadata metadata = stream.getMetadata();
-    if (!isPrefixChecked && metadata.offloadedIndex() == 0) {
-      if (run == null) {
-        checkPrefix();
-      }
-      return;
-    }
     LogPosition start = metadata.getRetainedStart();
     if (!start.equals(runStart)) {
       if (run == null || clock.hasElapsed(RUN_TIMEOUT_NANOS, runNanos)) {
@@ -69,22 +61,6 @@ final class ArchiveMaintenance {
     if (run != null) {
       run.cancel();
     }
-  }
-
-  /** The recovered log has every entry that an earlier owner of this stream can have uploaded. */
-  private void checkPrefix() {
-    StreamLog log = stream.log();
-    run =
-        stream
-            .broker()
-            .archive()
-            .awaitUnusedPrefix(
-                stream.getStreamId(),
-                new LogPosition(log.getLastIndex() + 1, log.getEndOffset()),
-                () -> {
-                  isPrefixChecked = true;
-                  startRun(stream.getMetadata());
-                });
   }
 
   private void startRun(StreamMetadata metadata) {

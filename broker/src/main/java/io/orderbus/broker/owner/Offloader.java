@@ -10,7 +10,9 @@ import io.orderbus.broker.role.TickClock;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.StreamChange;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import java.util.ArrayDeque;
@@ -69,6 +71,13 @@ final class Offloader {
   private boolean building;
   private LogPosition objectStart;
   private LogPosition storedEnd;
+
+  /** The cluster's bucket has shown the objects before this, so the watermark may advance to it. */
+  private LogPosition confirmedEnd;
+
+  private boolean confirming;
+  private boolean closed;
+  private long confirmationNanos;
   private long proposalNanos;
 
   Offloader(StreamContext stream, ChangeProposer proposer) {
@@ -78,7 +87,10 @@ final class Offloader {
     this.allocator = stream.broker().eventLoop().getAllocator();
     StreamMetadata metadata = stream.getMetadata();
     storedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
+    confirmedEnd = storedEnd;
     objectStart = storedEnd;
+    proposalNanos = stream.broker().clock().getTimeNanos() - PROPOSAL_INTERVAL_NANOS;
+    confirmationNanos = proposalNanos;
     searchEndIndex = stream.log().getCommitIndex();
     cursor = stream.reader().openCursor(objectStart, this::addEntry);
   }
@@ -88,10 +100,15 @@ final class Offloader {
     dueIndex = Math.max(dueIndex, Math.min(objectEndIndex, stream.log().getCheckpointIndex()));
     requestObject();
     TickClock clock = stream.broker().clock();
-    if (storedEnd.index() - 1 > stream.getMetadata().offloadedIndex()
-        && clock.hasElapsed(PROPOSAL_INTERVAL_NANOS, proposalNanos)) {
-      proposalNanos = clock.getTimeNanos();
-      proposer.propose(new AdvanceWatermark(storedEnd.index() - 1, storedEnd.offset()));
+    if (!isBucketRecorded()) {
+      if (clock.hasElapsed(PROPOSAL_INTERVAL_NANOS, proposalNanos)) {
+        stream.broker().bucket().createRecordChange().ifPresent(this::proposeChange);
+      }
+      return;
+    }
+    confirmStoredObjects();
+    if (clock.hasElapsed(PROPOSAL_INTERVAL_NANOS, proposalNanos)) {
+      proposeWatermark();
     }
   }
 
@@ -105,6 +122,75 @@ final class Offloader {
   }
 
   void close() {
+    closed = true;
+    cancelUploads();
+  }
+
+  private boolean isBucketRecorded() {
+    return stream
+        .getMetadata()
+        .findAttribute(RecordedBucket.class)
+        .filter(bucket -> bucket.location().equals(stream.broker().bucket().getLocation()))
+        .isPresent();
+  }
+
+  private void confirmStoredObjects() {
+    LogPosition end = storedEnd;
+    if (confirming
+        || end.equals(confirmedEnd)
+        || !isBucketRecorded()
+        || !stream.broker().clock().hasElapsed(PROPOSAL_INTERVAL_NANOS, confirmationNanos)) {
+      return;
+    }
+    confirming = true;
+    confirmationNanos = stream.broker().clock().getTimeNanos();
+    stream
+        .broker()
+        .bucket()
+        .confirmObjects(
+            stream.getStreamId(),
+            confirmedEnd,
+            end,
+            listedEnd -> handleConfirmation(end, listedEnd),
+            _ -> confirming = false);
+  }
+
+  private void handleConfirmation(LogPosition expectedEnd, LogPosition listedEnd) {
+    confirming = false;
+    if (closed) {
+      return;
+    }
+    confirmedEnd = listedEnd;
+    proposeWatermark();
+    if (!listedEnd.equals(expectedEnd)) {
+      repeatUnconfirmedUploads();
+    }
+  }
+
+  /** The endpoint led to another bucket for a while, which has acknowledged an upload. */
+  private void repeatUnconfirmedUploads() {
+    cancelUploads();
+    chunks.clear();
+    uploads.clear();
+    building = false;
+    searchEndIndex = Math.max(searchEndIndex, objectStart.index() - 1);
+    storedEnd = confirmedEnd;
+    objectStart = confirmedEnd;
+    cursor = stream.reader().openCursor(objectStart, this::addEntry);
+  }
+
+  private void proposeWatermark() {
+    if (confirmedEnd.index() - 1 > stream.getMetadata().offloadedIndex()) {
+      proposeChange(new AdvanceWatermark(confirmedEnd.index() - 1, confirmedEnd.offset()));
+    }
+  }
+
+  private void proposeChange(StreamChange change) {
+    proposalNanos = stream.broker().clock().getTimeNanos();
+    proposer.propose(change);
+  }
+
+  private void cancelUploads() {
     permits.cancel(onPermitAcquired);
     cursor.cancel();
     chunks.forEach(ByteBuf::release);
@@ -194,6 +280,7 @@ final class Offloader {
       storedEnd = uploads.removeFirst().end;
     }
     permits.release(1);
+    confirmStoredObjects();
     requestObject();
   }
 }

@@ -1,10 +1,8 @@
 package io.orderbus.broker.recovery;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.orderbus.broker.archive.ArchivedObject;
-import io.orderbus.broker.archive.ClaimedBucket;
-import io.orderbus.broker.archive.ClaimedPrefix;
+import io.orderbus.broker.archive.BucketMarkers;
 import io.orderbus.broker.archive.ObjectKey;
 import io.orderbus.broker.archive.ObjectStore.Summary;
 import io.orderbus.broker.archive.StreamDescriptor;
@@ -13,7 +11,6 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;
 import io.orderbus.protocol.metadata.StreamAttribute.RetainedStart;
 import io.orderbus.protocol.metadata.StreamMetadata;
-import java.nio.charset.StandardCharsets;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -129,12 +126,8 @@ public final class ClusterRestorer {
       // A later restore of the new cluster finds the id here.
       bucket.writeObject(tombstoneKey, StreamDescriptor.encodeTombstone());
     }
-    bucket.writeObject(
-        ClaimedPrefix.formatRestoreKey(newClusterId, incarnation),
-        ClaimedPrefix.encodeContent(incarnation));
-    bucket.writeObject(
-        ClaimedBucket.formatKey(newClusterId),
-        Unpooled.copiedBuffer(newClusterId + "\n", StandardCharsets.US_ASCII));
+    String clusterKey = new BucketMarkers(newClusterId, incarnation).formatClusterKey();
+    bucket.writeObject(clusterKey, BucketMarkers.encodeContent(clusterKey));
     return lastStreamId;
   }
 

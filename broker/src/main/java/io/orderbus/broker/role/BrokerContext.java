@@ -1,6 +1,7 @@
 package io.orderbus.broker.role;
 
 import io.orderbus.broker.archive.Archive;
+import io.orderbus.broker.archive.BucketGate;
 import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.read.BackgroundQueue;
@@ -22,6 +23,7 @@ public record BrokerContext(
     ClusterMetadata metadata,
     ControllerClient controllers,
     TargetPool targets,
+    BucketGate bucket,
     Archive archive,
     UnreadableHistory unreadableHistory,
     TailCache cache,

@@ -110,7 +110,7 @@ public final class InMemoryObjectStore {
   }
 
   /**
-   * Returns the number of listings, except those with which a broker claims its prefix or checks
+   * Returns the number of listings, except those with which a broker checks its bucket or checks
    * history.
    */
   public int getListCount() {
@@ -234,7 +234,9 @@ public final class InMemoryObjectStore {
         Consumer<Page> onPage,
         Consumer<RuntimeException> onFailure) {
       boolean isClaimCheck =
-          prefix.startsWith(".incarnations/") || (prefix.matches("[^/]+/") && maxKeyCount == 1);
+          prefix.startsWith(".")
+              || maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT
+              || (prefix.matches("[^/]+/|.*-") && maxKeyCount == 1);
       boolean isHistoryCheck = maxKeyCount == RangeCheck.PAGE_KEY_COUNT;
       listCount += isClaimCheck || isHistoryCheck ? 0 : 1;
       scheduleRequest(

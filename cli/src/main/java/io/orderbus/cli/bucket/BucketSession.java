@@ -1,6 +1,6 @@
 package io.orderbus.cli.bucket;
 
-import io.orderbus.broker.archive.ClaimedBucket;
+import io.orderbus.broker.archive.BucketMarkers;
 import io.orderbus.broker.archive.s3.S3Config;
 import io.orderbus.broker.archive.s3.S3ObjectStore;
 import io.orderbus.broker.recovery.Bucket;
@@ -57,8 +57,9 @@ final class BucketSession implements AutoCloseable {
     List<String> clusterIds =
         runWithProgress(
             () ->
-                ClaimedBucket.parseClusterIds(
-                    getBucket().listPage(ClaimedBucket.PREFIX, ClaimedBucket.PREFIX)),
+                BucketMarkers.parseClusterIds(
+                    getBucket()
+                        .listPage(BucketMarkers.CLUSTER_PREFIX, BucketMarkers.CLUSTER_PREFIX)),
             () -> "listing the bucket's clusters");
     return new CommandException(
         ExitCode.REJECTED,

@@ -1,5 +1,6 @@
 package io.orderbus.cli.bucket;
 
+import io.orderbus.broker.archive.KeyRange;
 import io.orderbus.broker.recovery.ClusterRestorer;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.recovery.ClusterRestorer.StreamPlan;
@@ -207,6 +208,16 @@ public final class RestoreCommand implements Callable<Integer> {
       lines.add(
           "restored %s as %s: start all its nodes. Records from each END_OFFSET on are lost."
               .formatted(oldClusterId, clusterId));
+      plans.stream()
+          .flatMap(plan -> plan.descriptor().listRetainedRanges().stream())
+          .map(KeyRange::clusterId)
+          .filter(originId -> !originId.equals(clusterId))
+          .distinct()
+          .forEach(
+              originId ->
+                  lines.add(
+                      "keep the prefix %s/: %s reads its history there"
+                          .formatted(originId, clusterId)));
     }
     if (!output.isJson()) {
       output.printTable(rows);

@@ -1,7 +1,6 @@
 package io.orderbus.cli.server;
 
 import io.orderbus.broker.BrokerNode;
-import io.orderbus.broker.archive.ClaimedBucket;
 import io.orderbus.broker.archive.s3.S3ObjectStore;
 import io.orderbus.cli.config.ConfigFiles;
 import io.orderbus.node.NodeConfig;
@@ -25,14 +24,9 @@ public final class BrokerCommand extends ServerCommand {
           var objectStore =
               CompletableFuture.supplyAsync(() -> new S3ObjectStore(config.objectStore(), loop));
           loop.reserveMemory(config.broker().getExpectedBufferBytes());
-          var bucket =
-              new ClaimedBucket(
-                  objectStore.join(),
-                  config.broker().node().clusterId(),
-                  loop,
-                  ServerCommand::haltOnInvalidInput);
           BrokerNode broker =
-              BrokerNode.start(config.broker(), loop, network, bucket, security.getPolicy());
+              BrokerNode.start(
+                  config.broker(), loop, network, objectStore.join(), security.getPolicy());
           security.setPolicyListener(policy -> loop.execute(() -> broker.setAccessPolicy(policy)));
           return broker;
         });

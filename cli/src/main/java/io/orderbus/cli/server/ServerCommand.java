@@ -160,12 +160,6 @@ abstract class ServerCommand implements Callable<Void> {
     haltProcess(ExitCode.SUCCESS);
   }
 
-  /** Ends the process for an error in its configuration that shows only after the start. */
-  static void haltOnInvalidInput(String message) {
-    LOG.error("{}", message);
-    haltProcess(ExitCode.INVALID_INPUT);
-  }
-
   private static void haltOnFailure(Throwable failure) {
     try {
       LOG.error("fatal error in thread {}", Thread.currentThread().getName(), failure);

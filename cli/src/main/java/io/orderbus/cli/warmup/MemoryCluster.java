@@ -19,7 +19,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 
 /** The production nodes and client on one event loop, on which all methods must be called. */
 final class MemoryCluster {
@@ -30,6 +32,7 @@ final class MemoryCluster {
   private static final int WAL_FILE_BYTES = 128 << 10;
   private static final long CACHE_BYTES = 4 << 20;
 
+  private final NavigableSet<String> objectKeys = new ConcurrentSkipListSet<>();
   private final EventLoop eventLoop;
   private final MemoryNetwork network;
   private final Map<String, Address> controllerAddresses = new TreeMap<>();
@@ -52,7 +55,7 @@ final class MemoryCluster {
         new BrokerConfig(createConfig(nodeId, zone), CACHE_BYTES),
         eventLoop,
         createNetwork(Role.BROKER, nodeId),
-        new DiscardingObjectStore(eventLoop));
+        new DiscardingObjectStore(eventLoop, objectKeys));
   }
 
   OrderbusClient startClient(String zone, List<String> brokerIds, Duration requestTimeout) {

@@ -29,6 +29,8 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /** The nine nodes of a {@link TestDeployment} in this process, on real sockets and memory disks. */
@@ -40,6 +42,7 @@ final class TlsCluster implements AutoCloseable {
 
   private static final int WAL_FILE_BYTES = 2 << 20;
 
+  private final NavigableSet<String> objectKeys = new ConcurrentSkipListSet<>();
   private final TestDeployment deployment;
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final NettyRuntime nodeRuntime = NettyRuntime.start("nodes", fatalErrors::add);
@@ -142,7 +145,7 @@ final class TlsCluster implements AutoCloseable {
                     config,
                     loop,
                     brokerNetwork,
-                    new DiscardingObjectStore(loop),
+                    new DiscardingObjectStore(loop, objectKeys),
                     security.getPolicy()));
     security.setPolicyListener(policy -> loop.execute(() -> broker.setAccessPolicy(policy)));
   }

@@ -3,6 +3,7 @@ package io.orderbus.simulation.cluster;
 import io.orderbus.broker.BrokerConfig;
 import io.orderbus.broker.BrokerNode;
 import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.broker.archive.ObjectStore;
 import io.orderbus.controller.ControllerConfig;
 import io.orderbus.controller.ControllerNode;
 import io.orderbus.node.Node;
@@ -20,6 +21,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -36,6 +38,7 @@ public final class ServerHost extends Host {
   private String configuredZone;
   private Node node;
   private InMemoryObjectStore.Client objectStoreClient;
+  private UnaryOperator<ObjectStore> objectStoreRouter = UnaryOperator.identity();
   private boolean diskErrorExpected;
   private int port = FIRST_PORT;
   private UncheckedIOException exitCause;
@@ -63,6 +66,11 @@ public final class ServerHost extends Host {
   /** Returns the node of the current or last process. */
   public Node getNode() {
     return node;
+  }
+
+  /** Gives a broker's later processes the store that {@code router} returns for the cluster's. */
+  public void setObjectStoreRouter(UnaryOperator<ObjectStore> router) {
+    objectStoreRouter = router;
   }
 
   /** Returns how the current process of a broker reaches the object store. */
@@ -155,7 +163,7 @@ public final class ServerHost extends Host {
             new BrokerConfig(config, sizes.cacheBytes(), sizes.tuning()),
             getEventLoop(),
             network,
-            objectStoreClient);
+            objectStoreRouter.apply(objectStoreClient));
       }
       case STORAGE ->
           StorageNode.start(

@@ -8,6 +8,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.broker.archive.ObjectKey;
 import io.orderbus.client.AppendResult;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.CloseReason;
@@ -96,6 +97,14 @@ final class CounterBoundaryTest {
             List.of(new EpochSummary(1, 0, 1, count, count)),
             0,
             CloseReason.CLOSED);
+    // Brokers accept only a bucket that lists an object at the watermark. Nothing reads this one.
+    var key =
+        new ObjectKey(
+            cluster.getClusterId(),
+            cluster.getMetadata(stream).streamId(),
+            new LogPosition(count, count),
+            new LogPosition(count + 1, count));
+    cluster.getObjectStore().getObjects().put(key.toString(), new byte[0]);
     LogSkip.skipLogTo(
         cluster, stream, new LogPosition(count + 1, count), 0, new Checkpoint(List.of(row)));
   }

@@ -14,6 +14,7 @@ import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.message.ClientMessage.Deliver;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
@@ -108,9 +109,11 @@ final class LongHistoryTest {
   @Test
   void keepsNoStateThatGrowsWithTheHistory() {
     Codec<StreamMetadata> codec = Codec.of(StreamMetadata.class);
+    cluster.waitUntil(
+        "the bucket is recorded",
+        ofSeconds(5),
+        () -> cluster.getMetadata(stream).findAttribute(RecordedBucket.class).isPresent());
     int emptyStreamBytes = codec.encode(cluster.getMetadata(stream)).readableBytes();
-    // The first owner lists the empty stream's prefix.
-    cluster.waitUntil("the first listing", ofSeconds(5), () -> countRequests() == 1);
     createHistory(FIVE_YEARS);
     cluster.getServers(BROKER).forEach(LoadedCluster::restartHost);
     RecordingProducer producer =
@@ -119,7 +122,7 @@ final class LongHistoryTest {
 
     assertThat(history.getObjectCount()).isGreaterThan(400_000_000);
     assertThat(producer.hasAckSince(0)).isTrue();
-    assertThat(store.getListCount()).as("listings without a cold reader").isOne();
+    assertThat(store.getListCount()).as("listings without a cold reader").isZero();
     assertThat(store.getGetCount())
         .as("downloads, at one for each 4 s of the scan")
         .isLessThanOrEqualTo(3);
@@ -129,7 +132,11 @@ final class LongHistoryTest {
 
   private void createHistory(int dayCount) {
     // A cluster cannot claim a prefix that has objects.
-    cluster.waitUntil("the claim", ofSeconds(5), () -> !store.getObjects().isEmpty());
+    cluster.waitUntil(
+        "the claim",
+        ofSeconds(5),
+        () ->
+            store.getObjects().keySet().stream().anyMatch(key -> key.startsWith(".incarnations/")));
     history =
         new SyntheticHistory(
             ServerHost.CLUSTER_ID, cluster.getMetadata(stream).streamId(), dayCount);

@@ -25,6 +25,13 @@ public record S3Config(
     }
   }
 
+  /** Returns the bucket's URL, without credentials. */
+  public String formatLocation() {
+    return endpoint == null
+        ? "s3://" + bucket
+        : endpoint.toString().replaceFirst("/+$", "") + "/" + bucket;
+  }
+
   /** Omits the credentials. */
   @Override
   public String toString() {

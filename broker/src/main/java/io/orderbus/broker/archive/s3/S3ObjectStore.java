@@ -6,12 +6,15 @@ import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.orderbus.broker.archive.ObjectStore;
 import io.orderbus.transport.EventLoop;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.Base64;
 import java.util.List;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -71,6 +74,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
           /* useCacheForAllThreads= */ false);
 
   private final String bucket;
+  private final String location;
   private final S3Client client;
   private final RequestPool uploads;
   private final RequestPool reads;
@@ -83,10 +87,16 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /** Creates a store whose callbacks run on {@code callbackExecutor}. Any thread may use it. */
   public S3ObjectStore(S3Config config, Executor callbackExecutor) {
     this.bucket = config.bucket();
+    this.location = config.formatLocation();
     this.uploads = new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, callbackExecutor);
     this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, callbackExecutor);
     this.deletions = new RequestPool("s3-delete-", DELETION_THREAD_COUNT, callbackExecutor);
     this.client = createClient(config);
+  }
+
+  @Override
+  public String getLocation() {
+    return location;
   }
 
   @Override
@@ -145,6 +155,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
               PutObjectRequest.builder()
                   .bucket(bucket)
                   .key(key)
+                  .checksumCRC32C(computeChecksum(content))
                   .overrideConfiguration(createTimeout(length))
                   .build(),
               RequestBody.fromContentProvider(
@@ -155,6 +166,20 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     } finally {
       content.release();
     }
+  }
+
+  /**
+   * Returns the value of the checksum header, which a bucket with Object Lock requires. The SDK
+   * would send its own checksum as a trailer, or copy the content to compute it.
+   */
+  private static String computeChecksum(ByteBuf content) {
+    CRC32C checksum = new CRC32C();
+    for (ByteBuffer chunk : content.nioBuffers()) {
+      checksum.update(chunk);
+    }
+    return Base64.getEncoder()
+        .encodeToString(
+            ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
   }
 
   private <T> T getObject(Summary object, Function<ByteBuf, T> decoder) {
@@ -248,8 +273,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                     .connectionMaxIdleTime(IDLE_TIMEOUT)
                     .expectContinueEnabled(false))
             .overrideConfiguration(options -> options.retryStrategy(AwsRetryStrategy.doNotRetry()))
-            // Several S3-compatible servers reject checksum trailers. In transit, TLS or the signed
-            // SHA-256 covers the content; at rest, the object's own checksums do.
+            // Several S3-compatible servers reject checksum trailers, so putObject sets a header.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
             .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
             .serviceConfiguration(options -> options.chunkedEncodingEnabled(false));

@@ -64,6 +64,40 @@ class S3ObjectStoreTest {
     }
   }
 
+  @Test
+  void sendsTheChecksumHeaderThatObjectLockRequires() throws IOException {
+    HttpServer server =
+        HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    var checksum = new CompletableFuture<String>();
+    server.createContext(
+        "/",
+        exchange -> {
+          checksum.complete(
+              String.valueOf(exchange.getRequestHeaders().getFirst("x-amz-checksum-crc32c")));
+          exchange.close();
+        });
+    server.start();
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    Executor directExecutor = Runnable::run;
+    try (var store =
+        new S3ObjectStore(
+            new S3Config("bucket", "us-east-1", endpoint, "test", "test"), directExecutor)) {
+      store.put(
+          "key",
+          () ->
+              Unpooled.wrappedBuffer(
+                  "1234".getBytes(StandardCharsets.UTF_8),
+                  "56789".getBytes(StandardCharsets.UTF_8)),
+          () -> {},
+          _ -> {});
+
+      // 0xE3069283, the check value of CRC32C, in Base64.
+      assertThat(checksum).succeedsWithin(Duration.ofSeconds(60)).isEqualTo("4waSgw==");
+    } finally {
+      server.stop(0);
+    }
+  }
+
   private static HttpServer startServer(int status, byte[] body) throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);

@@ -1,0 +1,235 @@
+package io.orderbus.broker.archive;
+
+import io.orderbus.broker.archive.ObjectStore.Summary;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * One comparison of a bucket with the cluster's {@link BucketIdentity}. The bucket is the cluster's
+ * if no other incarnation has claimed the prefix, it has the latest offload, and its location is a
+ * recorded one or was proven to name the same bucket. See journal/bucket-identity.md.
+ */
+final class BucketCheck {
+  /** The first call is the result. Concurrent requests can add a second refusal or failure. */
+  interface Listener {
+    void handleAccepted();
+
+    /**
+     * Handles a bucket that is not the cluster's.
+     *
+     * @param isReadable whether it lacks only the latest offload
+     */
+    void handleRefused(String cause, boolean isReadable);
+
+    void handleFailure(RuntimeException failure);
+  }
+
+  private static final int MAX_KEY_COUNT = 1000;
+
+  private final ObjectStore store;
+  private final BucketMarkers markers;
+  private final BucketIdentity identity;
+  private final Listener listener;
+
+  /** The keys with the claim prefix. */
+  private List<String> markerKeys = List.of();
+
+  BucketCheck(
+      ObjectStore store, BucketMarkers markers, BucketIdentity identity, Listener listener) {
+    this.store = store;
+    this.markers = markers;
+    this.identity = identity;
+    this.listener = listener;
+  }
+
+  /** Checks a bucket that was accepted before, with one request if it has the latest object. */
+  void startShortCheck() {
+    StreamMetadata stream = identity.latestStream();
+    if (stream != null && identity.allowsLocation(store.getLocation())) {
+      findLatestObject(stream, listener::handleAccepted, this::startFullCheck);
+    } else {
+      startFullCheck();
+    }
+  }
+
+  /** Checks all conditions, and stores the markers that an accepted bucket lacks. */
+  void startFullCheck() {
+    listMarkers(this::checkHistory);
+  }
+
+  private void listMarkers(Runnable onNoForeignClaim) {
+    String prefix = markers.formatClaimPrefix();
+    listKeys(
+        prefix,
+        prefix,
+        MAX_KEY_COUNT,
+        keys -> {
+          markerKeys = keys;
+          keys.stream()
+              .filter(markers::isForeignClaim)
+              .findFirst()
+              .ifPresentOrElse(this::refuseForeignObject, onNoForeignClaim);
+        });
+  }
+
+  private void checkHistory() {
+    StreamMetadata stream = identity.latestStream();
+    if (hasClaim() && identity.offloadVersion() == 0) {
+      checkLocation();
+    } else if (stream != null) {
+      findLatestObject(stream, this::checkLocation, () -> findOffloadMarker(stream));
+    } else if (identity.locations().isEmpty()) {
+      Runnable onPassed = createCountdown(2, this::checkLocation);
+      checkBucketIsShared(onPassed);
+      checkPrefixIsEmpty(onPassed);
+    } else {
+      checkLocation();
+    }
+  }
+
+  /** Only the exact end counts: a later object can be an upload that went to the wrong bucket. */
+  private void findLatestObject(StreamMetadata stream, Runnable onFound, Runnable onMissing) {
+    String prefix = formatLatestObjectPrefix(stream);
+    findKey(prefix, prefix, onFound, onMissing);
+  }
+
+  /** The marker replaces an object that a lifecycle rule deleted, or whose loss was accepted. */
+  private void findOffloadMarker(StreamMetadata stream) {
+    findKey(
+        markers.formatOffloadPrefix(),
+        markers.formatOffloadKey(Math.max(0, identity.offloadVersion() - 1)),
+        this::checkLocation,
+        () ->
+            listener.handleRefused(
+                "it lacks the cluster's latest object, %s*"
+                    .formatted(formatLatestObjectPrefix(stream)),
+                hasClaim() && isLocationProven()));
+  }
+
+  private void checkBucketIsShared(Runnable onPassed) {
+    String prefix = BucketMarkers.CLUSTER_PREFIX;
+    store.list(
+        prefix,
+        prefix,
+        MAX_KEY_COUNT,
+        page -> {
+          List<String> clusterIds = BucketMarkers.parseClusterIds(page);
+          if (clusterIds.isEmpty() || clusterIds.contains(markers.clusterId())) {
+            onPassed.run();
+          } else {
+            refuseBucket("the bucket belongs to cluster_id=" + String.join(",", clusterIds));
+          }
+        },
+        listener::handleFailure);
+  }
+
+  private void checkPrefixIsEmpty(Runnable onPassed) {
+    String prefix = markers.clusterId() + "/";
+    // Another broker of this cluster may have stored its claim and an object meanwhile.
+    Runnable requireClaim =
+        () -> {
+          if (hasClaim()) {
+            onPassed.run();
+          } else {
+            refuseForeignObject(prefix);
+          }
+        };
+    findKey(prefix, prefix, () -> listMarkers(requireClaim), onPassed);
+  }
+
+  /**
+   * A copy of an idle cluster's bucket has every object. But only in the bucket itself does another
+   * broker see a request that is stored now, and answer it.
+   */
+  private void checkLocation() {
+    if (isLocationProven()) {
+      completeMarkers();
+      return;
+    }
+    storeMissingMarkers(
+        hasClaim() ? List.of(markers.formatRequestKey(store.getLocation())) : List.of(),
+        () ->
+            refuseBucket(
+                "the cluster uses %s, and no broker there has confirmed that both are one bucket"
+                    .formatted(String.join(", ", identity.locations()))));
+  }
+
+  /**
+   * A claim holds if a listing that starts after it was stored shows no other. Listings are
+   * strongly consistent, so two claims never both hold, and the store needs no conditional write.
+   */
+  private void completeMarkers() {
+    if (hasClaim()) {
+      storeMissingMarkers(markers.listRequestedKeys(markerKeys), listener::handleAccepted);
+    } else {
+      storeMissingMarkers(
+          List.of(markers.formatClusterKey(), markers.formatClaimKey()),
+          () -> listMarkers(listener::handleAccepted));
+    }
+  }
+
+  private boolean hasClaim() {
+    return markerKeys.contains(markers.formatClaimKey());
+  }
+
+  private boolean isLocationProven() {
+    return identity.allowsLocation(store.getLocation())
+        || markerKeys.contains(markers.formatLocationKey(store.getLocation()));
+  }
+
+  private void refuseForeignObject(String key) {
+    refuseBucket("it has %s, of another cluster with this cluster_id".formatted(key));
+  }
+
+  private void refuseBucket(String cause) {
+    listener.handleRefused(cause, /* isReadable= */ false);
+  }
+
+  private void storeMissingMarkers(List<String> keys, Runnable onStored) {
+    List<String> missingKeys = new ArrayList<>(keys);
+    missingKeys.removeAll(markerKeys);
+    if (missingKeys.isEmpty()) {
+      onStored.run();
+      return;
+    }
+    Runnable onEachStored = createCountdown(missingKeys.size(), onStored);
+    for (String key : missingKeys) {
+      store.put(key, () -> BucketMarkers.encodeContent(key), onEachStored, listener::handleFailure);
+    }
+  }
+
+  /** Returns a callback that runs {@code onZero} when it has been called {@code count} times. */
+  private static Runnable createCountdown(int count, Runnable onZero) {
+    AtomicInteger remainingCount = new AtomicInteger(count);
+    return () -> {
+      if (remainingCount.decrementAndGet() == 0) {
+        onZero.run();
+      }
+    };
+  }
+
+  private void findKey(String prefix, String startAfter, Runnable onFound, Runnable onMissing) {
+    listKeys(prefix, startAfter, 1, keys -> (keys.isEmpty() ? onMissing : onFound).run());
+  }
+
+  private void listKeys(
+      String prefix, String startAfter, int maxKeyCount, Consumer<List<String>> onListed) {
+    store.list(
+        prefix,
+        startAfter,
+        maxKeyCount,
+        page -> onListed.accept(page.objects().stream().map(Summary::key).toList()),
+        listener::handleFailure);
+  }
+
+  private String formatLatestObjectPrefix(StreamMetadata stream) {
+    return ObjectKey.formatEndPrefix(
+        markers.clusterId(),
+        stream.streamId(),
+        new LogPosition(stream.offloadedIndex() + 1, stream.offloadedOffset()));
+  }
+}

@@ -1,0 +1,61 @@
+package io.orderbus.cli.bucket;
+
+import io.orderbus.broker.archive.BucketMarkers;
+import io.orderbus.cli.config.ConfigFiles;
+import io.orderbus.cli.config.ConfigFiles.BucketFile;
+import io.orderbus.cli.console.ExitCode;
+import io.orderbus.cli.console.Output;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "adopt-bucket",
+    description = {
+      "Make a cluster accept a moved bucket, or a replacement for a lost one.",
+      "Run it once every broker has the new object_store settings. Records whose objects the"
+          + " bucket lacks stay unreadable until those are copied into it."
+    },
+    footer = {"%nExample:", "  ./orderbus adopt-bucket --config cluster.yaml --token TOKEN"})
+public final class AdoptBucketCommand implements Callable<Integer> {
+  record Report(String clusterId, String location) {}
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      required = true,
+      description = "The cluster's file, or that of one of its brokers, with the new bucket.")
+  Path configFile;
+
+  @Option(
+      names = "--token",
+      paramLabel = "TOKEN",
+      required = true,
+      description = "The token in the wrong_bucket problem of cluster status.")
+  String token;
+
+  @Mixin Output output;
+
+  @Override
+  public Integer call() {
+    BucketFile config = ConfigFiles.readBucket(configFile);
+    String location = config.objectStore().formatLocation();
+    List<String> keys = BucketMarkers.listAdoptionKeys(config.clusterId(), location, token);
+    try (BucketSession session = new BucketSession(config.objectStore(), output)) {
+      Report report =
+          session.runWithProgress(
+              () -> {
+                keys.forEach(
+                    key -> session.getBucket().writeObject(key, BucketMarkers.encodeContent(key)));
+                return new Report(config.clusterId(), location);
+              },
+              () -> "storing the cluster's markers");
+      output.printResult(
+          report, "cluster %s adopted bucket %s".formatted(config.clusterId(), location));
+    }
+    return ExitCode.SUCCESS.getValue();
+  }
+}
