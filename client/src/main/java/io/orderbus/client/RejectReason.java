@@ -12,7 +12,10 @@ public enum RejectReason {
   PERMISSION_DENIED,
   /** An earlier write was rejected or unknown. */
   EARLIER_WRITE_FAILED,
-  /** The write's producer epoch ended before the write was committed. */
+  /**
+   * An outcome query or a session timeout ended the write's producer epoch before the write was
+   * committed. It is also the only reason that an outcome query gives.
+   */
   EPOCH_ENDED,
   /** Another instance has opened the producer's name. Every later write is rejected too. */
   FENCED,

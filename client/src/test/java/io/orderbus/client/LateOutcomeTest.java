@@ -20,7 +20,7 @@ class LateOutcomeTest extends SimulatedClientTestBase {
     runForMillis(250);
     assertThat(listener.results)
         .containsExactly(
-            "0 unknown", "1 unknown", "2 unknown", "3 unknown", "3 rejected EPOCH_ENDED");
+            "0 unknown", "1 unknown", "2 unknown", "3 unknown", "3 rejected UNAVAILABLE");
 
     listener.results.clear();
     appendRecords(producer, 4, 5);
@@ -47,7 +47,7 @@ class LateOutcomeTest extends SimulatedClientTestBase {
     runForMillis(1000);
 
     assertThat(listener.results)
-        .containsExactly("0 committed 0", "1 rejected EPOCH_ENDED", "2 committed 1");
+        .containsExactly("0 committed 0", "1 rejected UNAVAILABLE", "2 committed 1");
   }
 
   @Test
@@ -65,7 +65,7 @@ class LateOutcomeTest extends SimulatedClientTestBase {
     runForMillis(10);
 
     assertThat(listener.results)
-        .endsWith("1 rejected EPOCH_ENDED", "2 committed 1", "0 committed 0");
+        .endsWith("1 rejected UNAVAILABLE", "2 committed 1", "0 committed 0");
     assertThat(stream.getRecords()).containsExactly("a", "b");
   }
 

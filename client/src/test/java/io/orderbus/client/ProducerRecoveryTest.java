@@ -61,7 +61,7 @@ class ProducerRecoveryTest extends SimulatedClientTestBase {
     resumeBrokers();
     runForMillis(200);
     assertThat(listener.results)
-        .containsExactly("0 committed 0", "1 rejected EPOCH_ENDED", "4 committed 1");
+        .containsExactly("0 committed 0", "1 rejected UNAVAILABLE", "4 committed 1");
     assertThat(await(client.getAppendOutcomeAsync(listener.unknownIds.get(0L))))
         .isEqualTo(new Committed(0));
     assertThat(await(client.getAppendOutcomeAsync(listener.unknownIds.get(1L))))
@@ -132,7 +132,7 @@ class ProducerRecoveryTest extends SimulatedClientTestBase {
     runForMillis(10);
 
     assertThat(listener.results)
-        .containsExactly("0 unknown", "0 rejected EPOCH_ENDED", "1 rejected EARLIER_WRITE_FAILED");
+        .containsExactly("0 unknown", "0 rejected UNAVAILABLE", "1 rejected EARLIER_WRITE_FAILED");
   }
 
   @Test

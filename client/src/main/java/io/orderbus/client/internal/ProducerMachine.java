@@ -84,6 +84,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private @Nullable Cancellable closeTimer;
   private long idleTickCount;
 
+  /** Why the current epoch ends, and so the reason for its transmitted writes that are lost. */
+  private RejectReason epochEndCause = RejectReason.EPOCH_ENDED;
+
   /** Starts an instance whose first epoch is {@code opened}. */
   ProducerMachine(
       ClientContext context,
@@ -111,7 +114,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
             options.getListener().orElse(null));
     this.pipeline =
         new WritePipeline(eventLoop.getAllocator(), route.getStreamId(), gate, reporter);
-    Runnable onResume = () -> rejectBacklogIfDue(writeTimeoutNanos / 4, RejectReason.UNAVAILABLE);
+    Consumer<RejectReason> onResume = cause -> rejectBacklogIfDue(writeTimeoutNanos / 4, cause);
     this.sender =
         new ProducerSender(
             eventLoop, route, producerName, sessionTimeoutMillis, pipeline, onResume);
@@ -236,6 +239,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   private void beginEpoch(ProducerPosition position) {
     phase = Phase.ACTIVE;
+    epochEndCause = RejectReason.EPOCH_ENDED;
     pipeline.beginEpoch(position);
     sessions.addEpoch(route.getStreamId(), position.producerEpoch(), this);
     gate.markOpen(position);
@@ -254,6 +258,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   }
 
   private void expireWrites(RejectReason reason) {
+    if (phase == Phase.ACTIVE) {
+      epochEndCause = reason;
+    }
     gate.invalidateWrites();
     endEpoch(/* writeTimedOut= */ true);
     pipeline.expireWrites(reason);
@@ -290,7 +297,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     boolean superseded = info.producerEpoch() != pipeline.getProducerEpoch();
     TransmittedWrites writes = pipeline.takeTransmittedWrites(info.lastSequence());
     if (!superseded) {
-      writes.rejectWritesAbove(info.lastSequence(), RejectReason.EPOCH_ENDED);
+      writes.rejectWritesAbove(info.lastSequence(), epochEndCause);
     }
     if (writes.isEmpty()) {
       writes.clear();
@@ -317,7 +324,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     if (failed) {
       gate.invalidateWrites();
     }
-    pipeline.rejectTransmittedWrites(RejectReason.EPOCH_ENDED);
+    pipeline.rejectTransmittedWrites(epochEndCause);
     if (failed) {
       pipeline.rejectQueuedWrites(RejectReason.EARLIER_WRITE_FAILED);
     }
@@ -346,7 +353,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     long latencyNanos =
         Math.min(eventLoop.getTimeNanos() - startNanos, admission.getLatencyNanos());
     if (latencyNanos > 0) {
-      rejectBacklogIfDue(2 * latencyNanos, RejectReason.OVERLOADED);
+      rejectBacklogIfDue(
+          2 * latencyNanos, sender.findSuspensionCause().orElse(RejectReason.OVERLOADED));
     }
     beginEpoch(toPosition(info));
   }

@@ -6,8 +6,12 @@ import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * The sessions of a producer's current epoch. It transmits through the selected one, and only while
@@ -32,15 +36,18 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private final BrokerSelector selector;
   private final DeferredTask transmitTask;
 
-  /** Runs before the first transmission through a session that has become ready. */
-  private final Runnable onResume;
+  /** Gets the cause of the wait, before the first transmission through a newly ready session. */
+  private final Consumer<RejectReason> onResume;
+
+  /** The specific causes that connected brokers have given since a session was last ready. */
+  private final Map<BrokerLink, RejectReason> suspensionCauses = new LinkedHashMap<>();
 
   /** Brokers that have a quorum, but take no batches now. Moving would only evade fair sharing. */
   private final Set<BrokerLink> overloadedBrokers = new HashSet<>();
 
   private boolean transmissionEnabled;
   private boolean resuming;
-  private RejectReason unavailableReason = RejectReason.UNAVAILABLE;
+  private RejectReason resumeCause = RejectReason.UNAVAILABLE;
   private long heartbeatNanos;
   private long waitingSinceNanos;
   private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
@@ -52,7 +59,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
       String producerName,
       int sessionTimeoutMillis,
       WritePipeline pipeline,
-      Runnable onResume) {
+      Consumer<RejectReason> onResume) {
     this.onResume = onResume;
     this.eventLoop = eventLoop;
     this.route = route;
@@ -89,11 +96,16 @@ final class ProducerSender implements BrokerSelector.Sessions {
     return selector.getSelected() != null;
   }
 
-  /** Returns why queued writes have not been transmitted. */
+  /** Returns the cause of the last suspension, if a broker gave a specific one. */
+  Optional<RejectReason> findSuspensionCause() {
+    return suspensionCauses.values().stream().findFirst();
+  }
+
+  /** Returns why writes have not been transmitted or acknowledged. */
   RejectReason getDelayCause() {
     BrokerLink broker = selector.getSelected();
     if (broker == null) {
-      return unavailableReason;
+      return findSuspensionCause().orElse(RejectReason.UNAVAILABLE);
     }
     boolean progressing = transmissionEnabled && stallTimeoutNanos == MIN_STALL_TIMEOUT_NANOS;
     return progressing || overloadedBrokers.contains(broker)
@@ -102,7 +114,8 @@ final class ProducerSender implements BrokerSelector.Sessions {
   }
 
   void handleReady(BrokerLink broker) {
-    unavailableReason = RejectReason.UNAVAILABLE;
+    resumeCause = findSuspensionCause().orElse(resumeCause);
+    suspensionCauses.clear();
     overloadedBrokers.remove(broker);
     selector.setAvailable(broker, true);
     if (selector.isSelected(broker)) {
@@ -120,12 +133,11 @@ final class ProducerSender implements BrokerSelector.Sessions {
       overloadedBrokers.add(broker);
       pipeline.getWindow().handleOverload();
     }
-    unavailableReason =
-        switch (reason) {
-          case NO_SPACE -> RejectReason.NO_SPACE;
-          case PERMISSION_DENIED -> RejectReason.PERMISSION_DENIED;
-          default -> RejectReason.UNAVAILABLE;
-        };
+    switch (reason) {
+      case NO_SPACE -> suspensionCauses.put(broker, RejectReason.NO_SPACE);
+      case PERMISSION_DENIED -> suspensionCauses.put(broker, RejectReason.PERMISSION_DENIED);
+      default -> suspensionCauses.remove(broker);
+    }
     selector.setAvailable(broker, overloaded);
   }
 
@@ -138,6 +150,9 @@ final class ProducerSender implements BrokerSelector.Sessions {
   }
 
   void handleLinkChange(BrokerLink broker) {
+    if (!broker.isConnected()) {
+      suspensionCauses.remove(broker);
+    }
     selector.handleLinkChange(broker);
   }
 
@@ -193,7 +208,8 @@ final class ProducerSender implements BrokerSelector.Sessions {
     }
     if (resuming) {
       resuming = false;
-      onResume.run();
+      onResume.accept(resumeCause);
+      resumeCause = RejectReason.UNAVAILABLE;
     }
     // After a pause of this process, writes that are overdue stay queued for the tick to reject.
     if (!transmissionEnabled || pipeline.isDue(eventLoop.getTimeNanos())) {

@@ -1,14 +1,12 @@
 package io.orderbus.controller.consensus;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.controller.consensus.LogFormat.ParsedLog;
 import io.orderbus.node.disk.Disk;
-import io.orderbus.node.disk.DiskFile;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -16,25 +14,21 @@ import org.slf4j.LoggerFactory;
 final class LogFile {
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
 
-  /** An append within the file's size needs no commit of the file system's journal. */
-  private static final int PREALLOCATED_BYTES = 256 << 10;
-
-  private final Disk disk;
   private final Path path;
-  private @Nullable DiskFile file;
-  private long endPosition;
+  private final PreallocatedFile file;
 
-  LogFile(Disk disk, Path path) {
-    this.disk = disk;
+  LogFile(Disk disk, Path path) throws IOException {
     this.path = path;
+    this.file = new PreallocatedFile(disk, path);
   }
 
   /** Returns the state that the file's valid prefix describes; an empty one if it is missing. */
   LogState readState() throws IOException {
-    if (!disk.exists(path)) {
+    byte[] contents = file.readContents();
+    if (contents.length == 0) {
       return new LogState();
     }
-    ParsedLog log = LogFormat.parseFile(Unpooled.wrappedBuffer(disk.readFile(path)));
+    ParsedLog log = LogFormat.parseFile(Unpooled.wrappedBuffer(contents));
     log.defect()
         .ifPresent(
             defect ->
@@ -47,23 +41,16 @@ final class LogFile {
 
   /** Replaces the file atomically. Precedes the first append. */
   void replaceRecords(List<LogRecord> records) throws IOException {
-    if (file != null) {
-      file.close();
-    }
-    ByteBuf contents = LogFormat.encodeFile(records);
-    endPosition = contents.readableBytes();
-    disk.replaceFile(path, contents.writeZero(PREALLOCATED_BYTES).nioBuffer());
-    file = disk.open(path, Disk.Mode.READ_WRITE);
+    file.replaceContents(LogFormat.encodeFile(records).nioBuffer());
   }
 
   void appendRecords(List<LogRecord> records) throws IOException {
-    if (file == null) {
-      throw new IllegalStateException(path + " is not open");
-    }
-    ByteBuf frames = LogFormat.encodeRecords(records);
-    file.write(frames.nioBuffer(), endPosition);
-    file.sync();
-    endPosition += frames.readableBytes();
+    file.appendContents(LogFormat.encodeRecords(records).nioBuffer());
+  }
+
+  /** See {@link PreallocatedFile#findAllocationFailure}. */
+  Optional<String> findAllocationFailure() {
+    return file.findAllocationFailure();
   }
 
   @Override

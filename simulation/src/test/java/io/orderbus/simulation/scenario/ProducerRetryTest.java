@@ -244,7 +244,7 @@ final class ProducerRetryTest {
 
     venue.verifyWritesResume(List.of(producer), faultNanos);
     assertThat(lostWrite.wasReportedUnknown()).isTrue();
-    assertThat(lostWrite.getRejectReason()).isEqualTo(RejectReason.EPOCH_ENDED);
+    assertThat(lostWrite.getRejectReason()).isEqualTo(RejectReason.UNAVAILABLE);
     long resumeNanos = venue.getTimeNanos();
     venue.verifyLatencyIsOnTarget(ofSeconds(30));
     venue.verifyAckLatency(List.of(producer), resumeNanos, ofMillis(50));

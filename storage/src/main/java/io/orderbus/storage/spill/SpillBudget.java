@@ -10,19 +10,21 @@ public record SpillBudget(long limitBytes, WalGeometry geometry) {
 
   /** Returns how much more space large files may use. */
   long getFreeBytes(long usedBytes, long freeDiskBytes) {
-    long diskReserveBytes = geometry.getDiskReserveBytes();
-    long limitReserveBytes = Math.min(diskReserveBytes, limitBytes / 4);
+    long limitReserveBytes = Math.min(geometry.getDiskReserveBytes(), limitBytes / 4);
     return Math.max(
-        0, Math.min(limitBytes - usedBytes - limitReserveBytes, freeDiskBytes - diskReserveBytes));
+        0,
+        Math.min(
+            limitBytes - usedBytes - limitReserveBytes,
+            freeDiskBytes - geometry.getLargeFileReserveBytes()));
   }
 
-  /** Returns whether a new file of {@code fileBytes} fits. Only a small one may use the reserve. */
+  /** Returns whether a new file of {@code fileBytes} fits. Large ones stop before small ones. */
   boolean allowsFile(int fileBytes, long usedBytes, long freeDiskBytes) {
     boolean small =
         fileBytes <= Math.max(BLOCK_BYTES, geometry.fileBytes() / SMALL_FILES_PER_WAL_FILE);
     return fileBytes
         <= (small
-            ? Math.min(limitBytes - usedBytes, freeDiskBytes)
+            ? Math.min(limitBytes - usedBytes, freeDiskBytes - geometry.getDiskReserveBytes())
             : getFreeBytes(usedBytes, freeDiskBytes));
   }
 }

@@ -39,9 +39,14 @@ public record WalGeometry(long walBytes, int fileBytes) {
         Math.clamp(walBytes / PREFERRED_FILE_COUNT, MAX_GROUP_BYTES, MAX_FILE_BYTES));
   }
 
-  /** Returns the space that WAL growth and large spills leave free on their file system. */
+  /** Returns the space that the WAL and spill always leave free on their file system. */
   public long getDiskReserveBytes() {
     return 2L * fileBytes;
+  }
+
+  /** Returns what WAL growth and large spill files leave free, so that small spill files fit. */
+  public long getLargeFileReserveBytes() {
+    return getDiskReserveBytes() + fileBytes;
   }
 
   int getMaxGroupBytes() {
