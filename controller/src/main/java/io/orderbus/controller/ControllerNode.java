@@ -1,5 +1,6 @@
 package io.orderbus.controller;
 
+import io.orderbus.protocol.message.ControllerMessage.ProbeUpload;
 import io.orderbus.controller.consensus.Consensus;
 import io.orderbus.controller.consensus.ConsensusMessage;
 import io.orderbus.controller.consensus.LogStore;
@@ -113,6 +114,7 @@ public final class ControllerNode implements Node {
     monitor = new ConsensusMonitor(consensus, state.getMetadata(), dataDirectory, eventLoop);
     problems.addSource(monitor);
     problems.addSource(new DiskProbe(disk, dataDirectory, eventLoop));
+    problems.addSource(store::reportLowDiskSpace);
     eventLoop.scheduleRepeating(tickIntervalNanos, this::handleTick);
   }
 
@@ -197,6 +199,9 @@ public final class ControllerNode implements Node {
     detector.handleTick(network.getTimeoutFactor());
     adminRequests.retryRequests();
     gracefulStop.handleTick();
+ if (consensus.isLeader() && planner.needsUploadProbes()) {
+ publisher.broadcastMessage(new ProbeUpload());
+}
     inspector.broadcastReport();
     reportTask.request();
   }

@@ -1,5 +1,6 @@
 package io.orderbus.node;
 
+import io.orderbus.protocol.message.ControllerMessage.ProbeUpload;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.health.ControllerReport;
@@ -47,6 +48,9 @@ public final class ControllerClient {
 
     /** Passes the reports that {@code request} asks for to {@code sender}, now or later. */
     default void sendReports(RequestReport request, Consumer<ControllerMessage> sender) {}
+
+ /** Handles a {@link ProbeUpload}. */
+ default void probeUpload() {}
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
@@ -226,6 +230,7 @@ public final class ControllerClient {
             applyUpdate(changed.decodeUpdate());
           }
         }
+        case ProbeUpload _ -> listener.probeUpload();
         case RequestReport request -> listener.sendReports(request, this::sendReport);
         default -> throw MalformedDataException.createUnexpected(message);
       }

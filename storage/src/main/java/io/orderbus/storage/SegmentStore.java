@@ -1,5 +1,10 @@
 package io.orderbus.storage;
 
+import io.orderbus.protocol.message.SpaceLevel;
+import org.jspecify.annotations.Nullable;
+import io.orderbus.storage.index.StoredSegment;
+import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
@@ -40,6 +45,11 @@ final class SegmentStore implements Closeable {
   private final SpillStore spill;
   private final WalWriter writer;
   private final Spiller spiller;
+  private final RecoveryReserve reserve = new RecoveryReserve();
+
+  /** Added to {@link #reserve} for frame headers, block padding and repeated takeovers. */
+  private final long reserveMarginBytes;
+
   private final ReadQueue urgentReads;
   private final ReadQueue backgroundReads;
   private final EntryLocator locator;
@@ -66,6 +76,7 @@ final class SegmentStore implements Closeable {
     lastDamagedRunAtStart = catalog.getLastDamagedRun();
 
     writer = register(new WalWriter(disk, geometry, pool, eventLoop));
+    reserveMarginBytes = geometry.fileBytes() / 2;
     SpillBudget budget = new SpillBudget(config.spillLimitBytes(), geometry);
     spiller = register(new Spiller(disk, eventLoop, catalog, index, pool, spill, budget));
     urgentReads =
@@ -139,7 +150,25 @@ final class SegmentStore implements Closeable {
   }
 
   boolean hasSpace() {
-    return pool.hasSpace();
+    return getSpaceLevel() == SpaceLevel.AVAILABLE;
+  }
+
+  /** Returns the level of the WAL, which holds the part of the reserve that spill cannot free. */
+  SpaceLevel getSpaceLevel() {
+    return pool.getSpaceLevel(
+        reserve.getReservedBytes() + reserveMarginBytes + writer.getQueuedBytes() - spiller.getFreeBytes());
+  }
+
+  /** Queues the entry of {@code request} and returns null, or returns why it does not. */
+  @Nullable RejectReason appendEntry(StoredSegment segment, StoreEntry request) {
+    if (getSpaceLevel() == SpaceLevel.EXHAUSTED && !reserve.admitsEntry(request)) {
+      return RejectReason.NO_SPACE;
+    }
+    RejectReason reason = writer.appendEntry(segment, request);
+    if (reason == null) {
+      reserve.addEntry(request);
+    }
+    return reason;
   }
 
   TargetStatistics collectStatistics() {
@@ -171,6 +200,7 @@ final class SegmentStore implements Closeable {
 
   /** Fences and trims as the metadata of {@code streams} allows. */
   void applyMetadata(List<StreamMetadata> streams) {
+    streams.forEach(reserve::applyMetadata);
     streams.forEach(stream -> index.getOrCreateStream(stream.streamId()).applyMetadata(stream));
     reclaimFiles();
   }

@@ -57,8 +57,8 @@ final class TargetService implements ConnectionHandler {
         RejectReason reason = storeEntry(connection, request);
         if (reason != null) {
           connection.send(new StoreRejected(request.streamId(), request.segmentId(), reason));
-        } else if (!store.hasSpace() && request.entry().getType() == EntryType.DATA) {
-          connection.send(new SpaceLow());
+        } else if (!store.hasSpace()) {
+          connection.send(new SpaceLow(store.getSpaceLevel()));
         }
       }
       case Request(long requestId, PingTarget _) ->
@@ -151,7 +151,7 @@ final class TargetService implements ConnectionHandler {
       segment.reportSyncedIndex();
       return null;
     }
-    RejectReason reason = store.getWriter().appendEntry(segment, request);
+    RejectReason reason = store.appendEntry(segment, request);
     if (reason == null) {
       segment.setAcceptedIndex(index);
       stream.relayEntry(request);
@@ -176,7 +176,7 @@ final class TargetService implements ConnectionHandler {
       LOG.info("The WAL has space again");
     }
     hadSpace = hasSpace;
-    return new TargetStatus(store.getDiskId(), bootId, hasSpace);
+    return new TargetStatus(store.getDiskId(), bootId, store.getSpaceLevel());
   }
 
   private Result getSegmentStatus(StoredStream stream, long segmentId) {

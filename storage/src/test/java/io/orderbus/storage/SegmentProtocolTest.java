@@ -2,6 +2,7 @@ package io.orderbus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.FenceSegment;
@@ -179,7 +180,7 @@ class SegmentProtocolTest {
 
     target.waitUntil(probe::isDone);
     assertThat(probe.join())
-        .isEqualTo(new TargetStatus(target.node.getInfo().diskId(), target.getBootId(), true));
+        .isEqualTo(new TargetStatus(target.node.getInfo().diskId(), target.getBootId(), SpaceLevel.AVAILABLE));
   }
 
   @Test

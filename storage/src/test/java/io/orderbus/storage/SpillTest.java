@@ -2,6 +2,7 @@ package io.orderbus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Message;
@@ -149,7 +150,7 @@ class SpillTest {
           target.exchange(segment.createMessage(target.getBootId(), segment.createEntry(index++)));
     } while (notice instanceof Synced);
 
-    assertThat(notice).isEqualTo(new SpaceLow());
+    assertThat(notice).isEqualTo(new SpaceLow(SpaceLevel.LOW));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package io.orderbus.broker.owner;
 
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
@@ -41,7 +42,7 @@ final class ChainWriter {
   private static final Logger LOG = LoggerFactory.getLogger(ChainWriter.class);
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Each roll uses space, so rolls on full targets must leave offload the time to free some. */
+  /** Each roll that a member rejects for lack of space uses the space of the other members. */
   private static final long MAX_ROLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
   private final StreamContext stream;
@@ -63,6 +64,7 @@ final class ChainWriter {
 
   private long rollStartNanos;
   private long rollIntervalNanos = RETRY_INTERVAL_NANOS;
+  private boolean rollLackedSpace;
   private long proposalNanos;
 
   /**
@@ -87,8 +89,18 @@ final class ChainWriter {
     if (current == null) {
       return Availability.UNAVAILABLE;
     }
-    SegmentWriter newest = next != null && phase != Phase.COPYING ? next : current;
-    return Availability.of(current.hasQuorum() && newest.hasQuorum(), newest.hasSpace());
+    SegmentWriter newest = getNewestCommittingSegment(current);
+    return Availability.of(current.hasQuorum() && newest.hasQuorum(), newest.hasSpace(SpaceLevel.AVAILABLE));
+  }
+
+  /** Returns whether a control entry can commit without the targets' recovery reserve. */
+  boolean hasSpaceForControlEntries() {
+    return current != null && getNewestCommittingSegment(current).hasSpace(SpaceLevel.LOW);
+  }
+
+  /** Returns how many members of the current segment have no space for new records. */
+  long countFullMembers() {
+    return current == null ? 0 : current.countFullMembers();
   }
 
   /** Sends the log's new entries to the targets. */
@@ -115,6 +127,7 @@ final class ChainWriter {
       member.handleRejected(rejected.reason());
       // During a roll, this owner's next segment can also be what fences the current one.
       boolean isNewestSegment = next == null || next.getSegmentId() == rejected.segmentId();
+      rollLackedSpace |= next != null && isNewestSegment && rejected.reason() == RejectReason.NO_SPACE;
       deposed |= isNewestSegment && rejected.reason() == RejectReason.FENCED;
     }
   }
@@ -141,7 +154,7 @@ final class ChainWriter {
       next = null;
       advanceCommitIndex();
     }
-    if (stream.broker().targets().getFullTargetCount() == 0) {
+    if (next == null && !rollLackedSpace) {
       rollIntervalNanos = RETRY_INTERVAL_NANOS;
     }
     if (next == null
@@ -171,14 +184,17 @@ final class ChainWriter {
   }
 
   private boolean isRollUrgent() {
-    return current == null
-        || !current.hasQuorum()
-        || stream.broker().targets().getFullTargetCount() > 0;
+    return current == null || !current.hasQuorum();
+  }
+
+  private SegmentWriter getNewestCommittingSegment(SegmentWriter currentWriter) {
+    return next != null && phase != Phase.COPYING ? next : currentWriter;
   }
 
   private void startRoll(List<Member> ensemble) {
     next = new SegmentWriter(stream, proposer.allocateSegmentId(), ensemble);
     phase = Phase.COPYING;
+    rollLackedSpace = false;
     copyEndIndex = log.getLastIndex();
     rollStartNanos = clock.getTimeNanos();
     next.sendEntries(/* soleSegment= */ false);

@@ -47,7 +47,7 @@ public final class Owner implements StreamRole {
   private @Nullable Offloader offloader;
   private @Nullable Serving serving;
   private Availability availability = Availability.UNAVAILABLE;
-  private long fullTargetCount;
+  private long fullMemberCount;
   private boolean offloadDue;
 
   /** Prepares the takeover of the metadata's epoch, which starts at the first {@link #update}. */
@@ -105,7 +105,7 @@ public final class Owner implements StreamRole {
 
   @Override
   public void execute(StreamCommand command, Consumer<Result> callback) {
-    if (serving != null && canCommit()) {
+    if (serving != null && canOrderControlEntries()) {
       serving.commands.execute(command, callback);
     } else {
       callback.accept(
@@ -113,7 +113,7 @@ public final class Owner implements StreamRole {
               "the owner of stream %s %s"
                   .formatted(
                       stream.getMetadata().name(),
-                      serving == null ? "is taking over" : "reaches no two storage zones")));
+                      describeRefusal())));
     }
   }
 
@@ -127,8 +127,7 @@ public final class Owner implements StreamRole {
       archiveRecovery.update();
       return;
     }
-    long newFullTargetCount = stream.broker().targets().getFullTargetCount();
-    updateOffload(/* hasFullTarget= */ newFullTargetCount > 0);
+    updateOffload();
     chain.update();
     if (serving == null && chain.isTakeoverComplete()) {
       Sequencer sequencer = new Sequencer(stream, this::sendEntries);
@@ -142,15 +141,18 @@ public final class Owner implements StreamRole {
               new RetentionClock(stream, proposer, sequencer));
     }
     if (serving != null) {
-      if (newFullTargetCount > fullTargetCount) {
-        // Records continue while two zones have space, and use up this target's reserve.
+      long newFullMemberCount = chain.countFullMembers();
+      if (newFullMemberCount > fullMemberCount) {
+        // Offload can free that member's space only up to a checkpoint.
         serving.sequencer.orderCheckpoint();
       }
-      fullTargetCount = newFullTargetCount;
-      serving.timeouts.update(canCommit());
+      fullMemberCount = newFullMemberCount;
+      serving.timeouts.update(canOrderControlEntries());
       serving.sequencer.update();
       serving.repair.update();
-      serving.retentionClock.update();
+      if (canOrderControlEntries()) {
+ serving.retentionClock.update();
+}
       publishCommit();
       feeds.values().forEach(FollowerFeed::sendCommitIndex);
     }
@@ -221,14 +223,24 @@ public final class Owner implements StreamRole {
     stream.log().setOwned(false);
   }
 
+  private boolean canOrderControlEntries() {
+    return availability == Availability.AVAILABLE || (canCommit() && chain.hasSpaceForControlEntries());
+  }
+
+  private String describeRefusal() {
+    if (serving == null) {
+      return "is taking over";
+    }
+    return canCommit() ? "has storage space in fewer than two zones (NO_SPACE)" : "reaches no two storage zones";
+  }
+
   /**
    * Starts the offload after a delay, in which the takeover and the producers' backlog have the
    * loop. It does not wait for the takeover's end, which may need the space that it frees.
    */
-  private void updateOffload(boolean hasFullTarget) {
+  private void updateOffload() {
     offloadDue =
         offloadDue
-            || hasFullTarget
             || (stream.broker().clock().hasElapsed(OFFLOAD_DELAY_NANOS, startNanos)
                 && stream.broker().pacer().tryAcquire());
     if (offloadDue || !maintenance.isStreamDescribed()) {
@@ -240,7 +252,7 @@ public final class Owner implements StreamRole {
       }
       offloader = new Offloader(stream, proposer);
     }
-    if (serving == null && hasFullTarget) {
+    if (serving == null) {
       offloader.includeClosedSegments();
     }
     offloader.update(serving == null ? Long.MAX_VALUE : serving.sequencer.getObjectEndIndex());
@@ -269,10 +281,6 @@ public final class Owner implements StreamRole {
   private void setAvailability(Availability newAvailability) {
     if (availability != newAvailability) {
       availability = newAvailability;
-      if (serving != null && newAvailability == Availability.NO_SPACE) {
-        // Only entries up to a checkpoint can be offloaded, and later the reserve may be used up.
-        serving.sequencer.orderCheckpoint();
-      }
       feeds.values().forEach(feed -> feed.sendAvailability(newAvailability));
       stream.listener().handleAvailabilityChange(newAvailability);
     }

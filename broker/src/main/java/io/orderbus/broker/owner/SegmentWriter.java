@@ -1,5 +1,6 @@
 package io.orderbus.broker.owner;
 
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
@@ -53,9 +54,14 @@ final class SegmentWriter {
     return countMembers(MemberWriter::isWorking) >= Segment.QUORUM;
   }
 
-  boolean hasSpace() {
-    return countMembers(member -> member.isWorking() && !member.getTarget().isFull())
+  /** Returns whether a quorum of working members has at least the space of {@code level}. */
+  boolean hasSpace(SpaceLevel level) {
+    return countMembers(member -> member.isWorking() && member.getTarget().getSpaceLevel().compareTo(level) <= 0)
         >= Segment.QUORUM;
+  }
+
+  long countFullMembers() {
+    return countMembers(member -> member.getTarget().getSpaceLevel() != SpaceLevel.AVAILABLE);
   }
 
   /** Returns whether this segment is on {@code ensemble}, and every member can still store it. */

@@ -1,5 +1,6 @@
 package io.orderbus.broker.targets;
 
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
@@ -32,6 +33,8 @@ public final class Target {
     RECOVERING,
     /** Draining, or down to its reserve of space. */
     RESTRICTED,
+    /** Accepts only the segment of a takeover. */
+    EXHAUSTED,
     UNREACHABLE
   }
 
@@ -122,9 +125,9 @@ public final class Target {
     return slow;
   }
 
-  /** Returns whether the target has reported that only its reserve of space is left. */
-  public boolean isFull() {
-    return status != null && !status.hasSpace();
+  /** Returns the level that the target last reported; {@code AVAILABLE} if it is unreachable. */
+  public SpaceLevel getSpaceLevel() {
+    return status == null ? SpaceLevel.AVAILABLE : status.spaceLevel();
   }
 
   /** Keeps this target out of new ensembles for its {@link HoldDown} period. */
@@ -138,6 +141,9 @@ public final class Target {
     if (status == null) {
       return Health.UNREACHABLE;
     }
+    if (status.spaceLevel() == SpaceLevel.EXHAUSTED) {
+ return Health.EXHAUSTED;
+}
     if (!status.hasSpace() || node.status() == NodeStatus.DRAINING) {
       return Health.RESTRICTED;
     }
@@ -235,9 +241,9 @@ public final class Target {
     }
   }
 
-  private void markFull() {
+  private void setSpaceLevel(SpaceLevel level) {
     if (status != null) {
-      setStatus(new TargetStatus(status.diskId(), status.bootId(), /* hasSpace= */ false));
+      setStatus(new TargetStatus(status.diskId(), status.bootId(), level));
     }
   }
 
@@ -301,7 +307,7 @@ public final class Target {
         }
         case StoreEntry relayed -> listener.handleRelayedEntry(relayed);
         case StoreRejected rejected -> listener.handleStoreRejected(Target.this, rejected);
-        case SpaceLow _ -> markFull();
+        case SpaceLow(SpaceLevel level) -> setSpaceLevel(level);
         default -> throw MalformedDataException.createUnexpected(message);
       }
     }

@@ -1,5 +1,8 @@
 package io.orderbus.controller.consensus;
 
+import java.util.function.Consumer;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.controller.consensus.LogRecord.Snapshot;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.IoThread;
@@ -57,6 +60,14 @@ public final class LogStore {
   /** Returns the committed incarnation, or {@link Incarnation#UNKNOWN} if the log proves none. */
   public long findIncarnation() {
     return state.findIncarnation();
+  }
+
+  /** Reports a problem while the log cannot preallocate space for its growth. */
+  public void reportLowDiskSpace(Consumer<ReportedProblem> sink) {
+    file.findAllocationFailure()
+        .map(cause -> "cannot preallocate space for %s: %s.".formatted(file, cause))
+        .map(description -> ReportedProblem.ofNode(Problem.Kind.LOW_DISK_SPACE, description, "Free space on that file system."))
+        .ifPresent(sink);
   }
 
   /** Returns a live view, which includes the records that are not synced yet. */

@@ -35,8 +35,13 @@ final class BrokerStability {
 
   private final Map<String, History> historiesById = new TreeMap<>();
   private final Set<Long> bootIdsBeforeStartup = new TreeSet<>();
+  private final UploadHealth uploads;
   private long nowNanos;
   private long startupTimeNanos = -STARTUP_PERIOD_NANOS;
+
+  BrokerStability(UploadHealth uploads) {
+ this.uploads = uploads;
+}
 
   void update(ClusterHealth health, long timeNanos) {
     nowNanos = timeNanos;
@@ -59,9 +64,11 @@ final class BrokerStability {
     healthyBootIds.forEach(
         (brokerId, bootId) ->
             historiesById.compute(brokerId, (_, history) -> recordHealthyRun(history, bootId)));
+ // Repeated for as long as the fault lasts, so the hold-down starts at its end.
+ health.getHealthyBrokers().stream().filter(uploads::isFaulty).forEach(broker -> recordFailure(broker.getNodeId()));
   }
 
-  /** Records that a broker lost a stream because it could not commit, although it looks healthy. */
+  /** Records that a broker could not commit or upload, although it looks healthy. */
   void recordFailure(String brokerId) {
     historiesById.computeIfPresent(
         brokerId, (_, history) -> restartHoldDown(history, history.bootId(), history.healthy()));
@@ -69,7 +76,7 @@ final class BrokerStability {
 
   boolean isStable(NodeHealth broker) {
     History history = historiesById.get(broker.getNodeId());
-    return history != null
+    return history != null && !uploads.isSuspect(broker)
         && history.healthy()
         && history.bootId() == broker.info().bootId()
         && nowNanos - history.sinceNanos() >= history.holdDownNanos();

@@ -60,7 +60,7 @@ public record CompactReport(
             heartbeat.metadataVersion(),
             heartbeat.draining(),
             targetIds,
-            heartbeat.unavailableStreamIds()),
+            heartbeat.unavailableStreamIds(), heartbeat.uploadState()),
         observation.ageTicks());
   }
 }

@@ -1,5 +1,6 @@
 package io.orderbus.controller.ownership;
 
+import io.orderbus.protocol.message.UploadState;
 import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
@@ -33,7 +34,8 @@ public final class OwnershipPlanner {
 
   private final ClusterMetadata metadata;
   private final long failureTimeoutNanos;
-  private final BrokerStability stability = new BrokerStability();
+  private final UploadHealth uploads = new UploadHealth();
+  private final BrokerStability stability = new BrokerStability(uploads);
   private final StreamRates rates = new StreamRates();
   private final Balancer balancer;
   private final Map<Integer, StreamOutage> outagesByStreamId = new HashMap<>();
@@ -51,6 +53,7 @@ public final class OwnershipPlanner {
   public void updateHealth(List<HealthReport> reports, long runningTimeNanos) {
     nowNanos = runningTimeNanos;
     health = new ClusterHealth(metadata, reports);
+    uploads.updateBrokers(health.getHealthyBrokers(), nowNanos);
     stability.update(health, nowNanos);
     rates.update(nowNanos);
   }
@@ -59,6 +62,13 @@ public final class OwnershipPlanner {
     report.rates().stream()
         .filter(rate -> metadata.findStream(rate.streamId()).isPresent())
         .forEach(rate -> rates.handleReport(rate, nowNanos));
+  }
+
+  /** Returns whether an owner cannot upload, and another broker possibly can. */
+  public boolean needsUploadProbes() {
+    return health.getHealthyBrokers().stream()
+        .filter(uploads::isSuspect)
+        .anyMatch(broker -> metadata.getStreams().stream().anyMatch(stream -> stream.isOwnedBy(broker.info())));
   }
 
   /** Forgets the grace periods, which run only while this controller is the leader. */
@@ -114,7 +124,11 @@ public final class OwnershipPlanner {
         takeoverRunning |= handleUnavailableStream(round, stream, owner);
       } else {
         outagesByStreamId.remove(stream.streamId());
-        PinnedMoves.planMove(round, stability, stream);
+        if (uploads.isFaulty(owner)) {
+          moveToUploadingBroker(round, stream);
+        } else {
+          PinnedMoves.planMove(round, stability, stream);
+        }
       }
     }
     ownerlessStreams.removeIf(StreamMetadata::isDeleting);
@@ -127,6 +141,11 @@ public final class OwnershipPlanner {
     if (!takeoverRunning && round.getAssignments().isEmpty()) {
       balancer.planMoves(round, health, nowNanos);
     }
+  }
+
+  private void moveToUploadingBroker(AssignmentRound round, StreamMetadata stream) {
+    List<NodeHealth> candidates = round.getCandidates(stream).stream().filter(broker -> UploadHealth.getState(broker) == UploadState.WORKING).toList();
+    replaceOwner(round, stream, candidates, stream.ownerId() + " cannot upload");
   }
 
   private static Set<Integer> getUnavailableStreamIds(NodeHealth owner) {
@@ -172,6 +191,7 @@ public final class OwnershipPlanner {
     StreamOutage outage = outagesByStreamId.getOrDefault(stream.streamId(), new StreamOutage());
     Comparator<NodeHealth> preference =
         Comparator.<NodeHealth>comparingInt(broker -> outage.getFailureCount(broker.getNodeId()))
+            .thenComparing(uploads::isSuspect)
             .thenComparing(broker -> round.lacksCapacity(broker, stream))
             .thenComparing(broker -> !stability.isStable(broker))
             .thenComparing(broker -> !round.isWarmFollower(broker, stream))

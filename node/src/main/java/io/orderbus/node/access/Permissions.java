@@ -106,7 +106,7 @@ public final class Permissions {
       case ControllerMessage.ProposeChange _, ControllerMessage.LoadReport _ -> Sender.BROKER;
       case ControllerMessage.MetadataChanged _ -> Sender.CONTROLLER;
       case ControllerMessage.ControllerPayload _ -> Sender.CONTROLLER;
-      case ControllerMessage.RequestReport _ -> Sender.CONTROLLER;
+      case ControllerMessage.RequestReport _, ControllerMessage.ProbeUpload _ -> Sender.CONTROLLER;
       case ControllerMessage.NodeReport _ -> Sender.BROKER_OR_TARGET;
       case ControllerMessage.StreamReport _ -> Sender.BROKER;
     };

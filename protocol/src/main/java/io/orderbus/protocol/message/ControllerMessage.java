@@ -30,8 +30,19 @@ public sealed interface ControllerMessage extends Message {
       long metadataVersion,
       boolean draining,
       List<String> reachableTargetIds,
-      List<Integer> unavailableStreamIds)
-      implements ControllerMessage {}
+      List<Integer> unavailableStreamIds, UploadState uploadState) implements ControllerMessage {
+    /** Creates the heartbeat of a node that uploads nothing. */
+    public Heartbeat(NodeInfo node, long metadataVersion, boolean draining, List<String> reachableTargetIds, List<Integer> unavailableStreamIds) {
+      this(node, metadataVersion, draining, reachableTargetIds, unavailableStreamIds, UploadState.IDLE);
+    }
+  }
+
+  /**
+   * Leading controller to node, repeatedly while an owner cannot upload. A broker without a recent
+   * upload stores an empty object, so that its heartbeats show whether it could offload.
+   */
+  @TypeId(60)
+  record ProbeUpload() implements ControllerMessage {}
 
   /**
    * Any controller to node, as soon as it has applied a committed change.

@@ -74,14 +74,14 @@ public sealed interface Result {
   @TypeId(19)
   record EpochChecked(boolean belongsToProducer) implements Result {}
 
-  /**
-   * A target that can sync.
-   *
-   * @param hasSpace false once only the reserve is left. The target still stores entries then, for
-   *     takeovers and control entries, and owners stop sending it new records.
-   */
+  /** A target that can sync. */
   @TypeId(20)
-  record TargetStatus(long diskId, long bootId, boolean hasSpace) implements Result {}
+  record TargetStatus(long diskId, long bootId, SpaceLevel spaceLevel) implements Result {
+    /** Returns whether owners may send the target new records. */
+    public boolean hasSpace() {
+      return spaceLevel == SpaceLevel.AVAILABLE;
+    }
+  }
 
   /**
    * What a target has of one segment. Each index is -1 if it has nothing.

@@ -43,11 +43,10 @@ public sealed interface TargetMessage extends Message {
       implements TargetMessage {}
 
   /**
-   * Target to owner: it got a data entry with only its reserve of space left. Until the next probe
-   * said so, new records could use up the reserve.
+   * Target to owner: it stored an entry at a {@code level} other than {@code AVAILABLE}. The next probe would report that too late.
    */
   @TypeId(43)
-  record SpaceLow() implements TargetMessage {}
+  record SpaceLow(SpaceLevel level) implements TargetMessage {}
 
   /** Follower to target: sets which of the stream's messages this connection gets a copy of. */
   @TypeId(44)

@@ -1,5 +1,6 @@
 package io.orderbus.storage.spill;
 
+import io.orderbus.storage.file.ReserveCheckingFile;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
 import io.orderbus.protocol.MalformedDataException;
@@ -70,14 +71,14 @@ final class SpillJob {
   }
 
   /** Writes the file, and makes it and its name durable. Blocks. */
-  SpillRecord writeFile(Disk disk, FileWindow window, ByteBuffer buffer) throws IOException {
+  SpillRecord writeFile(Disk disk, FileWindow window, ByteBuffer buffer, long diskReserveBytes) throws IOException {
     if (source instanceof SpillFile && !disk.exists(access.path())) {
       // Its volume may return, and an empty copy would remove it from the manifest.
       throw new NoSuchFileException(access.path().toString());
     }
     Path path = SpillFile.resolvePath(directory, generation);
     try (FileWindow.Reader input = window.openReader(access);
-        DiskFile output = disk.open(path, Disk.Mode.DIRECT_WRITE)) {
+        DiskFile output = new ReserveCheckingFile(disk, path, diskReserveBytes)) {
       SpillWriter writer = new SpillWriter(output, buffer, maxFileBytes);
       for (Part part : parts) {
         copyPart(part, input, writer);

@@ -96,6 +96,11 @@ public final class Spiller implements AutoCloseable {
             lastFreeDiskBytes = 0;
           });
     }
+    return getFreeBytes();
+  }
+
+  /** Returns how much more spill can hold, as of the last measurement of the file system. */
+  public long getFreeBytes() {
     return budget.getFreeBytes(store.getUsedBytes(), lastFreeDiskBytes);
   }
 
@@ -146,7 +151,7 @@ public final class Spiller implements AutoCloseable {
             eventLoop.getRandom().nextLong(),
             budget.limitBytes() - store.getUsedBytes());
     thread.submit(
-        () -> job.writeFile(disk, window, writeBuffer),
+        () -> job.writeFile(disk, window, writeBuffer, budget.geometry().getDiskReserveBytes()),
         record -> {
           // One manifest write adds the copy and removes the source, so a restart sees only one.
           job.moveExtents(store.addFile(record), index);

@@ -40,6 +40,10 @@ final class Group {
     return !segments.isEmpty();
   }
 
+  int getFrameBytes() {
+ return bytes.writerIndex() - WalFormat.GROUP_HEADER_BYTES;
+}
+
   int getPaddedBytes() {
     return Blocks.roundUp(bytes.writerIndex());
   }

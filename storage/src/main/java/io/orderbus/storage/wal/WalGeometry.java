@@ -12,8 +12,8 @@ public record WalGeometry(long walBytes, int fileBytes) {
   /** The files that are kept ready for the writer. */
   static final int SPARE_FILE_COUNT = 6;
 
-  /** The target reports that it has no space when no more files than this are free. */
-  static final int RESERVE_FILE_COUNT = 4;
+  /** The files for control entries and records in flight, once owners have stopped new records. */
+  static final int LOW_SPACE_FILE_COUNT = 2;
 
   /** The free files that entries may not use, so that probes can always be written. */
   static final int PROBE_FILE_COUNT = 1;

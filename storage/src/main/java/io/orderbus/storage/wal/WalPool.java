@@ -1,5 +1,6 @@
 package io.orderbus.storage.wal;
 
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
 import io.orderbus.node.disk.IoThread;
@@ -97,9 +98,19 @@ public final class WalPool implements AutoCloseable {
     listeners.add(listener);
   }
 
-  /** Returns whether more than the reserve is free. */
-  public boolean hasSpace() {
-    return getFreeFileCount() > WalGeometry.RESERVE_FILE_COUNT;
+  /**
+   * Returns {@code EXHAUSTED} unless entries could fill more free files than {@code reservedBytes}
+   * need, and {@code LOW} for two files before that.
+   */
+  public SpaceLevel getSpaceLevel(long reservedBytes) {
+    long reservedFileCount = reservedBytes <= 0 ? 0 : Math.ceilDiv(reservedBytes, geometry.fileBytes());
+    long freeFileCount = getFreeFileCount() - WalGeometry.PROBE_FILE_COUNT;
+    if (reservedFileCount > 0 && freeFileCount <= reservedFileCount) {
+      return SpaceLevel.EXHAUSTED;
+    }
+    return freeFileCount <= Math.max(1, reservedFileCount) + WalGeometry.LOW_SPACE_FILE_COUNT
+        ? SpaceLevel.LOW
+        : SpaceLevel.AVAILABLE;
   }
 
   /** Returns the most space that the files can use. */

@@ -60,6 +60,7 @@ public final class WalWriter implements Closeable {
   private boolean failed;
   private long writeStartNanos;
   private long writtenBytes;
+  private long queuedBytes;
   private long failureCount;
 
   public WalWriter(Disk disk, WalGeometry geometry, WalPool pool, EventLoop eventLoop) {
@@ -92,6 +93,7 @@ public final class WalWriter implements Closeable {
       }
     }
     group.addEntry(segment, message);
+    queuedBytes += WalFormat.FRAME_HEADER_BYTES + message.entry().getLength();
     return null;
   }
 
@@ -123,6 +125,11 @@ public final class WalWriter implements Closeable {
   public LatencyHistogram getWriteLatency() {
     return writeLatency.createHistogram();
   }
+
+  /** Returns the size of the frames that are accepted and not yet written. */
+  public long getQueuedBytes() {
+ return queuedBytes;
+}
 
   public long getWrittenBytes() {
     return writtenBytes;
@@ -168,6 +175,10 @@ public final class WalWriter implements Closeable {
     if (writingGroup != null || queuedGroups.isEmpty()) {
       return;
     }
+    if (position > 0 && !lastWriteHadEntries && !queuedGroups.getFirst().hasEntries()) {
+      // An empty group overwrites the previous one with the same bytes, so probes use no space.
+      position -= Disk.BLOCK_BYTES;
+    }
     if (position + queuedGroups.getFirst().getPaddedBytes() > geometry.fileBytes()) {
       sealActiveFile();
     }
@@ -199,6 +210,7 @@ public final class WalWriter implements Closeable {
     int groupPosition = position;
     position += group.getPaddedBytes();
     writeCount++;
+    queuedBytes -= group.getFrameBytes();
     writtenBytes += group.getPaddedBytes();
     long durationNanos = eventLoop.getTimeNanos() - writeStartNanos;
     writeLatency.recordLatency(TimeUnit.NANOSECONDS.toMicros(durationNanos), 1);
@@ -228,6 +240,7 @@ public final class WalWriter implements Closeable {
 
   private void failQueuedGroups() {
     while (!queuedGroups.isEmpty()) {
+      queuedBytes -= queuedGroups.getFirst().getFrameBytes();
       queuedGroups.getFirst().fail();
       unusedGroups.push(queuedGroups.remove());
     }
