@@ -138,6 +138,7 @@ public final class MonitoringServer implements AutoCloseable {
     if (exchange instanceof HttpsExchange secure) {
       Optional<String> denial = security.findMonitorDenial(secure.getSSLSession());
       if (denial.isPresent()) {
+        exchange.getResponseHeaders().set("Connection", "close");
         return Response.createText(403, denial.get());
       }
     }

@@ -1,5 +1,9 @@
 package io.orderbus.cli.security;
 
+import io.orderbus.transport.EventLoop;
+import io.orderbus.node.Node;
+import io.orderbus.protocol.health.Problem.Kind;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.cli.config.RightsFile;
 import io.orderbus.cli.config.SecurityConfig;
 import io.orderbus.cli.console.CommandException;
@@ -32,7 +36,22 @@ import org.slf4j.LoggerFactory;
 
 /** The credentials and the clients' rights of one server, which it reloads. Thread-safe. */
 public final class NodeSecurity implements AutoCloseable {
-  private record Tls(CredentialStore credentials, FileWatcher<AccessPolicy> policy) {}
+  private record Tls(CredentialStore credentials, FileWatcher<AccessPolicy> policy) {
+    void reportProblems(Consumer<ReportedProblem> sink) {
+      policy.findError().map(Tls::createRightsProblem).ifPresent(sink);
+      credentials.findReloadError().map(Tls::createCredentialsProblem).ifPresent(sink);
+    }
+
+    private static ReportedProblem createRightsProblem(String error) {
+      return ReportedProblem.ofNode(Kind.RIGHTS_INVALID, "the previous rights stay in force: " + error,
+          "Correct the rights file. The node reloads it by itself, and cannot restart until then.");
+    }
+
+    private static ReportedProblem createCredentialsProblem(String error) {
+      return ReportedProblem.ofNode(Kind.RELOAD_FAILED, "the previous certificate and authorities stay in force: " + error,
+          "Copy the node's whole credentials directory again. The node reloads it by itself.");
+    }
+  }
 
   private static final Logger LOG = LoggerFactory.getLogger(NodeSecurity.class);
 
@@ -115,6 +134,14 @@ public final class NodeSecurity implements AutoCloseable {
           : Optional.empty();
     } catch (CertificateException e) {
       return Optional.of(CommandException.formatMessage(e));
+    }
+  }
+
+  /** Makes the cluster's status show when the files of {@code node} are not in force. */
+  public void reportToStatus(EventLoop loop, Node node) {
+    Tls files = tls;
+    if (files != null) {
+      loop.execute(() -> node.getProblems().addSource(files::reportProblems));
     }
   }
 

@@ -1,5 +1,8 @@
 package io.orderbus.cli.server;
 
+import io.orderbus.node.NodeProblems;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.cli.config.HttpConfig;
 import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Logging;
@@ -104,6 +107,9 @@ abstract class ServerCommand implements Callable<Void> {
             loop,
             security,
             () -> runtime.invokeAndWait(() -> nodeStarter.startNode(loop, network, security)));
+    security.reportToStatus(loop, node);
+    NodeProblems.Source configProblems = sink -> controllerAddresses.findError().map(ServerCommand::createConfigProblem).ifPresent(sink);
+    loop.execute(() -> node.getProblems().addSource(configProblems));
     Duration drainTimeout = role == Role.CONTROLLER ? CONTROLLER_DRAIN_TIMEOUT : DRAIN_TIMEOUT;
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> drainAndHalt(loop, node, drainTimeout), "shutdown"));
@@ -145,6 +151,11 @@ abstract class ServerCommand implements Callable<Void> {
     Node node = starter.get();
     server.serveNode(config, role, loop, node);
     return node;
+  }
+
+  private static ReportedProblem createConfigProblem(String error) {
+    return ReportedProblem.ofNode(Problem.Kind.RELOAD_FAILED, "the previous configuration stays in force: " + error,
+        "Correct the node's configuration file.");
   }
 
   private static void drainAndHalt(EventLoop loop, Node node, Duration timeout) {

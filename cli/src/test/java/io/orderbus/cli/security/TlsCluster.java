@@ -1,5 +1,7 @@
 package io.orderbus.cli.security;
 
+import java.util.function.Supplier;
+import io.orderbus.node.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.broker.BrokerConfig;
@@ -124,30 +126,32 @@ final class TlsCluster implements AutoCloseable {
 
     ControllerConfig controller = ConfigFiles.readController(file, "controller-" + zone);
     Network controllerNetwork = createNetwork(Role.CONTROLLER, controller.node());
-    nodeRuntime.invokeAndWait(
-        () -> ControllerNode.start(controller, loop, controllerNetwork, new MemoryDisk()));
+    startNode(controller.node(), () -> ControllerNode.start(controller, loop, controllerNetwork, new MemoryDisk()));
 
     StorageConfig full = ConfigFiles.readStorage(file, "storage-" + zone);
     StorageConfig storage =
         StorageConfig.createScaled(
             full.node(), full.dataDirectory(), WAL_FILE_BYTES, StorageConfig.NO_SPILL_LIMIT);
     Network storageNetwork = createNetwork(Role.STORAGE, storage.node());
-    nodeRuntime.invokeAndWait(
-        () -> StorageNode.start(storage, loop, storageNetwork, new MemoryDisk()));
+    startNode(storage.node(), () -> StorageNode.start(storage, loop, storageNetwork, new MemoryDisk()));
 
     BrokerConfig config = ConfigFiles.readBroker(file, "broker-" + zone).broker();
     Network brokerNetwork = createNetwork(Role.BROKER, config.node());
     NodeSecurity security = getSecurity(config.node().nodeId());
     BrokerNode broker =
-        nodeRuntime.invokeAndWait(
-            () ->
-                BrokerNode.start(
+        startNode(config.node(), () -> BrokerNode.start(
                     config,
                     loop,
                     brokerNetwork,
                     new DiscardingObjectStore(loop, objectKeys),
                     security.getPolicy()));
     security.setPolicyListener(policy -> loop.execute(() -> broker.setAccessPolicy(policy)));
+  }
+
+  private <T extends Node> T startNode(NodeConfig config, Supplier<T> starter) {
+    T node = nodeRuntime.invokeAndWait(starter::get);
+    getSecurity(config.nodeId()).reportToStatus(nodeRuntime.getEventLoop(), node);
+    return node;
   }
 
   private Network createNetwork(Role role, NodeConfig node) {

@@ -1,5 +1,7 @@
 package io.orderbus.node.access;
 
+import java.util.ArrayList;
+import java.util.List;
 import io.orderbus.node.access.Permission.Right;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +26,21 @@ public final class AccessPolicy {
 
   public boolean isUnrestricted() {
     return defaultRights.equals(ClientRights.ALL);
+  }
+
+  /** Returns one line for each right of each client, in no defined order. */
+  public List<String> formatGrants() {
+    List<String> grants = new ArrayList<>();
+    rightsByClient.forEach(
+        (name, rights) -> {
+          rights.append().forEach(pattern -> grants.add(name + " append " + pattern));
+          rights.read().forEach(pattern -> grants.add(name + " read " + pattern));
+          rights.administer().forEach(pattern -> grants.add(name + " administer " + pattern));
+          if (rights.monitor()) {
+            grants.add(name + " monitor");
+          }
+        });
+    return grants;
   }
 
   /** Returns the error message for the client, if it lacks {@code right}. */

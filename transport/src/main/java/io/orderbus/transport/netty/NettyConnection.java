@@ -268,9 +268,10 @@ final class NettyConnection implements Connection {
                   state == State.OPENING ? "no handshake" : "nothing received",
                   TimeUnit.NANOSECONDS.toMillis(silenceNanos)),
           /* timedOut= */ true);
-    } else if (state == State.OPEN && tls != null && !tls.recheckPeer()) {
-      closeOnViolation("the peer's certificate is no longer trusted");
-    } else if (state == State.OPEN
+    } else if (state == State.OPEN && tls != null) {
+      tls.findCloseReason().ifPresent(this::closeOnViolation);
+    }
+    if (state == State.OPEN
         && ++ticksSinceWrite >= KEEPALIVE_TICKS
         && getQueuedBytes() == 0) {
       writer.addKeepalive();

@@ -1,5 +1,7 @@
 package io.orderbus.transport.netty;
 
+import java.time.Instant;
+import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -35,6 +37,12 @@ final class TlsSession {
   /** A node's connections close at different times, which is not a failure of the node. */
   private static final long MAX_RECHECK_DELAY_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /**
+   * The connections of a certificate that has been renewed close at random times within this period
+   * before it expires. Otherwise all connections of a cluster could close at once.
+   */
+  private static final Duration MAX_RENEWAL_PERIOD = Duration.ofHours(1);
+
   private static final int MIN_READ_BYTES = 32 << 10;
 
   private final EventLoop eventLoop;
@@ -45,6 +53,15 @@ final class TlsSession {
   private List<X509Certificate> checkedAuthorities;
   private long lastUnchangedNanos;
 
+  // Expiry is measured by the monotonic clock from this time on, so a jump of the wall clock
+  // neither closes a connection nor extends it.
+  private final Instant startTime = Instant.now();
+  private final long startNanos;
+
+  private final Credentials localCredentials;
+  private final Instant renewalTime;
+  private Instant peerExpiry = Instant.MAX;
+
   /** Adds TLS to the empty pipeline of {@code channel}. */
   TlsSession(EventLoop eventLoop, CredentialStore store, Channel channel, boolean outbound) {
     this.eventLoop = eventLoop;
@@ -54,6 +71,11 @@ final class TlsSession {
     checkedAuthorities = credentials.getAuthorities();
     lastUnchangedNanos = eventLoop.getTimeNanos();
     recheckDelayNanos = eventLoop.getRandom().nextLong(MAX_RECHECK_DELAY_NANOS);
+    startNanos = eventLoop.getTimeNanos();
+    localCredentials = credentials;
+    Instant localExpiry = credentials.getExpiry();
+    long renewalPeriodMillis = Math.min(MAX_RENEWAL_PERIOD.toMillis(), Duration.between(startTime, localExpiry).toMillis() / 4);
+    renewalTime = localExpiry.minusMillis((long) (eventLoop.getRandom().nextDouble() * renewalPeriodMillis));
     handler =
         credentials
             .getNettyContext(outbound)
@@ -110,6 +132,7 @@ final class TlsSession {
     } catch (CertificateException e) {
       throw new MalformedDataException(Connection.AUTHENTICATION_FAILED + e.getMessage(), e);
     }
+    peerExpiry = credentials.getPeerExpiry(handler.engine().getSession());
     String uri = IdentityUri.format(certified);
     if (!certified.equals(claimed)) {
       throw new MalformedDataException(
@@ -128,15 +151,31 @@ final class TlsSession {
     }
   }
 
-  /** Returns false some time after the peer's authority has left the trusted ones. */
-  boolean recheckPeer() {
+  /** Returns why the open connection must close now, if it must. Called periodically. */
+  Optional<String> findCloseReason() {
     Credentials credentials = store.getCredentials();
     long nowNanos = eventLoop.getTimeNanos();
+    if (!recheckAuthorities(credentials, nowNanos)) {
+      return Optional.of("the peer's certificate is no longer trusted");
+    }
+    Instant now = startTime.plusNanos(nowNanos - startNanos);
+    if (now.isAfter(peerExpiry)) {
+      return Optional.of("the peer's certificate expired at " + peerExpiry);
+    }
+    if (now.isAfter(renewalTime) && credentials.getExpiry().isAfter(localCredentials.getExpiry())) {
+      return Optional.of("the connection's certificate expires soon, and has been renewed");
+    }
+    return Optional.empty();
+  }
+
+  /** Returns false some time after the peer's authority has left the trusted ones. */
+  private boolean recheckAuthorities(Credentials credentials, long nowNanos) {
     if (credentials.getAuthorities().containsAll(checkedAuthorities)) {
       checkedAuthorities = credentials.getAuthorities();
       lastUnchangedNanos = nowNanos;
     } else if (nowNanos - lastUnchangedNanos > recheckDelayNanos) {
       checkedAuthorities = credentials.getAuthorities();
+      peerExpiry = credentials.getPeerExpiry(handler.engine().getSession());
       return credentials.trustsPeer(handler.engine().getSession());
     }
     return true;

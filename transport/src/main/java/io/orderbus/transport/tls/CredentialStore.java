@@ -1,5 +1,6 @@
 package io.orderbus.transport.tls;
 
+import java.util.Optional;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.orderbus.transport.Identity;
 import java.io.IOException;
@@ -52,6 +53,11 @@ public final class CredentialStore implements AutoCloseable {
 
   public Credentials getCredentials() {
     return watcher.getValue();
+  }
+
+  /** Returns why the directory's current content is not in use, if it is invalid. */
+  public Optional<String> findReloadError() {
+    return watcher.findError();
   }
 
   /** Returns the executor for the slow steps of handshakes, which would stall an event loop. */

@@ -1,5 +1,8 @@
 package io.orderbus.transport.tls;
 
+import java.util.Optional;
+import java.util.Comparator;
+import java.util.Collections;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -51,7 +54,7 @@ public final class Credentials {
     identity = IdentityUri.parse(chain[0]);
     trustManager = createTrustManager(authorities);
     checkKey(key, chain[0]);
-    checkValidity(chain[0]);
+    checkValidity(chain);
     if (!isTrusted(chain)) {
       throw new CertificateException(
           "%s is not signed by a valid authority in %s"
@@ -85,8 +88,18 @@ public final class Credentials {
     return identity;
   }
 
+  /** Returns when the certificate, an intermediate one or their authority expires. */
   public Instant getExpiry() {
-    return chain[0].getNotAfter().toInstant();
+    return computeExpiry(chain);
+  }
+
+  /** Returns the same as {@link #getExpiry} for the peer of a completed handshake. */
+  public Instant getPeerExpiry(SSLSession session) {
+    try {
+      return computeExpiry(getPeerChain(session));
+    } catch (CertificateException e) {
+      return Instant.EPOCH;
+    }
   }
 
   public List<X509Certificate> getAuthorities() {
@@ -120,10 +133,10 @@ public final class Credentials {
    * @throws CertificateException if it has no valid identity in this cluster
    */
   public Identity identifyPeer(SSLSession session) throws CertificateException {
-    X509Certificate certificate = getPeerChain(session)[0];
+    X509Certificate[] peerChain = getPeerChain(session);
     // The handshake does not check the certificate of a resumed session.
-    checkValidity(certificate);
-    Identity peer = IdentityUri.parse(certificate);
+    checkValidity(peerChain);
+    Identity peer = IdentityUri.parse(peerChain[0]);
     if (!peer.clusterId().equals(identity.clusterId())) {
       throw new CertificateException(
           "%s and %s belong to different clusters"
@@ -166,16 +179,31 @@ public final class Credentials {
     }
   }
 
-  private static void checkValidity(X509Certificate certificate) throws CertificateException {
-    try {
-      certificate.checkValidity();
-    } catch (CertificateException e) {
+  private void checkValidity(X509Certificate[] certificates) throws CertificateException {
+    Instant start = certificates[0].getNotBefore().toInstant();
+    Instant expiry = computeExpiry(certificates);
+    Instant now = Instant.now();
+    if (now.isBefore(start) || now.isAfter(expiry)) {
       throw new CertificateException(
-          "the certificate is valid only from %s to %s"
-              .formatted(
-                  certificate.getNotBefore().toInstant(), certificate.getNotAfter().toInstant()),
-          e);
+          "the certificate is valid only from %s to %s".formatted(start, expiry));
     }
+  }
+
+  /** Includes the authority's expiry, which the trust manager ignores. */
+  private Instant computeExpiry(X509Certificate[] certificates) {
+    Instant expiry = Instant.MAX;
+    for (X509Certificate certificate : certificates) {
+      expiry = Collections.min(List.of(expiry, certificate.getNotAfter().toInstant()));
+      Optional<Instant> authorityExpiry =
+          authorities.stream()
+              .filter(authority -> authority.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+              .map(authority -> authority.getNotAfter().toInstant())
+              .max(Comparator.naturalOrder());
+      if (authorityExpiry.isPresent()) {
+        return Collections.min(List.of(expiry, authorityExpiry.get()));
+      }
+    }
+    return expiry;
   }
 
   /** Detects a directory in which only one of the two files has been replaced so far. */

@@ -1,5 +1,6 @@
 package io.orderbus.transport.tls;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -36,7 +37,7 @@ public final class FileWatcher<T> implements AutoCloseable {
   private Consumer<T> listener = unused -> {};
   private List<ByteBuffer> loadedContents;
   private List<ByteBuffer> polledContents;
-  private String lastError = "";
+  private volatile String lastError = "";
 
   /**
    * Loads the value, and starts a daemon thread.
@@ -59,6 +60,11 @@ public final class FileWatcher<T> implements AutoCloseable {
     return value;
   }
 
+  /** Returns why the files' current content is not in force, if it is invalid. */
+  public Optional<String> findError() {
+    return Optional.of(lastError).filter(error -> !error.isEmpty());
+  }
+
   /** Passes the current value to {@code newListener}, and each later one on the daemon thread. */
   public synchronized void setListener(Consumer<T> newListener) {
     listener = newListener;
@@ -73,8 +79,12 @@ public final class FileWatcher<T> implements AutoCloseable {
   private synchronized void pollFiles() {
     List<ByteBuffer> previousContents = polledContents;
     polledContents = readFiles();
+    if (polledContents.equals(loadedContents)) {
+      lastError = "";
+      return;
+    }
     // Content that differs between two polls is still being written.
-    if (polledContents.equals(loadedContents) || !polledContents.equals(previousContents)) {
+    if (!polledContents.equals(previousContents)) {
       return;
     }
     try {

@@ -1,0 +1,20 @@
+package io.orderbus.protocol.health;
+
+import java.nio.charset.StandardCharsets;
+import java.util.Collection;
+import java.util.HexFormat;
+import java.util.TreeSet;
+import java.util.zip.CRC32C;
+
+/** Digests of the clients' rights and of the trusted authorities that are in force on a node. */
+public record AccessDigests(String rights, String authorities) {
+  /** For a node without TLS. */
+  public static final AccessDigests NONE = new AccessDigests("", "");
+
+  /** Returns a checksum of {@code lines}, which ignores their order and repetitions. */
+  public static String computeDigest(Collection<String> lines) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(String.join("\n", new TreeSet<>(lines)).getBytes(StandardCharsets.UTF_8));
+    return HexFormat.of().toHexDigits((int) checksum.getValue());
+  }
+}
