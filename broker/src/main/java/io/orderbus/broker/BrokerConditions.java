@@ -24,7 +24,8 @@ final class BrokerConditions {
         streams.getServedStreamIds(),
         streams.getUnavailableStreamIds(),
         streams.getDamagedReplicas(),
-        broker.problems().collectProblems());
+        broker.problems().collectProblems(),
+        broker.problems().getAccessDigests());
   }
 
   /** Passes the conditions of this broker, and of those that answer it, to {@code callback}. */

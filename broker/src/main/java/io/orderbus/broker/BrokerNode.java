@@ -19,6 +19,7 @@ import io.orderbus.broker.role.TickClock;
 import io.orderbus.broker.role.WorkPacer;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
+import io.orderbus.node.ClusterClock;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
@@ -38,6 +39,7 @@ import io.orderbus.protocol.message.ControllerMessage.StreamReport;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeStatus;
@@ -52,6 +54,7 @@ import io.orderbus.transport.Network;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -63,6 +66,9 @@ public final class BrokerNode implements Node {
 
   /** The most objects, of about 4 MiB each, that the broker builds or uploads at once. */
   private static final int MAX_UPLOAD_COUNT = 32;
+
+  /** Exceeds the interval between two results of {@link Archive#probeUpload}. */
+  private static final long RECENT_UPLOAD_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final BrokerContext context;
   private final StreamRegistry streams;
@@ -125,6 +131,8 @@ public final class BrokerNode implements Node {
     eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);
     eventLoop.scheduleRepeating(StallDetector.SAMPLE_INTERVAL.toNanos(), streams::sampleProgress);
     context.problems().addSource(streams::reportStalls);
+    context.problems().addSource(context.controllers().getClock());
+    context.problems().addSource(streams::reportFutureTimestamps);
     context.problems().addSource(new ZoneAdmission(metadata, context.self()));
     LOG.info("Broker {} listens on {}", node.nodeId(), node.listen());
   }
@@ -163,6 +171,11 @@ public final class BrokerNode implements Node {
     draining = true;
     this.onDrained = onDrained;
     context.controllers().sendHeartbeat();
+  }
+
+  @Override
+  public ClusterClock getClock() {
+    return context.controllers().getClock();
   }
 
   @Override
@@ -212,6 +225,15 @@ public final class BrokerNode implements Node {
     context.controllers().setAddresses(addressesById);
   }
 
+  private UploadState getUploadState() {
+    if (context.archive().getUploadOutageNanos() > 0) {
+      return UploadState.FAILING;
+    }
+    return context.archive().getNanosSinceUpload() < RECENT_UPLOAD_NANOS
+        ? UploadState.WORKING
+        : UploadState.IDLE;
+  }
+
   private void handleTick() {
     context.clock().tick();
     context
@@ -248,7 +270,13 @@ public final class BrokerNode implements Node {
           context.metadata().getVersion(),
           draining,
           context.targets().getReachableTargetIds(),
-          streams.getUnavailableStreamIds());
+          streams.getUnavailableStreamIds(),
+          getUploadState());
+    }
+
+    @Override
+    public void probeUpload() {
+      context.archive().probeUpload();
     }
 
     @Override

@@ -120,7 +120,7 @@ final class BrokerStream implements ServedStream {
   void setMetadata(StreamMetadata newMetadata) {
     if (newMetadata.offloadedOffset() != metadata.offloadedOffset()) {
       offloadLag.updateLag(
-          newMetadata.offloadedOffset(), context.broker().eventLoop().getWallTimeMicros());
+          newMetadata.offloadedOffset(), context.broker().controllers().getClock().getTimeMicros());
     }
     boolean isNewEpoch = newMetadata.epoch() != metadata.epoch();
     if (isNewEpoch) {

@@ -24,7 +24,13 @@ final class OffloadLag {
   /** Returns the lag of the watermark {@code offloadedOffset}, and remembers its timestamp. */
   Lag updateLag(long offloadedOffset, long nowMicros) {
     long recordCount = Math.max(0, log.getCommitOffset() - offloadedOffset);
-    knownTimestampMicros = recordCount == 0 ? nowMicros : estimateTimestamp(offloadedOffset);
+    long timestampMicros = recordCount == 0 ? nowMicros : estimateTimestamp(offloadedOffset);
+    if (timestampMicros <= nowMicros) {
+      knownTimestampMicros = timestampMicros;
+    } else if (offloadedOffset != knownOffset) {
+      // A future timestamp gives no age, so the lag counts from the watermark's last move.
+      knownTimestampMicros = nowMicros;
+    }
     knownOffset = offloadedOffset;
     return new Lag(recordCount, Math.max(0, nowMicros - knownTimestampMicros));
   }

@@ -8,11 +8,15 @@ import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.node.ClusterClock;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -51,7 +55,7 @@ final class StreamRegistry {
 
   private void collectSlice(
       Iterator<BrokerStream> remaining, Consumer<List<StreamStatistics>> onSlice, Runnable onEnd) {
-    long nowMicros = broker.eventLoop().getWallTimeMicros();
+    long nowMicros = broker.controllers().getClock().getTimeMicros();
     List<StreamStatistics> slice = new ArrayList<>();
     for (int count = 0; count < STREAMS_PER_SLICE && remaining.hasNext(); count++) {
       BrokerStream stream = remaining.next();
@@ -102,6 +106,22 @@ final class StreamRegistry {
     for (BrokerStream stream : streamsById.values()) {
       if (stream.getRole() instanceof Owner) {
         stream.getMonitor().reportProblems(sink);
+      }
+    }
+  }
+
+  void reportFutureTimestamps(Consumer<ReportedProblem> sink) {
+    long maxMicros = broker.controllers().getClock().getTimeMicros() + ClusterClock.MAX_SKEW_MICROS;
+    for (BrokerStream stream : streamsById.values()) {
+      long timestampMicros = stream.getContext().log().getCommitTimestampMicros();
+      if (stream.getRole() instanceof Owner owner && timestampMicros > maxMicros) {
+        sink.accept(
+            ReportedProblem.ofStream(
+                Problem.Kind.TIMESTAMPS_AHEAD,
+                owner.getStreamId(),
+                "new records get the future timestamp %s, because timestamps never decrease."
+                    .formatted(Instant.EPOCH.plus(timestampMicros, ChronoUnit.MICROS)),
+                "Check the controllers' clocks. If they are right, seek by offset until that time, or continue in a new stream."));
       }
     }
   }

@@ -162,6 +162,10 @@ final class ClusterInspector {
   }
 
   private NodeCondition createLocalCondition() {
-    return NodeCondition.create(config.nodeId(), /* full= */ false, problems.collectProblems());
+    return NodeCondition.create(
+        config.nodeId(),
+        /* full= */ false,
+        problems.collectProblems(),
+        problems.getAccessDigests());
   }
 }

@@ -1,6 +1,5 @@
 package io.orderbus.controller;
 
-import io.orderbus.protocol.message.ControllerMessage.ProbeUpload;
 import io.orderbus.controller.consensus.Consensus;
 import io.orderbus.controller.consensus.ConsensusMessage;
 import io.orderbus.controller.consensus.LogStore;
@@ -11,6 +10,7 @@ import io.orderbus.controller.ownership.OwnershipPlanner;
 import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.Change.UpdateStream;
 import io.orderbus.controller.state.ClusterState;
+import io.orderbus.node.ClusterClock;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
@@ -29,7 +29,9 @@ import io.orderbus.protocol.message.ControllerMessage.ControllerPayload;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.LoadReport;
 import io.orderbus.protocol.message.ControllerMessage.NodeReport;
+import io.orderbus.protocol.message.ControllerMessage.ProbeUpload;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.message.ControllerMessage.ReadClock;
 import io.orderbus.protocol.message.ControllerMessage.ReportCondition;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.ControllerMessage.StreamReport;
@@ -62,6 +64,7 @@ public final class ControllerNode implements Node {
   private final NodeProblems problems = new NodeProblems();
   private final DeferredTask reconcileTask;
   private final DeferredTask reportTask;
+  private final ClusterClock clock;
   private final PeerLinks peers;
   private final Consensus consensus;
   private final FailureDetector<Connection> detector;
@@ -90,7 +93,8 @@ public final class ControllerNode implements Node {
     long tickIntervalNanos = config.getHeartbeatIntervalNanos();
     reconcileTask = new DeferredTask(eventLoop, this::reconcileState);
     reportTask = new DeferredTask(eventLoop, this::broadcastHealth);
-    peers = new PeerLinks(config, eventLoop, network);
+    clock = new ClusterClock(eventLoop);
+    peers = new PeerLinks(config, eventLoop, network, clock);
     consensus =
         new MicroRaftConsensus(
             config, eventLoop, network::getTimeoutFactor, store, state, new ConsensusHost());
@@ -115,6 +119,8 @@ public final class ControllerNode implements Node {
     problems.addSource(monitor);
     problems.addSource(new DiskProbe(disk, dataDirectory, eventLoop));
     problems.addSource(store::reportLowDiskSpace);
+    problems.addSource(clock);
+    clock.start(peers::broadcastClockRequest);
     eventLoop.scheduleRepeating(tickIntervalNanos, this::handleTick);
   }
 
@@ -165,6 +171,11 @@ public final class ControllerNode implements Node {
   }
 
   @Override
+  public ClusterClock getClock() {
+    return clock;
+  }
+
+  @Override
   public NodeProblems getProblems() {
     return problems;
   }
@@ -199,9 +210,9 @@ public final class ControllerNode implements Node {
     detector.handleTick(network.getTimeoutFactor());
     adminRequests.retryRequests();
     gracefulStop.handleTick();
- if (consensus.isLeader() && planner.needsUploadProbes()) {
- publisher.broadcastMessage(new ProbeUpload());
-}
+    if (consensus.isLeader() && planner.needsUploadProbes()) {
+      publisher.broadcastMessage(new ProbeUpload());
+    }
     inspector.broadcastReport();
     reportTask.request();
   }
@@ -297,7 +308,9 @@ public final class ControllerNode implements Node {
 
     @Override
     public void handleMessage(Connection connection, Message message) {
-      if (connection.getPeer().role() == Role.CONTROLLER) {
+      if (message instanceof ReadClock request) {
+        connection.send(clock.createReading(request));
+      } else if (connection.getPeer().role() == Role.CONTROLLER) {
         handleControllerMessage(connection, message);
       } else {
         handleNodeMessage(connection, message);

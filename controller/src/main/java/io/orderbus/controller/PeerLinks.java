@@ -2,11 +2,14 @@ package io.orderbus.controller;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.orderbus.node.ClusterClock;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.ControllerMessage.ClockReading;
 import io.orderbus.protocol.message.ControllerMessage.ControllerPayload;
+import io.orderbus.protocol.message.ControllerMessage.ReadClock;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.EventLoop;
@@ -27,10 +30,12 @@ final class PeerLinks {
   private final String localId;
   private final EventLoop eventLoop;
   private final Network network;
+  private final ClusterClock clock;
   private final Map<String, Link> linksById = new TreeMap<>();
   private final ByteBuf payload = Unpooled.buffer();
 
-  PeerLinks(NodeConfig config, EventLoop eventLoop, Network network) {
+  PeerLinks(NodeConfig config, EventLoop eventLoop, Network network, ClusterClock clock) {
+    this.clock = clock;
     this.localId = config.nodeId();
     this.eventLoop = eventLoop;
     this.network = network;
@@ -49,7 +54,7 @@ final class PeerLinks {
           if (previous != null) {
             previous.close();
           }
-          linksById.put(peerId, new Link(eventLoop, network, address, new Listener(peerId)));
+          linksById.put(peerId, new Link(eventLoop, network, address, new Listener(peerId, clock)));
         });
   }
 
@@ -78,6 +83,12 @@ final class PeerLinks {
     linksById.keySet().forEach(peerId -> sendMessage(peerId, message));
   }
 
+  /** Asks all three controllers, including this one, for the time. */
+  void broadcastClockRequest(ReadClock request) {
+    clock.handleReading(localId, clock.createReading(request));
+    linksById.values().forEach(link -> link.send(request));
+  }
+
   /** See {@link Link#call}. */
   void callPeer(String peerId, Command command, long timeoutNanos, Consumer<Result> callback) {
     getLink(peerId).call(command, timeoutNanos, callback);
@@ -87,7 +98,7 @@ final class PeerLinks {
     return Objects.requireNonNull(linksById.get(peerId), peerId);
   }
 
-  private record Listener(String peerId) implements Link.Listener {
+  private record Listener(String peerId, ClusterClock clock) implements Link.Listener {
     @Override
     public void handleConnect() {
       LOG.info("Connected to controller {}", peerId);
@@ -95,7 +106,10 @@ final class PeerLinks {
 
     @Override
     public void handleMessage(Message message) {
-      throw MalformedDataException.createUnexpected(message);
+      if (!(message instanceof ClockReading reading)) {
+        throw MalformedDataException.createUnexpected(message);
+      }
+      clock.handleReading(peerId, reading);
     }
 
     @Override

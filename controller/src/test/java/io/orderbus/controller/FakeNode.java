@@ -2,6 +2,7 @@ package io.orderbus.controller;
 
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.health.AccessDigests;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.LoadReport;
@@ -63,7 +64,8 @@ final class FakeNode implements ControllerClient.Listener {
 
   @Override
   public NodeCondition createCondition() {
-    return NodeCondition.create(createHeartbeat().node().nodeId(), /* full= */ false, List.of());
+    return NodeCondition.create(
+        createHeartbeat().node().nodeId(), /* full= */ false, List.of(), AccessDigests.NONE);
   }
 
   @Override

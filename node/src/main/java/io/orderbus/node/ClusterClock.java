@@ -82,16 +82,22 @@ public final class ClusterClock implements NodeProblems.Source {
 
   /** Returns a controller's answer to {@code request}. */
   public ClockReading createReading(ReadClock request) {
-    return new ClockReading(request.sendMicros(), eventLoop.getWallTimeMicros(), getTimeMicros(), confirmed);
+    return new ClockReading(
+        request.sendMicros(), eventLoop.getWallTimeMicros(), getTimeMicros(), confirmed);
   }
 
   public void handleReading(String controllerId, ClockReading reading) {
     long nowMicros = getMonotonicMicros();
     samplesByController.merge(
         controllerId,
-        new Sample(reading.wallMicros() - nowMicros, reading.wallMicros() - Math.min(reading.sendMicros(), nowMicros), nowMicros),
+        new Sample(
+            reading.wallMicros() - nowMicros,
+            reading.wallMicros() - Math.min(reading.sendMicros(), nowMicros),
+            nowMicros),
         Sample::mergeWith);
-    samplesByController.values().removeIf(sample -> nowMicros - sample.receiveMicros > MAX_SAMPLE_AGE_MICROS);
+    samplesByController
+        .values()
+        .removeIf(sample -> nowMicros - sample.receiveMicros > MAX_SAMPLE_AGE_MICROS);
     if (!confirmed) {
       // Timestamps never decrease, so a time that is too early does less harm than a late one.
       offsetMicros =
@@ -114,7 +120,8 @@ public final class ClusterClock implements NodeProblems.Source {
 
   /** Returns whether there are three samples, or two that agree. */
   private boolean hasMajority() {
-    long[] offsets = samplesByController.values().stream().mapToLong(Sample::minOffsetMicros).toArray();
+    long[] offsets =
+        samplesByController.values().stream().mapToLong(Sample::minOffsetMicros).toArray();
     return offsets.length == NodeConfig.CONTROLLER_COUNT
         || (offsets.length == 2 && Math.abs(offsets[0] - offsets[1]) <= MAX_SKEW_MICROS);
   }
@@ -133,7 +140,9 @@ public final class ClusterClock implements NodeProblems.Source {
   /** The current offset takes the vote of each controller that has no sample. */
   private long computeMedian(ToLongFunction<Sample> bound) {
     long[] votes =
-        LongStream.concat(samplesByController.values().stream().mapToLong(bound), LongStream.generate(() -> offsetMicros))
+        LongStream.concat(
+                samplesByController.values().stream().mapToLong(bound),
+                LongStream.generate(() -> offsetMicros))
             .limit(NodeConfig.CONTROLLER_COUNT)
             .sorted()
             .toArray();
@@ -148,7 +157,9 @@ public final class ClusterClock implements NodeProblems.Source {
           ReportedProblem.ofNode(
               Problem.Kind.CLOCK_SKEW,
               "its clock was about %s s %s the cluster time within the last %s s."
-                  .formatted(Math.round(Math.abs(skewMicros) / 1e6), skewMicros > 0 ? "ahead of" : "behind",
+                  .formatted(
+                      Math.round(Math.abs(skewMicros) / 1e6),
+                      skewMicros > 0 ? "ahead of" : "behind",
                       TimeUnit.MICROSECONDS.toSeconds(SKEW_REPORT_MICROS)),
               "Correct the machine's time synchronization. If its clock is right, correct the controllers' clocks.");
     } else if (getMonotonicMicros() >= skewReportEndMicros) {

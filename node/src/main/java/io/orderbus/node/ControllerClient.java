@@ -1,6 +1,5 @@
 package io.orderbus.node;
 
-import io.orderbus.protocol.message.ControllerMessage.ProbeUpload;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.health.ControllerReport;
@@ -8,8 +7,10 @@ import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.ControllerMessage;
+import io.orderbus.protocol.message.ControllerMessage.ClockReading;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
+import io.orderbus.protocol.message.ControllerMessage.ProbeUpload;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
@@ -49,8 +50,8 @@ public final class ControllerClient {
     /** Passes the reports that {@code request} asks for to {@code sender}, now or later. */
     default void sendReports(RequestReport request, Consumer<ControllerMessage> sender) {}
 
- /** Handles a {@link ProbeUpload}. */
- default void probeUpload() {}
+    /** Handles a {@link ProbeUpload}. */
+    default void probeUpload() {}
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
@@ -60,6 +61,7 @@ public final class ControllerClient {
   private final Listener listener;
   private final EventLoop eventLoop;
   private final Network network;
+  private final ClusterClock clock;
   private final List<String> controllerIds;
 
   /** In the order of {@link #controllerIds}. */
@@ -82,10 +84,16 @@ public final class ControllerClient {
     this.requestTimeoutNanos = config.failureTimeout().multipliedBy(5).toNanos();
     this.eventLoop = eventLoop;
     this.network = network;
+    this.clock = new ClusterClock(eventLoop);
     this.controllerIds = List.copyOf(config.controllers().keySet());
     config.controllers().values().forEach(address -> links.add(createLink(links.size(), address)));
     eventLoop.scheduleRepeating(config.failureTimeout().toNanos(), this::reportChangedCondition);
     eventLoop.scheduleRepeating(config.getHeartbeatIntervalNanos(), this::handleTick);
+    clock.start(this::broadcast);
+  }
+
+  public ClusterClock getClock() {
+    return clock;
   }
 
   /** Sends a heartbeat now, in addition to the periodic ones. */
@@ -214,6 +222,7 @@ public final class ControllerClient {
     @Override
     public void handleConnect() {
       LOG.info("Connected to controller {}", controllerId);
+      links.get(linkIndex).send(clock.createRequest());
       links.get(linkIndex).send(listener.createHeartbeat());
       if (reportedCondition == null) {
         reportChangedCondition();
@@ -231,6 +240,7 @@ public final class ControllerClient {
           }
         }
         case ProbeUpload _ -> listener.probeUpload();
+        case ClockReading reading -> clock.handleReading(controllerId, reading);
         case RequestReport request -> listener.sendReports(request, this::sendReport);
         default -> throw MalformedDataException.createUnexpected(message);
       }

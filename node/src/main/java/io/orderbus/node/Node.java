@@ -16,6 +16,8 @@ public interface Node {
   /** Returns the registry through which this node's components report their problems. */
   NodeProblems getProblems();
 
+  ClusterClock getClock();
+
   /** Returns why this node cannot do its part now, or nothing if it is ready. */
   Optional<String> findReadinessProblem();
 

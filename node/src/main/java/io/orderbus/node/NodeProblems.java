@@ -1,5 +1,6 @@
 package io.orderbus.node;
 
+import io.orderbus.protocol.health.AccessDigests;
 import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.transport.Cancellable;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /**
  * Collects the current problems of a node's components, for the cluster's status and the node's
@@ -45,6 +47,16 @@ public final class NodeProblems {
   private record Cause(boolean concernsNode, String description, String action) {}
 
   private final Set<Source> sources = new LinkedHashSet<>();
+  private Supplier<AccessDigests> accessDigests = () -> AccessDigests.NONE;
+
+  /** Sets the source of the digests that the status compares between nodes. */
+  public void setAccessDigests(Supplier<AccessDigests> source) {
+    accessDigests = source;
+  }
+
+  public AccessDigests getAccessDigests() {
+    return accessDigests.get();
+  }
 
   /** Polls {@code source} until the result is cancelled. */
   public Cancellable addSource(Source source) {

@@ -1,17 +1,16 @@
 package io.orderbus.storage;
 
-import io.orderbus.protocol.message.SpaceLevel;
-import org.jspecify.annotations.Nullable;
-import io.orderbus.storage.index.StoredSegment;
-import io.orderbus.protocol.message.TargetMessage.RejectReason;
-import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.message.SpaceLevel;
+import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.NodeStatistics.TargetStatistics;
 import io.orderbus.storage.file.Catalog;
 import io.orderbus.storage.index.SegmentIndex;
+import io.orderbus.storage.index.StoredSegment;
 import io.orderbus.storage.spill.SpillBudget;
 import io.orderbus.storage.spill.SpillStore;
 import io.orderbus.storage.spill.Spiller;
@@ -26,6 +25,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -156,7 +156,10 @@ final class SegmentStore implements Closeable {
   /** Returns the level of the WAL, which holds the part of the reserve that spill cannot free. */
   SpaceLevel getSpaceLevel() {
     return pool.getSpaceLevel(
-        reserve.getReservedBytes() + reserveMarginBytes + writer.getQueuedBytes() - spiller.getFreeBytes());
+        reserve.getReservedBytes()
+            + reserveMarginBytes
+            + writer.getQueuedBytes()
+            - spiller.getFreeBytes());
   }
 
   /** Queues the entry of {@code request} and returns null, or returns why it does not. */

@@ -1,5 +1,6 @@
 package io.orderbus.storage;
 
+import io.orderbus.node.ClusterClock;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
@@ -76,6 +77,7 @@ public final class StorageNode implements Node, AutoCloseable {
             .toList();
     problems.addSource(this::reportWalFailure);
     diskProbes.forEach(problems::addSource);
+    problems.addSource(controllers.getClock());
     problems.addSource(new ZoneAdmission(metadata, info));
   }
 
@@ -118,6 +120,11 @@ public final class StorageNode implements Node, AutoCloseable {
 
   public TargetStatistics collectStatistics() {
     return store.collectStatistics();
+  }
+
+  @Override
+  public ClusterClock getClock() {
+    return controllers.getClock();
   }
 
   @Override
@@ -213,7 +220,10 @@ public final class StorageNode implements Node, AutoCloseable {
     @Override
     public NodeCondition createCondition() {
       return NodeCondition.create(
-          info.nodeId(), /* full= */ !store.hasSpace(), problems.collectProblems());
+          info.nodeId(),
+          /* full= */ !store.hasSpace(),
+          problems.collectProblems(),
+          problems.getAccessDigests());
     }
 
     @Override

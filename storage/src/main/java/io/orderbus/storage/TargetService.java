@@ -1,7 +1,6 @@
 package io.orderbus.storage;
 
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Command.LocateEntry;
 import io.orderbus.protocol.message.Command.PingTarget;

@@ -2,7 +2,6 @@ package io.orderbus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.FenceSegment;
@@ -11,6 +10,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -180,7 +180,9 @@ class SegmentProtocolTest {
 
     target.waitUntil(probe::isDone);
     assertThat(probe.join())
-        .isEqualTo(new TargetStatus(target.node.getInfo().diskId(), target.getBootId(), SpaceLevel.AVAILABLE));
+        .isEqualTo(
+            new TargetStatus(
+                target.node.getInfo().diskId(), target.getBootId(), SpaceLevel.AVAILABLE));
   }
 
   @Test

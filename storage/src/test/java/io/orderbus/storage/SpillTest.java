@@ -2,12 +2,12 @@ package io.orderbus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EntriesRead;
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;

@@ -11,7 +11,7 @@ public interface EventLoop {
   /** Returns monotonic time. Compare two values by subtracting them. Thread-safe. */
   long getTimeNanos();
 
-  /** Returns the time since 1970, which can jump. For entry timestamps only. */
+  /** Returns the time since 1970, which can be wrong and can jump. Servers use the cluster time. */
   long getWallTimeMicros();
 
   /** Returns the loop's generator, which is seeded securely in production. */

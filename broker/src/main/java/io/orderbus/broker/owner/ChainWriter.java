@@ -1,11 +1,11 @@
 package io.orderbus.broker.owner;
 
-import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
@@ -90,7 +90,8 @@ final class ChainWriter {
       return Availability.UNAVAILABLE;
     }
     SegmentWriter newest = getNewestCommittingSegment(current);
-    return Availability.of(current.hasQuorum() && newest.hasQuorum(), newest.hasSpace(SpaceLevel.AVAILABLE));
+    return Availability.of(
+        current.hasQuorum() && newest.hasQuorum(), newest.hasSpace(SpaceLevel.AVAILABLE));
   }
 
   /** Returns whether a control entry can commit without the targets' recovery reserve. */
@@ -127,7 +128,8 @@ final class ChainWriter {
       member.handleRejected(rejected.reason());
       // During a roll, this owner's next segment can also be what fences the current one.
       boolean isNewestSegment = next == null || next.getSegmentId() == rejected.segmentId();
-      rollLackedSpace |= next != null && isNewestSegment && rejected.reason() == RejectReason.NO_SPACE;
+      rollLackedSpace |=
+          next != null && isNewestSegment && rejected.reason() == RejectReason.NO_SPACE;
       deposed |= isNewestSegment && rejected.reason() == RejectReason.FENCED;
     }
   }

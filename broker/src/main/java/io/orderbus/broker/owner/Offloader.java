@@ -237,14 +237,15 @@ final class Offloader {
   }
 
   /**
-   * Returns the size from which any checkpoint ends an object. While a target is full, an owner's
-   * objects start small and double: one that cannot commit is replaced within seconds, and its
-   * successor reads an unfinished object again.
+   * Returns the size from which any checkpoint ends an object. During a takeover, objects start
+   * small and double: an owner that cannot commit is replaced within seconds, and its successor
+   * reads an unfinished object again.
    */
   private long getMinObjectBytes() {
     int fullBytes = stream.broker().tuning().checkpointBytes();
-    boolean hasFullTarget = stream.broker().targets().getFullTargetCount() > 0;
-    return hasFullTarget ? Math.min(uploadedBytes, fullBytes) : fullBytes;
+    return stream.getMetadata().isTakeoverComplete()
+        ? fullBytes
+        : Math.min(uploadedBytes, fullBytes);
   }
 
   /** Gives up an object that no committed checkpoint ends yet, so that it holds no permit. */

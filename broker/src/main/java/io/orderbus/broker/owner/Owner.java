@@ -111,9 +111,7 @@ public final class Owner implements StreamRole {
       callback.accept(
           Failure.createUnavailable(
               "the owner of stream %s %s"
-                  .formatted(
-                      stream.getMetadata().name(),
-                      describeRefusal())));
+                  .formatted(stream.getMetadata().name(), describeRefusal())));
     }
   }
 
@@ -151,8 +149,8 @@ public final class Owner implements StreamRole {
       serving.sequencer.update();
       serving.repair.update();
       if (canOrderControlEntries()) {
- serving.retentionClock.update();
-}
+        serving.retentionClock.update();
+      }
       publishCommit();
       feeds.values().forEach(FollowerFeed::sendCommitIndex);
     }
@@ -224,14 +222,17 @@ public final class Owner implements StreamRole {
   }
 
   private boolean canOrderControlEntries() {
-    return availability == Availability.AVAILABLE || (canCommit() && chain.hasSpaceForControlEntries());
+    return availability == Availability.AVAILABLE
+        || (canCommit() && chain.hasSpaceForControlEntries());
   }
 
   private String describeRefusal() {
     if (serving == null) {
       return "is taking over";
     }
-    return canCommit() ? "has storage space in fewer than two zones (NO_SPACE)" : "reaches no two storage zones";
+    return canCommit()
+        ? "has storage space in fewer than two zones (NO_SPACE)"
+        : "reaches no two storage zones";
   }
 
   /**

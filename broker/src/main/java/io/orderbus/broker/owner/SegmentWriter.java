@@ -1,10 +1,10 @@
 package io.orderbus.broker.owner;
 
-import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import java.util.Arrays;
@@ -56,7 +56,9 @@ final class SegmentWriter {
 
   /** Returns whether a quorum of working members has at least the space of {@code level}. */
   boolean hasSpace(SpaceLevel level) {
-    return countMembers(member -> member.isWorking() && member.getTarget().getSpaceLevel().compareTo(level) <= 0)
+    return countMembers(
+            member ->
+                member.isWorking() && member.getTarget().getSpaceLevel().compareTo(level) <= 0)
         >= Segment.QUORUM;
   }
 

@@ -8,6 +8,7 @@ import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
+import io.orderbus.node.ClusterClock;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Checkpoint;
@@ -46,7 +47,7 @@ final class Sequencer {
   private static final int CHECKPOINT_OVERHEAD_DIVISOR = 8;
 
   private final StreamLog log;
-  private final EventLoop eventLoop;
+  private final ClusterClock clusterClock;
   private final TailCache cache;
   private final TickClock clock;
   private final BrokerTuning tuning;
@@ -81,8 +82,9 @@ final class Sequencer {
    * @param onAppended runs at the end of each iteration that added entries
    */
   Sequencer(StreamContext stream, Runnable onAppended) {
+    EventLoop eventLoop = stream.broker().eventLoop();
     this.log = stream.log();
-    this.eventLoop = stream.broker().eventLoop();
+    this.clusterClock = stream.broker().controllers().getClock();
     this.cache = stream.broker().cache();
     this.clock = stream.broker().clock();
     this.tuning = stream.broker().tuning();
@@ -248,7 +250,7 @@ final class Sequencer {
   }
 
   private void appendEntry(EntryType type) {
-    timestampMicros = Math.max(timestampMicros, eventLoop.getWallTimeMicros());
+    timestampMicros = Math.max(timestampMicros, clusterClock.getTimeMicros());
     long index = log.getLastIndex() + 1;
     long baseOffset = endOffset - pendingRecordCount;
     log.append(

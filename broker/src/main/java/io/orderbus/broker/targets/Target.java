@@ -1,12 +1,12 @@
 package io.orderbus.broker.targets;
 
-import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.TargetStatus;
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
@@ -142,8 +142,8 @@ public final class Target {
       return Health.UNREACHABLE;
     }
     if (status.spaceLevel() == SpaceLevel.EXHAUSTED) {
- return Health.EXHAUSTED;
-}
+      return Health.EXHAUSTED;
+    }
     if (!status.hasSpace() || node.status() == NodeStatus.DRAINING) {
       return Health.RESTRICTED;
     }

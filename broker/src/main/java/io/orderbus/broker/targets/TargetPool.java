@@ -49,6 +49,7 @@ public final class TargetPool {
   /** For each zone, its targets in this broker's order of preference. */
   private List<List<Target>> rankedTargets = List.of();
 
+  private long fullTargetCount;
 
   public TargetPool(
       NodeConfig config,
@@ -113,6 +114,10 @@ public final class TargetPool {
         .toList();
   }
 
+  /** Returns the number of targets that have only their reserve of space left. */
+  public long getFullTargetCount() {
+    return fullTargetCount;
+  }
 
   /** Returns the ensemble for new segments; empty if fewer than two zones are reachable. */
   public List<Member> getPreferredEnsemble() {
@@ -157,6 +162,7 @@ public final class TargetPool {
   }
 
   private void selectEnsemble() {
+    fullTargetCount = targetsById.values().stream().filter(Target::isFull).count();
     ensembleSelector.updateEnsemble(rankedTargets);
   }
 }

@@ -62,7 +62,7 @@ final class BucketSession implements AutoCloseable {
                         .listPage(BucketMarkers.CLUSTER_PREFIX, BucketMarkers.CLUSTER_PREFIX)),
             () -> "listing the bucket's clusters");
     return new CommandException(
-        ExitCode.REJECTED,
+        ExitCode.NOT_FOUND,
         "bucket %s has %s of cluster_id \"%s\"; its clusters are %s"
             .formatted(config.bucket(), subject, clusterId, clusterIds));
   }

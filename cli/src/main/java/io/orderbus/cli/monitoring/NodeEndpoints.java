@@ -51,6 +51,7 @@ final class NodeEndpoints {
   private final NodeSecurity security;
   private final LoopQuery<Optional<String>> readiness;
   private final LoopQuery<List<ReportedProblem>> problems;
+  private final LoopQuery<Long> clockSkewMicros;
   private final MetricSource roleMetrics;
   private final @Nullable StatusPage statusPage;
 
@@ -60,6 +61,7 @@ final class NodeEndpoints {
     this.security = security;
     this.readiness = LoopQuery.of(loop, node::findReadinessProblem);
     this.problems = LoopQuery.of(loop, () -> node.getProblems().collectProblems());
+    this.clockSkewMicros = LoopQuery.of(loop, () -> node.getClock().getSkewMicros());
     this.roleMetrics =
         switch (node) {
           case BrokerNode broker -> new BrokerMetrics(loop, broker)::addMetrics;
@@ -131,6 +133,10 @@ final class NodeEndpoints {
                     "orderbus_certificate_expiry_timestamp_seconds",
                     "When the node's certificate expires, in seconds since 1970.",
                     expiry.getEpochSecond()));
+    metrics.addGauge(
+        "orderbus_clock_skew_seconds",
+        "The node's wall clock minus the cluster time.",
+        clockSkewMicros.getResult() / 1e6);
     addProblems(metrics);
     roleMetrics.addMetrics(metrics);
 

@@ -1,18 +1,19 @@
 package io.orderbus.cli.security;
 
-import io.orderbus.transport.EventLoop;
-import io.orderbus.node.Node;
-import io.orderbus.protocol.health.Problem.Kind;
-import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.cli.config.RightsFile;
 import io.orderbus.cli.config.SecurityConfig;
 import io.orderbus.cli.console.CommandException;
 import io.orderbus.cli.console.ExitCode;
+import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.Permission.Right;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.health.AccessDigests;
+import io.orderbus.protocol.health.Problem.Kind;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.netty.NettyRuntime;
@@ -37,18 +38,27 @@ import org.slf4j.LoggerFactory;
 /** The credentials and the clients' rights of one server, which it reloads. Thread-safe. */
 public final class NodeSecurity implements AutoCloseable {
   private record Tls(CredentialStore credentials, FileWatcher<AccessPolicy> policy) {
+    AccessDigests getDigests() {
+      return new AccessDigests(
+          policy.getValue().getDigest(), credentials.getCredentials().getAuthoritiesDigest());
+    }
+
     void reportProblems(Consumer<ReportedProblem> sink) {
       policy.findError().map(Tls::createRightsProblem).ifPresent(sink);
       credentials.findReloadError().map(Tls::createCredentialsProblem).ifPresent(sink);
     }
 
     private static ReportedProblem createRightsProblem(String error) {
-      return ReportedProblem.ofNode(Kind.RIGHTS_INVALID, "the previous rights stay in force: " + error,
+      return ReportedProblem.ofNode(
+          Kind.RIGHTS_INVALID,
+          "the previous rights stay in force: " + error,
           "Correct the rights file. The node reloads it by itself, and cannot restart until then.");
     }
 
     private static ReportedProblem createCredentialsProblem(String error) {
-      return ReportedProblem.ofNode(Kind.RELOAD_FAILED, "the previous certificate and authorities stay in force: " + error,
+      return ReportedProblem.ofNode(
+          Kind.RELOAD_FAILED,
+          "the previous certificate and authorities stay in force: " + error,
           "Copy the node's whole credentials directory again. The node reloads it by itself.");
     }
   }
@@ -141,7 +151,11 @@ public final class NodeSecurity implements AutoCloseable {
   public void reportToStatus(EventLoop loop, Node node) {
     Tls files = tls;
     if (files != null) {
-      loop.execute(() -> node.getProblems().addSource(files::reportProblems));
+      loop.execute(
+          () -> {
+            node.getProblems().addSource(files::reportProblems);
+            node.getProblems().setAccessDigests(files::getDigests);
+          });
     }
   }
 

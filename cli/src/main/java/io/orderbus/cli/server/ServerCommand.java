@@ -1,8 +1,5 @@
 package io.orderbus.cli.server;
 
-import io.orderbus.node.NodeProblems;
-import io.orderbus.protocol.health.Problem;
-import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.cli.config.HttpConfig;
 import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Logging;
@@ -11,7 +8,10 @@ import io.orderbus.cli.security.NodeSecurity;
 import io.orderbus.cli.warmup.WarmUp;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.node.NodeProblems;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
@@ -108,7 +108,9 @@ abstract class ServerCommand implements Callable<Void> {
             security,
             () -> runtime.invokeAndWait(() -> nodeStarter.startNode(loop, network, security)));
     security.reportToStatus(loop, node);
-    NodeProblems.Source configProblems = sink -> controllerAddresses.findError().map(ServerCommand::createConfigProblem).ifPresent(sink);
+    NodeProblems.Source configProblems =
+        sink ->
+            controllerAddresses.findError().map(ServerCommand::createConfigProblem).ifPresent(sink);
     loop.execute(() -> node.getProblems().addSource(configProblems));
     Duration drainTimeout = role == Role.CONTROLLER ? CONTROLLER_DRAIN_TIMEOUT : DRAIN_TIMEOUT;
     Runtime.getRuntime()
@@ -154,7 +156,9 @@ abstract class ServerCommand implements Callable<Void> {
   }
 
   private static ReportedProblem createConfigProblem(String error) {
-    return ReportedProblem.ofNode(Problem.Kind.RELOAD_FAILED, "the previous configuration stays in force: " + error,
+    return ReportedProblem.ofNode(
+        Problem.Kind.RELOAD_FAILED,
+        "the previous configuration stays in force: " + error,
         "Correct the node's configuration file.");
   }
 

@@ -54,7 +54,9 @@ class AccessStatusTest {
 
     deployment.runSuccessfully("certificate issue gateway --append orders/gateway");
 
-    await().atMost(TlsCluster.TIMEOUT).until(() -> waitForProblem("rights_differ", 1).subjects().equals(List.of("broker-b")));
+    await()
+        .atMost(TlsCluster.TIMEOUT)
+        .until(() -> waitForProblem("rights_differ", 1).subjects().equals(List.of("broker-b")));
   }
 
   @Test
@@ -62,7 +64,10 @@ class AccessStatusTest {
     Path file = deployment.getCredentials("storage-c").resolve(Credentials.AUTHORITIES_FILE);
     String authority = Files.readString(file);
     String otherAuthority =
-        Files.readString(TestDeployment.create(directory.resolve("other"), "venue").getCredentials("admin").resolve(Credentials.AUTHORITIES_FILE));
+        Files.readString(
+            TestDeployment.create(directory.resolve("other"), "venue")
+                .getCredentials("admin")
+                .resolve(Credentials.AUTHORITIES_FILE));
 
     Files.writeString(file, otherAuthority, StandardOpenOption.APPEND);
     assertThat(waitForProblem("rights_differ", 1).subjects()).containsExactly("storage-c");
@@ -75,7 +80,10 @@ class AccessStatusTest {
   }
 
   private void waitUntilHealthy() {
-    await().atMost(TlsCluster.TIMEOUT).until(() -> client.getAdmin().getClusterStatus().verdict() == ClusterStatus.Verdict.HEALTHY);
+    await()
+        .atMost(TlsCluster.TIMEOUT)
+        .until(
+            () -> client.getAdmin().getClusterStatus().verdict() == ClusterStatus.Verdict.HEALTHY);
   }
 
   /** Returns such a problem of a status that is not healthy, once there is one. */
@@ -86,7 +94,9 @@ class AccessStatusTest {
             () -> {
               ClusterStatus status = client.getAdmin().getClusterStatus();
               return status.problems().stream()
-                  .filter(problem -> problem.kind().equals(kind) && problem.subjects().size() == subjectCount)
+                  .filter(
+                      problem ->
+                          problem.kind().equals(kind) && problem.subjects().size() == subjectCount)
                   .filter(_ -> status.verdict() != ClusterStatus.Verdict.HEALTHY)
                   .findFirst();
             },

@@ -89,7 +89,8 @@ class ExpiryTest {
       Instant expiry = shortenValidity("admin");
       try (RawTlsSocket socket = new RawTlsSocket(createContext("admin"), node.listen())) {
         var input =
-            new BufferedReader(new InputStreamReader(socket.getSocket().getInputStream(), US_ASCII));
+            new BufferedReader(
+                new InputStreamReader(socket.getSocket().getInputStream(), US_ASCII));
         assertThat(requestHeaders(socket, input)).contains("HTTP/1.1 200 OK");
 
         await().atMost(TlsCluster.TIMEOUT).until(() -> Instant.now().isAfter(expiry.plusMillis(1)));

@@ -1,7 +1,5 @@
 package io.orderbus.cli.security;
 
-import java.util.function.Supplier;
-import io.orderbus.node.Node;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.broker.BrokerConfig;
@@ -13,6 +11,7 @@ import io.orderbus.client.ClientBuilder;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.controller.ControllerConfig;
 import io.orderbus.controller.ControllerNode;
+import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.Command.GetEndOffset;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.NavigableSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
 
 /** The nine nodes of a {@link TestDeployment} in this process, on real sockets and memory disks. */
 final class TlsCluster implements AutoCloseable {
@@ -126,20 +126,26 @@ final class TlsCluster implements AutoCloseable {
 
     ControllerConfig controller = ConfigFiles.readController(file, "controller-" + zone);
     Network controllerNetwork = createNetwork(Role.CONTROLLER, controller.node());
-    startNode(controller.node(), () -> ControllerNode.start(controller, loop, controllerNetwork, new MemoryDisk()));
+    startNode(
+        controller.node(),
+        () -> ControllerNode.start(controller, loop, controllerNetwork, new MemoryDisk()));
 
     StorageConfig full = ConfigFiles.readStorage(file, "storage-" + zone);
     StorageConfig storage =
         StorageConfig.createScaled(
             full.node(), full.dataDirectory(), WAL_FILE_BYTES, StorageConfig.NO_SPILL_LIMIT);
     Network storageNetwork = createNetwork(Role.STORAGE, storage.node());
-    startNode(storage.node(), () -> StorageNode.start(storage, loop, storageNetwork, new MemoryDisk()));
+    startNode(
+        storage.node(), () -> StorageNode.start(storage, loop, storageNetwork, new MemoryDisk()));
 
     BrokerConfig config = ConfigFiles.readBroker(file, "broker-" + zone).broker();
     Network brokerNetwork = createNetwork(Role.BROKER, config.node());
     NodeSecurity security = getSecurity(config.node().nodeId());
     BrokerNode broker =
-        startNode(config.node(), () -> BrokerNode.start(
+        startNode(
+            config.node(),
+            () ->
+                BrokerNode.start(
                     config,
                     loop,
                     brokerNetwork,

@@ -68,9 +68,9 @@ final class EndedEpoch
 
   /** Writes remain here only if the producer was fenced, and so got no final sequence. */
   @Override
-  public void handleEnded(long lastSequence, boolean superseded) {
-    writes.checkEnd(lastSequence);
-    writes.rejectWritesAbove(lastSequence, RejectReason.FENCED);
+  public void handleEnded(ClientMessage.ProducerEnded ended) {
+    writes.checkEnd(ended.lastSequence());
+    writes.rejectWritesAbove(ended.lastSequence(), RejectReason.FENCED);
     stop();
   }
 

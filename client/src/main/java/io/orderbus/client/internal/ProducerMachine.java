@@ -11,6 +11,7 @@ import io.orderbus.client.internal.write.TransmittedWrites;
 import io.orderbus.client.internal.write.WriteFormat;
 import io.orderbus.client.internal.write.WriteRing;
 import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
@@ -34,6 +35,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     ACTIVE,
     /** The epoch is being ended. Its session or an {@link EndedEpoch} decides its writes. */
     ENDING,
+    /** A full producer table has ended the idle epoch. The next write leads to REOPENING. */
+    EVICTED,
     /** The epoch has ended, and the next is being opened. Leads to ACTIVE or FENCED. */
     REOPENING,
     FENCED,
@@ -138,6 +141,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     } else if (gate.isValid(write.getInt(write.position() + WriteFormat.GENERATION))) {
       pipeline.addWrite(write);
       sender.requestTransmission();
+      if (phase == Phase.EVICTED) {
+        reopenEpoch();
+      }
     } else {
       pipeline.rejectWrite(write, RejectReason.EARLIER_WRITE_FAILED);
     }
@@ -163,11 +169,13 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   /** The epoch has ended: at this instance's request, by an outcome query, or by a new instance. */
   @Override
-  public void handleEnded(long lastSequence, boolean superseded) {
-    pipeline.checkEnd(lastSequence);
+  public void handleEnded(ClientMessage.ProducerEnded ended) {
+    pipeline.checkEnd(ended.lastSequence());
     leaveEpoch();
-    if (superseded) {
+    if (ended.superseded()) {
       handleFenced();
+    } else if (ended.evicted() && phase == Phase.ACTIVE && pipeline.isEmpty()) {
+      phase = Phase.EVICTED;
     } else {
       reopenEpoch();
     }
@@ -400,7 +408,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     if (phase == Phase.CLOSED || !gate.isDrained() || pipeline.hasUnansweredTransmission()) {
       return;
     }
-    if ((phase == Phase.REOPENING || phase == Phase.FENCED) && endedEpochs.isEmpty()) {
+    if (phase != Phase.ACTIVE && phase != Phase.ENDING && endedEpochs.isEmpty()) {
       finishClose();
       return;
     }

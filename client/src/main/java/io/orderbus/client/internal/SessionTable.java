@@ -37,7 +37,7 @@ final class SessionTable {
   interface EpochHandler {
     void handleAck(long baseSequence, int recordCount, long baseOffset);
 
-    void handleEnded(long lastSequence, boolean superseded);
+    void handleEnded(ClientMessage.ProducerEnded ended);
 
     default void handleReady(BrokerLink broker) {}
 
@@ -154,7 +154,7 @@ final class SessionTable {
           .ifPresent(handler -> handler.handleSuspended(broker, suspended.reason()));
     } else if (message instanceof ClientMessage.ProducerEnded ended) {
       Optional.ofNullable(findEpoch(ended.streamId(), ended.producerEpoch()))
-          .ifPresent(handler -> handler.handleEnded(ended.lastSequence(), ended.superseded()));
+          .ifPresent(handler -> handler.handleEnded(ended));
     } else {
       throw MalformedDataException.createUnexpected(message);
     }

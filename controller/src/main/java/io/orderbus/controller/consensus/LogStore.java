@@ -1,11 +1,10 @@
 package io.orderbus.controller.consensus;
 
-import java.util.function.Consumer;
-import io.orderbus.protocol.health.Problem;
-import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.controller.consensus.LogRecord.Snapshot;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.IoThread;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
@@ -16,6 +15,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.function.Consumer;
 
 /**
  * A controller's Raft state. A record takes effect in memory at once, and another thread syncs it
@@ -66,7 +66,10 @@ public final class LogStore {
   public void reportLowDiskSpace(Consumer<ReportedProblem> sink) {
     file.findAllocationFailure()
         .map(cause -> "cannot preallocate space for %s: %s.".formatted(file, cause))
-        .map(description -> ReportedProblem.ofNode(Problem.Kind.LOW_DISK_SPACE, description, "Free space on that file system."))
+        .map(
+            description ->
+                ReportedProblem.ofNode(
+                    Problem.Kind.LOW_DISK_SPACE, description, "Free space on that file system."))
         .ifPresent(sink);
   }
 

@@ -40,8 +40,8 @@ final class BrokerStability {
   private long startupTimeNanos = -STARTUP_PERIOD_NANOS;
 
   BrokerStability(UploadHealth uploads) {
- this.uploads = uploads;
-}
+    this.uploads = uploads;
+  }
 
   void update(ClusterHealth health, long timeNanos) {
     nowNanos = timeNanos;
@@ -64,8 +64,10 @@ final class BrokerStability {
     healthyBootIds.forEach(
         (brokerId, bootId) ->
             historiesById.compute(brokerId, (_, history) -> recordHealthyRun(history, bootId)));
- // Repeated for as long as the fault lasts, so the hold-down starts at its end.
- health.getHealthyBrokers().stream().filter(uploads::isFaulty).forEach(broker -> recordFailure(broker.getNodeId()));
+    // Repeated for as long as the fault lasts, so the hold-down starts at its end.
+    health.getHealthyBrokers().stream()
+        .filter(uploads::isFaulty)
+        .forEach(broker -> recordFailure(broker.getNodeId()));
   }
 
   /** Records that a broker could not commit or upload, although it looks healthy. */
@@ -76,7 +78,8 @@ final class BrokerStability {
 
   boolean isStable(NodeHealth broker) {
     History history = historiesById.get(broker.getNodeId());
-    return history != null && !uploads.isSuspect(broker)
+    return history != null
+        && !uploads.isSuspect(broker)
         && history.healthy()
         && history.bootId() == broker.info().bootId()
         && nowNanos - history.sinceNanos() >= history.holdDownNanos();

@@ -60,7 +60,8 @@ public record CompactReport(
             heartbeat.metadataVersion(),
             heartbeat.draining(),
             targetIds,
-            heartbeat.unavailableStreamIds(), heartbeat.uploadState()),
+            heartbeat.unavailableStreamIds(),
+            heartbeat.uploadState()),
         observation.ageTicks());
   }
 }

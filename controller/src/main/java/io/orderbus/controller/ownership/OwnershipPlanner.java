@@ -1,10 +1,10 @@
 package io.orderbus.controller.ownership;
 
-import io.orderbus.protocol.message.UploadState;
 import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.LoadReport;
+import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.time.Duration;
@@ -68,7 +68,9 @@ public final class OwnershipPlanner {
   public boolean needsUploadProbes() {
     return health.getHealthyBrokers().stream()
         .filter(uploads::isSuspect)
-        .anyMatch(broker -> metadata.getStreams().stream().anyMatch(stream -> stream.isOwnedBy(broker.info())));
+        .anyMatch(
+            broker ->
+                metadata.getStreams().stream().anyMatch(stream -> stream.isOwnedBy(broker.info())));
   }
 
   /** Forgets the grace periods, which run only while this controller is the leader. */
@@ -144,7 +146,10 @@ public final class OwnershipPlanner {
   }
 
   private void moveToUploadingBroker(AssignmentRound round, StreamMetadata stream) {
-    List<NodeHealth> candidates = round.getCandidates(stream).stream().filter(broker -> UploadHealth.getState(broker) == UploadState.WORKING).toList();
+    List<NodeHealth> candidates =
+        round.getCandidates(stream).stream()
+            .filter(broker -> UploadHealth.getState(broker) == UploadState.WORKING)
+            .toList();
     replaceOwner(round, stream, candidates, stream.ownerId() + " cannot upload");
   }
 

@@ -1,8 +1,9 @@
 package io.orderbus.node.access;
 
+import io.orderbus.node.access.Permission.Right;
+import io.orderbus.protocol.health.AccessDigests;
 import java.util.ArrayList;
 import java.util.List;
-import io.orderbus.node.access.Permission.Right;
 import java.util.Map;
 import java.util.Optional;
 
@@ -13,10 +14,12 @@ public final class AccessPolicy {
 
   private final Map<String, ClientRights> rightsByClient;
   private final ClientRights defaultRights;
+  private final String digest;
 
   private AccessPolicy(Map<String, ClientRights> rightsByClient, ClientRights defaultRights) {
     this.rightsByClient = Map.copyOf(rightsByClient);
     this.defaultRights = defaultRights;
+    this.digest = AccessDigests.computeDigest(formatGrants(rightsByClient));
   }
 
   /** Returns a policy in which every other client has no right. */
@@ -28,8 +31,13 @@ public final class AccessPolicy {
     return defaultRights.equals(ClientRights.ALL);
   }
 
+  /** Returns a digest that depends on neither the order nor the formatting of the rights. */
+  public String getDigest() {
+    return digest;
+  }
+
   /** Returns one line for each right of each client, in no defined order. */
-  public List<String> formatGrants() {
+  private static List<String> formatGrants(Map<String, ClientRights> rightsByClient) {
     List<String> grants = new ArrayList<>();
     rightsByClient.forEach(
         (name, rights) -> {

@@ -106,6 +106,8 @@ public final class Permissions {
       case ControllerMessage.ProposeChange _, ControllerMessage.LoadReport _ -> Sender.BROKER;
       case ControllerMessage.MetadataChanged _ -> Sender.CONTROLLER;
       case ControllerMessage.ControllerPayload _ -> Sender.CONTROLLER;
+      case ControllerMessage.ReadClock _ -> Sender.ANY_NODE;
+      case ControllerMessage.ClockReading _ -> Sender.CONTROLLER;
       case ControllerMessage.RequestReport _, ControllerMessage.ProbeUpload _ -> Sender.CONTROLLER;
       case ControllerMessage.NodeReport _ -> Sender.BROKER_OR_TARGET;
       case ControllerMessage.StreamReport _ -> Sender.BROKER;

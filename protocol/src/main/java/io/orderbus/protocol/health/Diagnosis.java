@@ -16,6 +16,7 @@ public record Diagnosis(Verdict verdict, List<Problem> problems) {
     Findings findings = new Findings();
     ClusterMetadata metadata = report.toMetadata();
     ReportedProblemChecks.checkConditions(report, metadata, findings);
+    AccessChecks.checkDigests(report, findings);
     if (report.hasLeader()) {
       ControllerChecks.checkControllers(report, findings);
       ZoneChecks.checkZones(report, metadata, findings);

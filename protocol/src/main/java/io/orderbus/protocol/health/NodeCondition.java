@@ -26,7 +26,8 @@ public record NodeCondition(
     List<Integer> servedStreamIds,
     List<Integer> unavailableStreamIds,
     List<Replica> damagedReplicas,
-    List<ReportedProblem> problems) {
+    List<ReportedProblem> problems,
+    AccessDigests accessDigests) {
 
   /** The version in the jar's manifest. */
   public static final String RELEASE =
@@ -37,7 +38,8 @@ public record NodeCondition(
   public record Replica(int streamId, String targetId) {}
 
   /** Returns the condition of a controller or target of this release. */
-  public static NodeCondition create(String nodeId, boolean full, List<ReportedProblem> problems) {
+  public static NodeCondition create(
+      String nodeId, boolean full, List<ReportedProblem> problems, AccessDigests accessDigests) {
     return new NodeCondition(
         nodeId,
         RELEASE,
@@ -48,6 +50,7 @@ public record NodeCondition(
         List.of(),
         List.of(),
         List.of(),
-        problems);
+        problems,
+        accessDigests);
   }
 }

@@ -15,8 +15,8 @@ import java.util.concurrent.TimeUnit;
 public sealed interface ControllerMessage extends Message {
 
   /**
-   * Node to controller, from the node's event loop: the first message on a connection, and then at
-   * a fixed interval. It registers the node. The controller pushes {@link MetadataChanged} from the
+   * Node to controller, from the node's event loop: at the start of a connection, and then at a
+   * fixed interval. It registers the node. The controller pushes {@link MetadataChanged} from the
    * first heartbeat's {@code metadataVersion} on. The lists are empty for a target.
    *
    * @param draining whether the node was asked to stop
@@ -30,10 +30,23 @@ public sealed interface ControllerMessage extends Message {
       long metadataVersion,
       boolean draining,
       List<String> reachableTargetIds,
-      List<Integer> unavailableStreamIds, UploadState uploadState) implements ControllerMessage {
+      List<Integer> unavailableStreamIds,
+      UploadState uploadState)
+      implements ControllerMessage {
     /** Creates the heartbeat of a node that uploads nothing. */
-    public Heartbeat(NodeInfo node, long metadataVersion, boolean draining, List<String> reachableTargetIds, List<Integer> unavailableStreamIds) {
-      this(node, metadataVersion, draining, reachableTargetIds, unavailableStreamIds, UploadState.IDLE);
+    public Heartbeat(
+        NodeInfo node,
+        long metadataVersion,
+        boolean draining,
+        List<String> reachableTargetIds,
+        List<Integer> unavailableStreamIds) {
+      this(
+          node,
+          metadataVersion,
+          draining,
+          reachableTargetIds,
+          unavailableStreamIds,
+          UploadState.IDLE);
     }
   }
 
@@ -93,6 +106,25 @@ public sealed interface ControllerMessage extends Message {
   /** Node to controller, after the first heartbeat of a connection and with each change. */
   @TypeId(55)
   record ReportCondition(NodeCondition condition) implements ControllerMessage {}
+
+  /**
+   * Any node to every controller, periodically. A broker or target also starts each connection with
+   * it, so that it has the time before it has the metadata.
+   *
+   * @param sendMicros the sender's monotonic time
+   */
+  @TypeId(90)
+  record ReadClock(long sendMicros) implements ControllerMessage {}
+
+  /**
+   * Controller to node: the answer to {@link ReadClock}, with its {@code sendMicros}.
+   *
+   * @param wallMicros the controller's own clock
+   * @param confirmed whether {@code clusterMicros} derives from a majority of the controllers
+   */
+  @TypeId(91)
+  record ClockReading(long sendMicros, long wallMicros, long clusterMicros, boolean confirmed)
+      implements ControllerMessage {}
 
   /** Broker to every controller, periodically: the streams that it owns, without the idle ones. */
   @TypeId(59)

@@ -43,7 +43,8 @@ public sealed interface TargetMessage extends Message {
       implements TargetMessage {}
 
   /**
-   * Target to owner: it stored an entry at a {@code level} other than {@code AVAILABLE}. The next probe would report that too late.
+   * Target to owner: it stored an entry at a {@code level} other than {@code AVAILABLE}. The next
+   * probe would report that too late.
    */
   @TypeId(43)
   record SpaceLow(SpaceLevel level) implements TargetMessage {}

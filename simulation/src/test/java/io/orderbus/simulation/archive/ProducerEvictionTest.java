@@ -70,6 +70,15 @@ class ProducerEvictionTest {
   }
 
   @Test
+  void usesTheNewestRowOfANameThatWasEvictedRepeatedly() {
+    for (int round = 0; round < 3; round++) {
+      openJobs(venue.clientHost, /* closes= */ false);
+      gateway = assertGatewayReopensAt(venue, 3 + round, 2 + round);
+      venue.appendRecords(gateway, 1);
+    }
+  }
+
+  @Test
   void keepsAnEvictedPositionThroughRetentionAndRestore() {
     evictGateway();
     for (int round = 0; round < 2; round++) {
@@ -135,6 +144,19 @@ class ProducerEvictionTest {
     venue.appendRecords(successor, 1);
     assertThat(gateway.getState()).isEqualTo(Producer.State.FENCED);
     assertGatewayReopensAt(venue, 4, 3);
+  }
+
+  @Test
+  void reopensAnEvictedInstanceOnlyForItsNextWrite() {
+    openJobs(venue.clientHost, /* closes= */ false);
+    openRequests.clear();
+
+    venue.cluster.runFor(ofSeconds(5));
+    assertThat(openRequests).isEmpty();
+
+    venue.appendRecords(gateway, 1);
+    assertThat(openRequests).isNotEmpty();
+    venue.waitForResult(venue.client.closeAsync());
   }
 
   private void evictGateway() {

@@ -4,11 +4,11 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.broker.BrokerNode;
 import io.orderbus.client.Admin;
 import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.StreamReader;
-import io.orderbus.broker.BrokerNode;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.statistics.StreamStatistics;
 import io.orderbus.simulation.cluster.Host;

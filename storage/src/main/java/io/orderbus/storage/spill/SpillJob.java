@@ -1,6 +1,5 @@
 package io.orderbus.storage.spill;
 
-import io.orderbus.storage.file.ReserveCheckingFile;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
 import io.orderbus.protocol.MalformedDataException;
@@ -9,6 +8,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.storage.file.FileAccess;
 import io.orderbus.storage.file.FileWindow;
 import io.orderbus.storage.file.Manifest.SpillRecord;
+import io.orderbus.storage.file.ReserveCheckingFile;
 import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.EntrySource;
 import io.orderbus.storage.index.Extent;
@@ -71,7 +71,8 @@ final class SpillJob {
   }
 
   /** Writes the file, and makes it and its name durable. Blocks. */
-  SpillRecord writeFile(Disk disk, FileWindow window, ByteBuffer buffer, long diskReserveBytes) throws IOException {
+  SpillRecord writeFile(Disk disk, FileWindow window, ByteBuffer buffer, long diskReserveBytes)
+      throws IOException {
     if (source instanceof SpillFile && !disk.exists(access.path())) {
       // Its volume may return, and an empty copy would remove it from the manifest.
       throw new NoSuchFileException(access.path().toString());

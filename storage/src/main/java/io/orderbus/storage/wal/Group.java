@@ -41,8 +41,8 @@ final class Group {
   }
 
   int getFrameBytes() {
- return bytes.writerIndex() - WalFormat.GROUP_HEADER_BYTES;
-}
+    return bytes.writerIndex() - WalFormat.GROUP_HEADER_BYTES;
+  }
 
   int getPaddedBytes() {
     return Blocks.roundUp(bytes.writerIndex());

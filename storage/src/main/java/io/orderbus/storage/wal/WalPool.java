@@ -1,9 +1,9 @@
 package io.orderbus.storage.wal;
 
-import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
 import io.orderbus.node.disk.IoThread;
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.storage.file.Catalog;
 import io.orderbus.storage.file.Manifest.WalRecord;
 import io.orderbus.storage.index.DataFile;
@@ -103,7 +103,8 @@ public final class WalPool implements AutoCloseable {
    * need, and {@code LOW} for two files before that.
    */
   public SpaceLevel getSpaceLevel(long reservedBytes) {
-    long reservedFileCount = reservedBytes <= 0 ? 0 : Math.ceilDiv(reservedBytes, geometry.fileBytes());
+    long reservedFileCount =
+        reservedBytes <= 0 ? 0 : Math.ceilDiv(reservedBytes, geometry.fileBytes());
     long freeFileCount = getFreeFileCount() - WalGeometry.PROBE_FILE_COUNT;
     if (reservedFileCount > 0 && freeFileCount <= reservedFileCount) {
       return SpaceLevel.EXHAUSTED;

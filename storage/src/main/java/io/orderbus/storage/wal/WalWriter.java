@@ -128,8 +128,8 @@ public final class WalWriter implements Closeable {
 
   /** Returns the size of the frames that are accepted and not yet written. */
   public long getQueuedBytes() {
- return queuedBytes;
-}
+    return queuedBytes;
+  }
 
   public long getWrittenBytes() {
     return writtenBytes;

@@ -271,9 +271,7 @@ final class NettyConnection implements Connection {
     } else if (state == State.OPEN && tls != null) {
       tls.findCloseReason().ifPresent(this::closeOnViolation);
     }
-    if (state == State.OPEN
-        && ++ticksSinceWrite >= KEEPALIVE_TICKS
-        && getQueuedBytes() == 0) {
+    if (state == State.OPEN && ++ticksSinceWrite >= KEEPALIVE_TICKS && getQueuedBytes() == 0) {
       writer.addKeepalive();
       requestFlush();
     }

@@ -1,7 +1,5 @@
 package io.orderbus.transport.netty;
 
-import java.time.Instant;
-import java.time.Duration;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
@@ -23,6 +21,8 @@ import io.orderbus.transport.tls.Credentials;
 import io.orderbus.transport.tls.IdentityUri;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
@@ -74,8 +74,11 @@ final class TlsSession {
     startNanos = eventLoop.getTimeNanos();
     localCredentials = credentials;
     Instant localExpiry = credentials.getExpiry();
-    long renewalPeriodMillis = Math.min(MAX_RENEWAL_PERIOD.toMillis(), Duration.between(startTime, localExpiry).toMillis() / 4);
-    renewalTime = localExpiry.minusMillis((long) (eventLoop.getRandom().nextDouble() * renewalPeriodMillis));
+    long renewalPeriodMillis =
+        Math.min(
+            MAX_RENEWAL_PERIOD.toMillis(), Duration.between(startTime, localExpiry).toMillis() / 4);
+    renewalTime =
+        localExpiry.minusMillis((long) (eventLoop.getRandom().nextDouble() * renewalPeriodMillis));
     handler =
         credentials
             .getNettyContext(outbound)

@@ -1,10 +1,10 @@
 package io.orderbus.transport.tls;
 
-import java.util.Optional;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.orderbus.transport.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.LinkedBlockingQueue;

@@ -1,11 +1,9 @@
 package io.orderbus.transport.tls;
 
-import java.util.Optional;
-import java.util.Comparator;
-import java.util.Collections;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.orderbus.protocol.health.AccessDigests;
 import io.orderbus.transport.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -17,7 +15,11 @@ import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLPeerUnverifiedException;
@@ -38,6 +40,7 @@ public final class Credentials {
   public static final String PROTOCOL = "TLSv1.3";
 
   private final List<X509Certificate> authorities;
+  private final String authoritiesDigest;
   private final X509Certificate[] chain;
   private final PrivateKey key;
   private final Identity identity;
@@ -47,6 +50,11 @@ public final class Credentials {
 
   private Credentials(Path directory) throws IOException, GeneralSecurityException {
     authorities = PemFiles.readCertificates(directory.resolve(AUTHORITIES_FILE));
+    authoritiesDigest =
+        AccessDigests.computeDigest(
+            authorities.stream()
+                .map(authority -> HexFormat.of().formatHex(authority.getSignature()))
+                .toList());
     chain =
         PemFiles.readCertificates(directory.resolve(CERTIFICATE_FILE))
             .toArray(X509Certificate[]::new);
@@ -104,6 +112,10 @@ public final class Credentials {
 
   public List<X509Certificate> getAuthorities() {
     return authorities;
+  }
+
+  public String getAuthoritiesDigest() {
+    return authoritiesDigest;
   }
 
   /** Returns a context that uses BoringSSL if it is on the class path, and otherwise the JDK. */
@@ -196,7 +208,11 @@ public final class Credentials {
       expiry = Collections.min(List.of(expiry, certificate.getNotAfter().toInstant()));
       Optional<Instant> authorityExpiry =
           authorities.stream()
-              .filter(authority -> authority.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()))
+              .filter(
+                  authority ->
+                      authority
+                          .getSubjectX500Principal()
+                          .equals(certificate.getIssuerX500Principal()))
               .map(authority -> authority.getNotAfter().toInstant())
               .max(Comparator.naturalOrder());
       if (authorityExpiry.isPresent()) {
