@@ -1,5 +1,6 @@
 package io.orderbus.broker.targets;
 
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
@@ -162,7 +163,7 @@ public final class TargetPool {
   }
 
   private void selectEnsemble() {
-    fullTargetCount = targetsById.values().stream().filter(Target::isFull).count();
+    fullTargetCount = targetsById.values().stream().filter(target -> target.getSpaceLevel() != SpaceLevel.AVAILABLE).count();
     ensembleSelector.updateEnsemble(rankedTargets);
   }
 }

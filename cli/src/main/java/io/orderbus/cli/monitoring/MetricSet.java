@@ -48,7 +48,7 @@ final class MetricSet {
     return nodeLabels;
   }
 
-  void addGauge(String name, String help, long value) {
+  void addGauge(String name, String help, double value) {
     addGauge(name, help, nodeLabels, (double) value);
   }
 
