@@ -49,7 +49,7 @@ final class MetricSet {
   }
 
   void addGauge(String name, String help, double value) {
-    addGauge(name, help, nodeLabels, (double) value);
+    addGauge(name, help, nodeLabels, value);
   }
 
   void addGauge(String name, String help, Labels labels, double value) {
@@ -59,7 +59,7 @@ final class MetricSet {
   }
 
   void addCounter(String name, String help, long value) {
-    addCounter(name, help, nodeLabels, (double) value);
+    addCounter(name, help, nodeLabels, value);
   }
 
   void addCounter(String name, String help, Labels labels, double value) {
