@@ -57,6 +57,7 @@ public final class SimulatedDisk implements Disk {
   private long bytesPerSecond = Long.MAX_VALUE;
   private long transferNanos;
   private boolean syncFailing;
+  private boolean hung;
 
   public SimulatedDisk(long seed) {
     this.random = new SplittableRandom(seed);
@@ -76,6 +77,14 @@ public final class SimulatedDisk implements Disk {
   /** While set, every sync and every {@link Mode#DIRECT_SYNC} write fails. */
   public void setSyncFailing(boolean failing) {
     syncFailing = failing;
+  }
+
+  /** While set, no task of an {@link IoThread} runs. Blocking calls are not affected. */
+  public void setHung(boolean hung) {
+    this.hung = hung;
+    if (!hung) {
+      threads.forEach(SimulatedIoThread::resumeTasks);
+    }
   }
 
   /** Limits the total size of all files. A write that would exceed it fails. */
@@ -146,6 +155,29 @@ public final class SimulatedDisk implements Disk {
     durableFiles.clear();
     unsyncedChanges.clear();
     directories.clear();
+  }
+
+  /** Copies the durable contents of {@code source} on {@code sourceDisk} to {@code target}. */
+  public void copyDirectory(SimulatedDisk sourceDisk, Path source, Path target) {
+    Snapshot snapshot = sourceDisk.takeSnapshot();
+    snapshot.directories.stream()
+        .filter(path -> path.startsWith(source))
+        .forEach(path -> directories.add(target.resolve(source.relativize(path))));
+    snapshot.files.forEach(
+        (path, inode) -> {
+          if (path.startsWith(source)) {
+            Path copy = target.resolve(source.relativize(path));
+            files.put(copy, inode);
+            durableFiles.put(copy, inode);
+          }
+        });
+  }
+
+  /** Removes {@code directory} and its contents, durably. */
+  public void eraseDirectory(Path directory) {
+    Stream.of(files.keySet(), durableFiles.keySet(), directories)
+        .forEach(paths -> paths.removeIf(path -> path.startsWith(directory)));
+    unsyncedChanges.removeIf(change -> change.directory().startsWith(directory));
   }
 
   /** Returns all files, sorted. */
@@ -236,7 +268,8 @@ public final class SimulatedDisk implements Disk {
         new SimulatedIoThread(
             eventLoop,
             () -> random.nextLong(minLatencyNanos, maxLatencyNanos + 1),
-            () -> transferNanos));
+            () -> transferNanos,
+            () -> hung));
     return threads.getLast();
   }
 

@@ -5,6 +5,7 @@ import io.orderbus.transport.EventLoop;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
@@ -29,12 +30,19 @@ final class SimulatedIoThread implements IoThread {
   /** The total time of the disk's transfers. What a task adds to it delays that task's callback. */
   private final LongSupplier transferNanos;
 
+  private final BooleanSupplier isDiskHung;
   private final Queue<PendingTask<?>> pendingTasks = new ArrayDeque<>();
   private Cancellable timer = Cancellable.NONE;
   private boolean transferring;
+  private boolean blocked;
   private boolean closed;
 
-  SimulatedIoThread(EventLoop eventLoop, LongSupplier latencyNanos, LongSupplier transferNanos) {
+  SimulatedIoThread(
+      EventLoop eventLoop,
+      LongSupplier latencyNanos,
+      LongSupplier transferNanos,
+      BooleanSupplier isDiskHung) {
+    this.isDiskHung = isDiskHung;
     this.eventLoop = eventLoop;
     this.latencyNanos = latencyNanos;
     this.transferNanos = transferNanos;
@@ -62,11 +70,23 @@ final class SimulatedIoThread implements IoThread {
     }
   }
 
+  /** Continues with the task that a hung disk has blocked, if any. */
+  void resumeTasks() {
+    if (blocked && !closed) {
+      blocked = false;
+      scheduleNextTask();
+    }
+  }
+
   private void scheduleNextTask() {
     timer = eventLoop.schedule(latencyNanos.getAsLong(), this::runNextTask);
   }
 
   private void runNextTask() {
+    if (isDiskHung.getAsBoolean()) {
+      blocked = true;
+      return;
+    }
     long startNanos = transferNanos.getAsLong();
     Runnable callback = pendingTasks.remove().run();
     long delayNanos = transferNanos.getAsLong() - startNanos;

@@ -17,6 +17,7 @@ public abstract sealed class Host permits ServerHost, ClientHost {
   private final String zone;
   private final Role role;
   private SimulatedEventLoop eventLoop;
+  private Duration clockOffset = Duration.ZERO;
   private boolean paused;
 
   Host(SimulatedCluster cluster, String name, String zone, Role role) {
@@ -58,6 +59,7 @@ public abstract sealed class Host permits ServerHost, ClientHost {
       LOG.info("Starting {}", name);
       paused = false;
       eventLoop = new SimulatedEventLoop(cluster.getSimulator(), this::handleFatalError);
+      setClockOffset(clockOffset);
       startProcess();
     }
   }
@@ -79,6 +81,13 @@ public abstract sealed class Host permits ServerHost, ClientHost {
     LOG.info("{} {}", paused ? "Pausing" : "Resuming", name);
     this.paused = paused;
     eventLoop.setPaused(paused);
+  }
+
+  /** Sets the machine's wall clock to true time plus {@code offset}, also for later processes. */
+  public void setClockOffset(Duration offset) {
+    clockOffset = offset;
+    long wallTimeMicros = cluster.getTimeNanos() / 1000 + offset.toNanos() / 1000;
+    eventLoop.shiftWallClock(wallTimeMicros - eventLoop.getWallTimeMicros());
   }
 
   @Override

@@ -29,6 +29,8 @@ import org.slf4j.LoggerFactory;
 /** The machine of a broker, storage target or controller. Its disk outlives its processes. */
 public final class ServerHost extends Host {
   public static final Path DATA_DIRECTORY = Path.of("/data");
+  public static final Path SPILL_DIRECTORY =
+      DATA_DIRECTORY.resolve(StorageConfig.DEFAULT_SPILL_DIRECTORY);
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerHost.class);
   public static final String CLUSTER_ID = "simulation";
@@ -39,6 +41,9 @@ public final class ServerHost extends Host {
   private Node node;
   private InMemoryObjectStore.Client objectStoreClient;
   private UnaryOperator<ObjectStore> objectStoreRouter = UnaryOperator.identity();
+  private boolean objectStorePartitioned;
+  private Path dataDirectory = DATA_DIRECTORY;
+  private Path spillDirectory = SPILL_DIRECTORY;
   private boolean diskErrorExpected;
   private int port = FIRST_PORT;
   private UncheckedIOException exitCause;
@@ -76,6 +81,18 @@ public final class ServerHost extends Host {
   /** Returns how the current process of a broker reaches the object store. */
   public InMemoryObjectStore.Client getObjectStoreClient() {
     return objectStoreClient;
+  }
+
+  /** Sets the directories of the next process. A controller has no spill directory. */
+  public void setDirectories(Path data, Path spill) {
+    dataDirectory = data;
+    spillDirectory = spill;
+  }
+
+  /** While set, every object store request of this broker hangs, also after a restart. */
+  public void setObjectStorePartitioned(boolean partitioned) {
+    objectStorePartitioned = partitioned;
+    objectStoreClient.setPartitioned(partitioned);
   }
 
   /** While set, the process may exit with an I/O error. Otherwise any exit is a violation. */
@@ -159,24 +176,33 @@ public final class ServerHost extends Host {
     return switch (getRole()) {
       case BROKER -> {
         objectStoreClient = cluster.getObjectStore().connect(getEventLoop());
+        objectStoreClient.setPartitioned(objectStorePartitioned);
         yield BrokerNode.start(
             new BrokerConfig(config, sizes.cacheBytes(), sizes.tuning()),
             getEventLoop(),
             network,
             objectStoreRouter.apply(objectStoreClient));
       }
-      case STORAGE ->
-          StorageNode.start(
-              StorageConfig.createScaled(
-                  config, DATA_DIRECTORY, sizes.walFileBytes(), sizes.spillLimitBytes()),
-              getEventLoop(),
-              network,
-              disk);
+      case STORAGE -> StorageNode.start(createStorageConfig(config), getEventLoop(), network, disk);
       case CONTROLLER ->
           ControllerNode.start(
-              new ControllerConfig(config, DATA_DIRECTORY), getEventLoop(), network, disk);
+              new ControllerConfig(config, dataDirectory), getEventLoop(), network, disk);
       case CLIENT -> throw new IllegalStateException(getName() + " is not a server");
     };
+  }
+
+  private StorageConfig createStorageConfig(NodeConfig config) {
+    ClusterConfig sizes = cluster.getConfig();
+    StorageConfig scaled =
+        StorageConfig.createScaled(
+            config, dataDirectory, sizes.walFileBytes(), sizes.spillLimitBytes());
+    return new StorageConfig(
+        config,
+        dataDirectory,
+        scaled.walBytes(),
+        spillDirectory,
+        scaled.spillLimitBytes(),
+        scaled.walFileBytes());
   }
 
   private Map<String, Address> getControllerAddresses() {

@@ -73,7 +73,7 @@ public final class SimulatedCluster {
     environmentLoop =
         new SimulatedEventLoop(
             simulator, error -> violations.report("a scheduled task failed", error));
-    objectStore = new InMemoryObjectStore(environmentLoop, getRandom().split());
+    objectStore = createObjectStore();
     network.addObserver(new SyncObserver(streamsById::get, name -> getHost(name).getZone()));
     SimulationLog.attachCluster(this);
     for (String zone : ZONES) {
@@ -123,6 +123,11 @@ public final class SimulatedCluster {
 
   public InMemoryObjectStore getObjectStore() {
     return objectStore;
+  }
+
+  /** Returns a new, empty bucket, for {@link ServerHost#setObjectStoreRouter}. */
+  public InMemoryObjectStore createObjectStore() {
+    return new InMemoryObjectStore(environmentLoop, getRandom().split());
   }
 
   public Violations getViolations() {

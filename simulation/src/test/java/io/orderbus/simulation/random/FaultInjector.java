@@ -1,6 +1,5 @@
 package io.orderbus.simulation.random;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.Host;
@@ -28,6 +27,9 @@ final class FaultInjector {
   private final Sampler sampler;
   private final List<Host> hosts;
   private final DiskDamage diskDamage;
+  private final DirectoryFaults directoryFaults;
+  private final BucketFaults bucketFaults;
+  private final ClockFaults clockFaults;
 
   FaultInjector(SimulatedCluster cluster, Sampler sampler, List<Host> hosts) {
     this.cluster = cluster;
@@ -35,6 +37,13 @@ final class FaultInjector {
     this.sampler = sampler;
     this.hosts = hosts;
     this.diskDamage = new DiskDamage(cluster, sampler);
+    this.directoryFaults = new DirectoryFaults(cluster, sampler, diskDamage);
+    this.bucketFaults = new BucketFaults(cluster, sampler);
+    this.clockFaults = new ClockFaults(cluster, sampler);
+  }
+
+  ClockFaults getClockFaults() {
+    return clockFaults;
   }
 
   DiskDamage getDiskDamage() {
@@ -70,15 +79,22 @@ final class FaultInjector {
       }
       case SLOW_DISK -> slowDisk(getHostWithDisk(host).getDisk());
       case FAILING_DISK -> breakDisk(getHostWithDisk(host), SimulatedDisk::setSyncFailing);
-      case FULL_DISK ->
-          breakDisk(
-              getHostWithDisk(host),
-              (disk, full) ->
-                  disk.setCapacityBytes(full ? disk.getUsedBytes() : Long.MAX_VALUE / 2));
+      case FULL_DISK -> fillDisk(getHostWithDisk(host));
+      case ALL_DISKS_FULL -> {
+        List<Cancellable> faults =
+            cluster.getServers(getHostWithDisk(host).getRole()).stream()
+                .map(this::fillDisk)
+                .toList();
+        yield () -> faults.forEach(Cancellable::cancel);
+      }
+      case HUNG_DISK -> breakDisk(getHostWithDisk(host), SimulatedDisk::setHung);
       case DAMAGED_DISK -> diskDamage.damageDisk();
-      case OBJECT_STORE -> breakObjectStore();
+      case WRONG_DIRECTORY -> directoryFaults.misconfigureHost(getHostWithDisk(host));
+      case ROLLING_WRONG_DIRECTORY -> directoryFaults.misconfigureAllTargets();
+      case OBJECT_STORE -> bucketFaults.breakObjectStore();
+      case OBJECT_STORE_CUT -> bucketFaults.partitionBroker(getBroker(host));
       case CLOCK_JUMP -> {
-        host.getEventLoop().shiftWallClock(1_000_000L * sampler.drawInt(-3600, 3600));
+        clockFaults.shiftProcessClock(host);
         yield Cancellable.NONE;
       }
     };
@@ -194,16 +210,16 @@ final class FaultInjector {
     };
   }
 
-  private Cancellable breakObjectStore() {
-    InMemoryObjectStore store = cluster.getObjectStore();
-    store.setFault(
-        sampler.drawElement(
-            List.of(
-                InMemoryObjectStore.Fault.FAIL,
-                InMemoryObjectStore.Fault.HANG,
-                InMemoryObjectStore.Fault.LATE_PUT)),
-        sampler.drawElement(List.of(0.3, 1.0)));
-    return () -> store.setFault(InMemoryObjectStore.Fault.NONE, 0);
+  private Cancellable fillDisk(ServerHost host) {
+    return breakDisk(
+        host,
+        (disk, full) -> disk.setCapacityBytes(full ? disk.getUsedBytes() : Long.MAX_VALUE / 2));
+  }
+
+  private ServerHost getBroker(Host host) {
+    return host instanceof ServerHost server && host.getRole() == Role.BROKER
+        ? server
+        : sampler.drawElement(cluster.getServers(Role.BROKER));
   }
 
   private ServerHost getHostWithDisk(Host host) {

@@ -26,8 +26,18 @@ enum FaultKind {
   SLOW_DISK,
   FAILING_DISK,
   FULL_DISK,
+  /** The disks of all targets, or of all controllers, are full. */
+  ALL_DISKS_FULL,
+  HUNG_DISK,
   /** The host returns with an empty, old or corrupt disk. */
   DAMAGED_DISK,
+  /** The host restarts with an empty, foreign or swapped data or spill directory. */
+  WRONG_DIRECTORY,
+  /** Every target does so, in a rolling restart. */
+  ROLLING_WRONG_DIRECTORY,
   OBJECT_STORE,
+  /** One broker cannot reach the object store. */
+  OBJECT_STORE_CUT,
+  /** The wall clock of a process jumps by up to an hour, and is not corrected. */
   CLOCK_JUMP
 }

@@ -14,6 +14,7 @@ import io.orderbus.storage.StorageConfig;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
@@ -25,8 +26,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One run: overlapping faults of any severity, recovery, one lasting fault within the promise, and
- * the final checks. The cluster checks safety throughout; this class checks liveness.
+ * One run: overlapping faults of any severity, recovery, one lasting fault within the promise,
+ * sometimes long faults, and the final checks. The cluster checks safety throughout; this class
+ * checks liveness.
  */
 final class RandomRun {
   /**
@@ -56,15 +58,26 @@ final class RandomRun {
               FaultKind.RANDOM_CUT,
               FaultKind.PARTIAL_SEND_AND_KILL,
               FaultKind.RESET,
+              FaultKind.ALL_DISKS_FULL,
+              FaultKind.ROLLING_WRONG_DIRECTORY,
               FaultKind.CLOCK_JUMP));
 
+  /** The faults that stop offload for longer than a small spill limit covers. */
+  private static final Set<FaultKind> OFFLOAD_FAULT_KINDS =
+      EnumSet.of(FaultKind.OBJECT_STORE, FaultKind.OBJECT_STORE_CUT);
+
   private static final double RETENTION_PROBABILITY = 0.25;
+  private static final double LONG_FAULT_PROBABILITY = 0.15;
+
+  /** Exceeds each stall that {@link StatusCheck} permits. */
+  private static final Duration LONG_FAULT_DURATION = Duration.ofSeconds(25);
 
   private final Sampler sampler;
   private final SimulatedCluster cluster;
   private final Workload workload;
   private final List<Host> hosts;
   private final FaultInjector injector;
+  private final StatusCheck statusCheck;
   private final Set<RarePath> rarePaths = EnumSet.noneOf(RarePath.class);
   private long traceHash;
   private boolean reachedSpillLimit;
@@ -81,6 +94,7 @@ final class RandomRun {
     }
     hosts = cluster.getHosts().stream().filter(Host::isRunning).toList();
     injector = new FaultInjector(cluster, sampler, hosts);
+    statusCheck = new StatusCheck(cluster, sampler);
   }
 
   /** Runs {@code seed}. The message of a failure has the command that replays it. */
@@ -109,11 +123,17 @@ final class RandomRun {
     operator.ifPresent(OperatorDriver::finishOperations);
     verifyRecovery();
     verifyPromisedFault();
+    if (sampler.drawBoolean(LONG_FAULT_PROBABILITY)) {
+      verifyLongFaults();
+    }
+    statusCheck.stopPolling();
     workload.stopRequests();
     cluster.verifyHistories();
     workload.verifySessionTimeouts();
     ResourceCheck.verifyResources(cluster, OFFLOAD_TIMEOUT);
     BucketCheck.verifyBucket(cluster);
+    injector.getClockFaults().correctAllClocks();
+    statusCheck.verifyHealthy();
     return new Summary(
         traceHash,
         cluster.getTimeNanos(),
@@ -133,12 +153,9 @@ final class RandomRun {
     FaultKind kind =
         sampler.drawElement(
             PROMISED_FAULT_KINDS.stream()
-                .filter(candidate -> candidate != FaultKind.OBJECT_STORE || !hasSpillLimit())
+                .filter(candidate -> !OFFLOAD_FAULT_KINDS.contains(candidate) || !hasSpillLimit())
                 .toList());
-    Host host =
-        sampler.drawBoolean(0.5)
-            ? cluster.getOwner(sampler.drawElement(cluster.getStreams()))
-            : sampler.drawElement(hosts.stream().filter(ServerHost.class::isInstance).toList());
+    Host host = drawServer();
     boolean isZoneFault = kind == FaultKind.ZONE_CUT || kind == FaultKind.ZONE_POWER_LOSS;
     Predicate<Host> majority = client -> !isZoneFault || !client.getZone().equals(host.getZone());
     String description = "during %s at %s".formatted(kind, host);
@@ -167,10 +184,34 @@ final class RandomRun {
     }
     verifyTailRead(
         description, sampler.drawElement(workload.getClients().stream().filter(majority).toList()));
-    fault.cancel();
+    healFaults("after the promised fault", List.of(fault));
+  }
+
+  /**
+   * Keeps up to three faults of any severity for so long that the status must show their effect.
+   */
+  private void verifyLongFaults() {
+    List<Cancellable> faults = new ArrayList<>();
+    for (int count = sampler.drawInt(1, 3); count > 0; count--) {
+      faults.add(
+          injector.injectFault(sampler.drawElement(List.of(FaultKind.values())), drawServer()));
+    }
+    cluster.runFor(LONG_FAULT_DURATION);
+    healFaults("after the long faults", faults);
+  }
+
+  private void healFaults(String description, List<Cancellable> faults) {
+    LOG.info("Healing the lasting faults");
+    faults.forEach(Cancellable::cancel);
     cluster.runFor(Duration.ofMillis(FaultSchedule.MAX_START_DELAY_MILLIS));
     injector.restartHosts();
-    waitForRecovery("after the promised fault");
+    waitForRecovery(description);
+  }
+
+  private Host drawServer() {
+    return sampler.drawBoolean(0.5)
+        ? cluster.getOwner(sampler.drawElement(cluster.getStreams()))
+        : sampler.drawElement(hosts.stream().filter(ServerHost.class::isInstance).toList());
   }
 
   private void verifyTailRead(String description, ClientHost client) {
