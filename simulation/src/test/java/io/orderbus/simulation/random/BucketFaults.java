@@ -2,10 +2,12 @@ package io.orderbus.simulation.random;
 
 import io.orderbus.broker.archive.InMemoryObjectStore;
 import io.orderbus.broker.archive.InMemoryObjectStore.Fault;
+import io.orderbus.broker.archive.ObjectStore;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,5 +35,33 @@ final class BucketFaults {
     LOG.info("Cutting {} from the object store", broker);
     broker.setObjectStorePartitioned(true);
     return () -> broker.setObjectStorePartitioned(false);
+  }
+
+  /** Restarts {@code broker} with an empty bucket, and requires that the bucket stays empty. */
+  Cancellable misconfigureBroker(ServerHost broker) {
+    LOG.info("Restarting {} with another bucket", broker);
+    InMemoryObjectStore otherStore = cluster.createObjectStore();
+    restartBroker(broker, _ -> otherStore.connect(broker.getEventLoop()));
+    return () -> {
+      cluster
+          .getViolations()
+          .check(
+              otherStore.getObjects().isEmpty(),
+              () ->
+                  "%s stored %s in a wrong bucket"
+                      .formatted(broker, otherStore.getObjects().keySet()));
+      restartBroker(broker, UnaryOperator.identity());
+    };
+  }
+
+  /** Deletes the objects that identify the bucket, as a lifecycle rule does. */
+  void deleteMarkers() {
+    cluster.getObjectStore().getObjects().keySet().removeIf(key -> key.startsWith("."));
+  }
+
+  private static void restartBroker(ServerHost broker, UnaryOperator<ObjectStore> router) {
+    broker.kill();
+    broker.setObjectStoreRouter(router);
+    broker.start();
   }
 }

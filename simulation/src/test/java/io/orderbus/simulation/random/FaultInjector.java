@@ -93,10 +93,16 @@ final class FaultInjector {
       case ROLLING_WRONG_DIRECTORY -> directoryFaults.misconfigureAllTargets();
       case OBJECT_STORE -> bucketFaults.breakObjectStore();
       case OBJECT_STORE_CUT -> bucketFaults.partitionBroker(getBroker(host));
+      case WRONG_BUCKET -> bucketFaults.misconfigureBroker(getBroker(host));
+      case DELETED_BUCKET_MARKERS -> {
+        bucketFaults.deleteMarkers();
+        yield injectFault(FaultKind.KILL, getBroker(host));
+      }
       case CLOCK_JUMP -> {
         clockFaults.shiftProcessClock(host);
         yield Cancellable.NONE;
       }
+      case WRONG_CLOCK -> clockFaults.offsetMachineClock(host);
     };
   }
 

@@ -38,6 +38,10 @@ enum FaultKind {
   OBJECT_STORE,
   /** One broker cannot reach the object store. */
   OBJECT_STORE_CUT,
+  WRONG_BUCKET,
+  DELETED_BUCKET_MARKERS,
   /** The wall clock of a process jumps by up to an hour, and is not corrected. */
-  CLOCK_JUMP
+  CLOCK_JUMP,
+  /** The wall clock of one machine is wrong by up to ten years. */
+  WRONG_CLOCK
 }

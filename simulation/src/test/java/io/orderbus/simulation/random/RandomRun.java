@@ -64,7 +64,7 @@ final class RandomRun {
 
   /** The faults that stop offload for longer than a small spill limit covers. */
   private static final Set<FaultKind> OFFLOAD_FAULT_KINDS =
-      EnumSet.of(FaultKind.OBJECT_STORE, FaultKind.OBJECT_STORE_CUT);
+      EnumSet.of(FaultKind.OBJECT_STORE, FaultKind.OBJECT_STORE_CUT, FaultKind.WRONG_BUCKET);
 
   private static final double RETENTION_PROBABILITY = 0.25;
   private static final double LONG_FAULT_PROBABILITY = 0.15;
@@ -95,6 +95,7 @@ final class RandomRun {
     hosts = cluster.getHosts().stream().filter(Host::isRunning).toList();
     injector = new FaultInjector(cluster, sampler, hosts);
     statusCheck = new StatusCheck(cluster, sampler);
+    cluster.getNetwork().addObserver(new TimestampCheck(cluster, injector.getClockFaults()));
   }
 
   /** Runs {@code seed}. The message of a failure has the command that replays it. */
