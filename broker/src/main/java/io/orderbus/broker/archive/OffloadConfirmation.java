@@ -71,7 +71,8 @@ final class OffloadConfirmation {
     }
     LogPosition end = range.start();
     for (ObjectKey key : keys) {
-      if (key.start().index() <= end.index() && key.end().index() <= range.end().index()) {
+      // Keys sort by offset, so the objects of lost records can follow with lower indexes.
+      if (key.start().index() <= end.index() && end.index() < key.end().index() && key.end().index() <= range.end().index()) {
         end = key.end();
       }
     }

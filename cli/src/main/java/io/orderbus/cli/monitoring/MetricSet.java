@@ -59,7 +59,7 @@ final class MetricSet {
   }
 
   void addCounter(String name, String help, long value) {
-    addCounter(name, help, nodeLabels, value);
+    addCounter(name, help, nodeLabels, (double) value);
   }
 
   void addCounter(String name, String help, Labels labels, double value) {

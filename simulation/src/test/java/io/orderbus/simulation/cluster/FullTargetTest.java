@@ -104,15 +104,11 @@ final class FullTargetTest {
     client.openProducer(stream, "gateway").startLoad(Duration.ofMillis(20), 1, 200);
     cluster.runFor(Duration.ofSeconds(1));
 
-    // The quorum needs target-b1, so the barriers of the queries use up its reserve.
+    // The quorum needs target-b1, so the takeovers use up its reserve.
     Cancellable cut = cluster.getNetworkFaults().isolateHosts(cluster.getHost("target-c1")::equals);
-    Cancellable queries =
-        client
-            .getEventLoop()
-            .scheduleRepeating(
-                Duration.ofMillis(20).toNanos(), () -> client.queryEndOffset(stream));
+    fillTarget(cluster, "target-b1", FullTargetTest::reportsFullTarget);
+    repeatTakeoversUntilOneBlocks(cluster, stream);
     fillTarget(cluster, "target-b1", StoreRejected.class::isInstance);
-    queries.cancel();
     cut.cancel();
     fillTarget(cluster, "target-c1", FullTargetTest::reportsFullTarget);
     cluster.runFor(Duration.ofMillis(150)); // The other brokers learn it from their next probe.
@@ -182,15 +178,20 @@ final class FullTargetTest {
     ClientHost client = cluster.startClient("a");
     RecordingProducer producer =
         client.openProducer(stream, "gateway").startLoad(Duration.ofMillis(20), 1, 200);
-    // The barrier of each query uses some of the reserve.
-    client
-        .getEventLoop()
-        .scheduleRepeating(Duration.ofMillis(100).toNanos(), () -> client.queryEndOffset(stream));
-    cluster.waitUntil(
-        "a takeover", Duration.ofSeconds(60), () -> cluster.getMetadata(stream).epoch() > 1);
-    cluster.runFor(Duration.ofSeconds(1));
-    assertThat(cluster.getMetadata(stream).isTakeoverComplete()).isFalse();
+    cluster.runFor(Duration.ofSeconds(15));
+    repeatTakeoversUntilOneBlocks(cluster, stream);
     return producer;
+  }
+
+  /** Uses up the reserves, which only the headers and checkpoints of takeovers may use. */
+  private static void repeatTakeoversUntilOneBlocks(SimulatedCluster cluster, StreamHistory stream) {
+    for (int count = 0; count < 500 && cluster.getMetadata(stream).isTakeoverComplete(); count++) {
+      ServerHost owner = cluster.getOwner(stream);
+      owner.kill();
+      owner.start();
+      cluster.runFor(Duration.ofSeconds(1));
+    }
+    assertThat(cluster.getMetadata(stream).isTakeoverComplete()).isFalse();
   }
 
   /** Stops the growth of a target's files, and runs until it sends an {@code expected} message. */
