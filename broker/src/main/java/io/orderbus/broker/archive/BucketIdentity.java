@@ -3,7 +3,7 @@ package io.orderbus.broker.archive;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
 
@@ -15,9 +15,9 @@ import org.jspecify.annotations.Nullable;
  * @param offloadVersion the metadata version of that advance, or 0 if none is recorded
  */
 record BucketIdentity(
-    SortedSet<String> locations, @Nullable StreamMetadata latestStream, long offloadVersion) {
+    NavigableSet<String> locations, @Nullable StreamMetadata latestStream, long offloadVersion) {
   static BucketIdentity of(ClusterMetadata metadata) {
-    SortedSet<String> locations = new TreeSet<>();
+    NavigableSet<String> locations = new TreeSet<>();
     StreamMetadata latestStream = null;
     long latestVersion = 0;
     for (StreamMetadata stream : metadata.getStreams()) {

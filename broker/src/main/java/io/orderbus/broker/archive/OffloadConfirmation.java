@@ -72,7 +72,9 @@ final class OffloadConfirmation {
     LogPosition end = range.start();
     for (ObjectKey key : keys) {
       // Keys sort by offset, so the objects of lost records can follow with lower indexes.
-      if (key.start().index() <= end.index() && end.index() < key.end().index() && key.end().index() <= range.end().index()) {
+      if (key.start().index() <= end.index()
+          && end.index() < key.end().index()
+          && key.end().index() <= range.end().index()) {
         end = key.end();
       }
     }

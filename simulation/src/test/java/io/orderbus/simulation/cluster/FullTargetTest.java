@@ -184,7 +184,8 @@ final class FullTargetTest {
   }
 
   /** Uses up the reserves, which only the headers and checkpoints of takeovers may use. */
-  private static void repeatTakeoversUntilOneBlocks(SimulatedCluster cluster, StreamHistory stream) {
+  private static void repeatTakeoversUntilOneBlocks(
+      SimulatedCluster cluster, StreamHistory stream) {
     for (int count = 0; count < 500 && cluster.getMetadata(stream).isTakeoverComplete(); count++) {
       ServerHost owner = cluster.getOwner(stream);
       owner.kill();

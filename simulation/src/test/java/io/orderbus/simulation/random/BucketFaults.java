@@ -39,6 +39,9 @@ final class BucketFaults {
 
   /** Restarts {@code broker} with an empty bucket, and requires that the bucket stays empty. */
   Cancellable misconfigureBroker(ServerHost broker) {
+    if (!hasOffloaded()) {
+      return Cancellable.NONE;
+    }
     LOG.info("Restarting {} with another bucket", broker);
     InMemoryObjectStore otherStore = cluster.createObjectStore();
     restartBroker(broker, _ -> otherStore.connect(broker.getEventLoop()));
@@ -56,7 +59,17 @@ final class BucketFaults {
 
   /** Deletes the objects that identify the bucket, as a lifecycle rule does. */
   void deleteMarkers() {
-    cluster.getObjectStore().getObjects().keySet().removeIf(key -> key.startsWith("."));
+    if (hasOffloaded()) {
+      cluster.getObjectStore().getObjects().keySet().removeIf(key -> key.startsWith("."));
+    }
+  }
+
+  /**
+   * Before the first offload, another empty bucket equals the cluster's own without its markers.
+   */
+  private boolean hasOffloaded() {
+    return cluster.getMetadata().getStreams().stream()
+        .anyMatch(stream -> stream.offloadedIndex() > 0);
   }
 
   private static void restartBroker(ServerHost broker, UnaryOperator<ObjectStore> router) {

@@ -50,6 +50,7 @@ final class ResourceCheck {
 
   private static long countSpillFiles(ServerHost target) {
     return target.getDisk().listFiles().stream()
+        .filter(file -> file.startsWith(ServerHost.SPILL_DIRECTORY))
         .filter(file -> file.getFileName().toString().startsWith("spill-"))
         .count();
   }

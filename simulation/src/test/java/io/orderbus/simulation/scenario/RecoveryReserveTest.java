@@ -74,7 +74,9 @@ final class RecoveryReserveTest {
 
   @Test
   void rejectsTransmittedWritesWithNoSpace() {
-    producer.startLoad(ofMillis(1).dividedBy(4), 1, 200);
+    producer.startLoad(ofMillis(1).dividedBy(4), 1, 32 << 10);
+    cluster.runFor(ofMillis(200));
+    producer.startLoad(ofMillis(100), 1, 200);
 
     cluster.runFor(ofSeconds(4));
 
