@@ -34,3 +34,12 @@ the listing counts if it also shows the preceding object.
 - The uploads of `accept-loss` pass the gate, but no listing confirms them.
 - A restored cluster still reads the old prefix, because a copy would make a restore as slow as the history is long. `restore` names
   the prefix, and the manual no longer says to delete it.
+
+## Found when the fixes met
+
+- The confirmation by listing could move backwards: keys sort by offset, so after an accepted loss, the objects of lost records follow with
+  lower indexes. Two cases of `AcceptedLossTest` crashed a broker. The end now only advances.
+- With wrong buckets and deleted markers at any time, 15 of 130 random seeds failed. In 13, a broker claimed another empty bucket, and in two
+  of those it uploaded records there. In two more, deleted markers stopped all offload, because a stream's descriptor was stored before its bucket
+  was recorded. The simulation now draws these two faults only after the cluster's first offload. **The time before it is an open fault.** A fix
+  must commit the claim in the metadata before any other put.

@@ -26,4 +26,4 @@ One check, `RangeCheck`, serves a failed read, the background scan and the reche
   finding, so the check lists again after each failed download.
 - The end of a range that no object follows is the watermark from before the listing.
 - Findings are in memory. After a restart the scan finds a gap again within one cycle of keys, and corruption only when it or a reader gets there.
-- A producer session whose acknowledgements are in a damaged object searches again every 2 s. Its writes are unknown meanwhile.
+- A producer session whose acknowledgements are in a damaged object waits for that object. Its writes are unknown meanwhile.
