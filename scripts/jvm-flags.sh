@@ -14,7 +14,7 @@ jvm_flags=(
 # starves the event loop for longer than failure_timeout; see journal/latency.md.
 server_flags=(-XX:+UseZGC -XX:CICompilerCount=2 -XX:ConcGCThreads=1 -Djdk.virtualThreadScheduler.parallelism=2)
 # A server's crash needs its report, and exit code 3 has no other meaning for a server.
-server_flags+=(-XX:-CrashOnOutOfMemoryError -XX:+ExitOnOutOfMemoryError -XX:+CreateCoredumpOnCrash -XX:-SuppressFatalErrorMessage)
+server_flags+=(-XX:-CrashOnOutOfMemoryError -XX:+ExitOnOutOfMemoryError -XX:-SuppressFatalErrorMessage)
 # A page fault can stall the event loop, so the heap that is normally used is resident from the start.
 resident_heap_flags=(-XX:+AlwaysPreTouch -XX:-ZUncommit)
 case ${1:-} in

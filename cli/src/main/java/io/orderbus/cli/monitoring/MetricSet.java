@@ -48,6 +48,10 @@ final class MetricSet {
     return nodeLabels;
   }
 
+  void addGauge(String name, String help, long value) {
+    addGauge(name, help, (double) value);
+  }
+
   void addGauge(String name, String help, double value) {
     addGauge(name, help, nodeLabels, value);
   }

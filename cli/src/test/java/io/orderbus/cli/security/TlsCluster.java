@@ -155,7 +155,7 @@ final class TlsCluster implements AutoCloseable {
   }
 
   private <T extends Node> T startNode(NodeConfig config, Supplier<T> starter) {
-    T node = nodeRuntime.invokeAndWait(starter::get);
+    T node = nodeRuntime.invokeAndWait(starter);
     getSecurity(config.nodeId()).reportToStatus(nodeRuntime.getEventLoop(), node);
     return node;
   }
