@@ -48,9 +48,10 @@ final class ResourceCheck {
     }
   }
 
+  /** A rollback of the disk can restore the other directories that {@link DirectoryFaults} made. */
   private static long countSpillFiles(ServerHost target) {
     return target.getDisk().listFiles().stream()
-        .filter(file -> file.startsWith(ServerHost.SPILL_DIRECTORY))
+        .filter(file -> file.startsWith(ServerHost.DATA_DIRECTORY))
         .filter(file -> file.getFileName().toString().startsWith("spill-"))
         .count();
   }

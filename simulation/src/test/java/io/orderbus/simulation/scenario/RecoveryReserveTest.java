@@ -72,16 +72,21 @@ final class RecoveryReserveTest {
     cluster.verifyHistories();
   }
 
-  @Test
-  void rejectsTransmittedWritesWithNoSpace() {
-    producer.startLoad(ofMillis(1).dividedBy(4), 1, 32 << 10);
-    cluster.runFor(ofMillis(200));
-    producer.startLoad(ofMillis(100), 1, 200);
+  /** The delay exceeds the write interval, so some writes are transmitted after the suspension. */
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b"})
+  void rejectsTransmittedWritesWithNoSpace(String zone) {
+    ClientHost distantClient = cluster.startClient(zone);
+    RecordingProducer distantProducer = distantClient.openProducer(stream, "distant");
+    cluster.waitUntil("the producer opens", ofSeconds(1), distantProducer::isOpen);
+    cluster.getNetworkFaults().addDelay(_ -> true, distantClient::equals, ofMillis(2)::toNanos);
+    distantProducer.startLoad(ofMillis(1).dividedBy(4), 1, 200);
 
     cluster.runFor(ofSeconds(4));
 
-    assertThat(producer.getWrites())
-        .filteredOn(write -> write.wasReportedUnknown() && write.isRejected())
+    assertThat(distantProducer.getWrites())
+        .filteredOn(Write::isRejected)
+        .anyMatch(Write::wasReportedUnknown)
         .extracting(Write::getRejectReason)
         .containsOnly(RejectReason.NO_SPACE);
   }
