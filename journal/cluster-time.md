@@ -7,5 +7,15 @@ records. On that code, 14 of the 15 cases of `WrongClockTest` failed: a seek gav
 vote is the current offset, so one wrong clock cannot move it while another controller is down. A broker's own clock has no vote,
 because it may share a machine with a controller. No other design was built.
 
-**Open.** A stream that already has a future timestamp keeps it, and shows `timestamps_ahead`. A repair needs timestamps that can
-decrease, and so a counter in the entry header. A jump is reported for 20 s, which is shorter than the 30 s of `OrderbusNodeProblem`.
+**A stream that already has a future timestamp** kept it, with the verdict `HEALTHY`. Timestamps must decrease once to repair that.
+
+| Option | Verdict |
+|---|---|
+| Decrease them automatically when they are ahead of the cluster time | Rejected by reasoning. The owner cannot tell this from controllers whose clocks are now behind. Then a seek would skip true records, which is worse than starting too early. |
+| A counter of resets in the entry header | Rejected by reasoning. Each seek would first have to search for the resets. |
+| An operator's command, and the resets in the checkpoint | Chosen. A seek picks the range between two resets, and searches it as before. Takeover and restore already carry checkpoints. |
+
+The status is `DEGRADED` until then. A search's cached answer can be changed by a reset, so its key has the range's start.
+
+**A short jump** is reported for 20 s, and `OrderbusNodeProblem` waits 30 s. A longer report would keep the status `DEGRADED` for
+no cause, so `OrderbusClockSkew` fires on one sample.

@@ -42,6 +42,22 @@ tests:
         exp_samples:
           - {labels: '{alertname="OrderbusNodeProblem", node="controller-a", kind="disk_stalled"}', value: 1}
 
+  - name: a clock jumps for a moment, and another stays wrong
+    interval: 15s
+    input_series:
+      - {series: 'orderbus_node_problems{cluster_id="v", node="broker-a", kind="clock_skew", verdict="degraded"}', values: _ 1 stale}
+      - {series: 'orderbus_node_problems{cluster_id="v", node="broker-b", kind="clock_skew", verdict="degraded"}', values: 1x30}
+    promql_expr_test:
+      - expr: 'count by (alertname, node) (ALERTS{alertstate="firing"})'
+        eval_time: 2m
+        exp_samples:
+          - {labels: '{alertname="OrderbusClockSkew", node="broker-a"}', value: 1}
+          - {labels: '{alertname="OrderbusClockSkew", node="broker-b"}', value: 1}
+      - expr: 'count by (alertname, node) (ALERTS{alertstate="firing"})'
+        eval_time: 6m
+        exp_samples:
+          - {labels: '{alertname="OrderbusClockSkew", node="broker-b"}', value: 1}
+
   - name: streams stop while the controllers have no leader
     interval: 15s
     input_series:

@@ -52,12 +52,20 @@ groups:
 
       # From each node's own metrics, so it needs no controller.
       - alert: OrderbusNodeProblem
-        expr: max by (cluster_id, node, kind) (orderbus_node_problems{verdict!="healthy"}) > 0
+        expr: max by (cluster_id, node, kind) (orderbus_node_problems{verdict!="healthy", kind!="clock_skew"}) > 0
         for: 30s
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.node }} reports {{ $labels.kind }}."
           action: "`orderbus cluster status` gives the cause and the action."
+
+      # A node reports a jump of any length for 20 s, so one sample of it is enough.
+      - alert: OrderbusClockSkew
+        expr: max by (cluster_id, node) (max_over_time(orderbus_node_problems{kind="clock_skew"}[5m])) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "The clock of {{ $labels.node }} was wrong within the last 5 minutes."
+          action: Correct the machine's time synchronization.
 
       # Covers the problems that have no rule of their own.
       - alert: OrderbusClusterUnhealthy

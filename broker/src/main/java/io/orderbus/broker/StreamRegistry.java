@@ -111,17 +111,17 @@ final class StreamRegistry {
   }
 
   void reportFutureTimestamps(Consumer<ReportedProblem> sink) {
-    long maxMicros = broker.controllers().getClock().getTimeMicros() + ClusterClock.MAX_SKEW_MICROS;
+    ClusterClock clock = broker.controllers().getClock();
     for (BrokerStream stream : streamsById.values()) {
       long timestampMicros = stream.getContext().log().getCommitTimestampMicros();
-      if (stream.getRole() instanceof Owner owner && timestampMicros > maxMicros) {
+      if (stream.getRole() instanceof Owner owner && clock.isInFuture(timestampMicros)) {
         sink.accept(
             ReportedProblem.ofStream(
                 Problem.Kind.TIMESTAMPS_AHEAD,
                 owner.getStreamId(),
                 "new records get the future timestamp %s, because timestamps never decrease."
                     .formatted(Instant.EPOCH.plus(timestampMicros, ChronoUnit.MICROS)),
-                "Check the controllers' clocks. If they are right, seek by offset until that time, or continue in a new stream."));
+                "Check the controllers' clocks. If they are right, run: orderbus stream reset-timestamps STREAM"));
       }
     }
   }

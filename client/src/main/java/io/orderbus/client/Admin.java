@@ -89,6 +89,15 @@ public interface Admin {
   CompletableFuture<Void> clearRetentionAsync(String streamName);
 
   /**
+   * Gives new records the cluster time, if earlier ones have a future timestamp that they would
+   * repeat. <b>Readers then see the timestamps decrease once.</b> Seeks by time rely on the cluster
+   * time being right at this call.
+   */
+  void resetTimestamps(String streamName);
+
+  CompletableFuture<Void> resetTimestampsAsync(String streamName);
+
+  /**
    * Lets a blocked stream continue from what survives. <b>Any record from {@link
    * StreamDescription#offloadedOffset} on can be lost, and new records then reuse its offset.</b>
    * The stream's producers close and its readers fail. Fails with {@code PRECONDITION_FAILED} if

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class ClusterClock implements NodeProblems.Source {
   /** Two times that differ by more than this disagree. */
-  public static final long MAX_SKEW_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
+  private static final long MAX_SKEW_MICROS = TimeUnit.MILLISECONDS.toMicros(500);
 
   private static final long REQUEST_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
   private static final long MAX_SAMPLE_AGE_MICROS = TimeUnit.SECONDS.toMicros(2);
@@ -69,6 +69,11 @@ public final class ClusterClock implements NodeProblems.Source {
   /** Returns the cluster time since 1970. A correction can decrease it. */
   public long getTimeMicros() {
     return getMonotonicMicros() + offsetMicros;
+  }
+
+  /** Returns whether the cluster time is known, and clearly precedes {@code timestampMicros}. */
+  public boolean isInFuture(long timestampMicros) {
+    return confirmed && timestampMicros > getTimeMicros() + MAX_SKEW_MICROS;
   }
 
   /** Returns how far this node's wall clock is ahead, or 0 until the cluster time is known. */

@@ -10,6 +10,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.TimestampResets;
 import java.util.List;
 import java.util.Objects;
 
@@ -42,6 +43,7 @@ public record Continuation(
     }
     ProducerTable producers = new ProducerTable(log.getProducers().toCheckpoint());
     var result = new Continuation(start, start, Unpooled.buffer(), log.getCommitTimestampMicros());
+    TimestampResets resets = log.getTimestampResets();
     log.close();
 
     for (ProducerState state : producers.toCheckpoint().producers()) {
@@ -54,7 +56,8 @@ public record Continuation(
       }
     }
     return result.appendEntry(
-        EntryType.CHECKPOINT, Checkpoint.CODEC.encode(producers.toCheckpoint()));
+        EntryType.CHECKPOINT,
+        Checkpoint.CODEC.encode(producers.toCheckpoint().withTimestampResets(resets)));
   }
 
   private Continuation appendEntry(EntryType type, ByteBuf body) {

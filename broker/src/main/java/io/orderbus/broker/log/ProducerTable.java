@@ -6,6 +6,7 @@ import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.TimestampResets;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -68,8 +69,11 @@ public final class ProducerTable {
     }
   }
 
+  /** Returns the table as a checkpoint without timestamp resets. */
   public Checkpoint toCheckpoint() {
     return new Checkpoint(
-        producersByName.values().stream().map(Producer::toState).toList(), pages.getPages());
+        producersByName.values().stream().map(Producer::toState).toList(),
+        pages.getPages(),
+        TimestampResets.NONE);
   }
 }

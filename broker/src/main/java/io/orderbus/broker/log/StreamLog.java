@@ -10,6 +10,7 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.TimestampResets;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class StreamLog {
   private final BatchReader batchReader = new BatchReader();
 
   private ProducerTable producers = new ProducerTable(new Checkpoint(List.of()));
+  private TimestampResets timestampResets = TimestampResets.NONE;
   private long commitIndex;
   private long commitOffset;
   private long commitTimestampMicros;
@@ -75,6 +77,11 @@ public final class StreamLog {
 
   public long getCommitTimestampMicros() {
     return commitTimestampMicros;
+  }
+
+  /** Returns the resets as of the commit index. */
+  public TimestampResets getTimestampResets() {
+    return timestampResets;
   }
 
   /** Returns the index of the last checkpoint entry that this copy has committed, or 0. */
@@ -173,6 +180,7 @@ public final class StreamLog {
     while (commitIndex < index) {
       Entry entry = entries.get(commitIndex + 1);
       producersChanged |= apply(entry);
+      timestampResets = timestampResets.applyEntry(entry, commitTimestampMicros);
       setCommitted(entry);
       updateFootprint(-entry.getLength());
     }
@@ -199,7 +207,8 @@ public final class StreamLog {
 
   /** Returns a checkpoint entry that stands for the committed log. The caller releases it. */
   public Entry createCheckpoint() {
-    ByteBuf body = Checkpoint.CODEC.encode(producers.toCheckpoint());
+    ByteBuf body =
+        Checkpoint.CODEC.encode(producers.toCheckpoint().withTimestampResets(timestampResets));
     return Entry.create(
         allocator, EntryType.CHECKPOINT, commitIndex, commitOffset, 0, commitTimestampMicros, body);
   }
@@ -211,7 +220,9 @@ public final class StreamLog {
           "cannot install a %s entry with index=%d at commitIndex=%d: streamId=%d"
               .formatted(checkpoint.getType(), checkpoint.getIndex(), commitIndex, streamId));
     }
-    producers = new ProducerTable(Checkpoint.CODEC.decode(checkpoint.getBody()));
+    Checkpoint body = Checkpoint.CODEC.decode(checkpoint.getBody());
+    producers = new ProducerTable(body);
+    timestampResets = body.timestampResets();
     discardUncommitted();
     evict(Long.MAX_VALUE);
     entries.restartAt(checkpoint.getIndex() + 1);

@@ -7,6 +7,7 @@ import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.CloseReason;
 import io.orderbus.protocol.log.PagingChange.LoadRow;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.TimestampResets;
 import io.orderbus.protocol.message.Command.CheckEpoch;
 import io.orderbus.protocol.message.Command.CloseProducer;
 import io.orderbus.protocol.message.Command.DescribeProducer;
@@ -14,6 +15,7 @@ import io.orderbus.protocol.message.Command.FindOffset;
 import io.orderbus.protocol.message.Command.GetEndOffset;
 import io.orderbus.protocol.message.Command.OpenProducer;
 import io.orderbus.protocol.message.Command.QueryOutcome;
+import io.orderbus.protocol.message.Command.ResetTimestamps;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
@@ -82,6 +84,16 @@ final class CommandExecutor {
               query.producerEpoch(),
               query.sequence(),
               CloseReason.OUTCOME_QUERY);
+      case ResetTimestamps _ -> {
+        if (!sequencer.resetTimestamps()) {
+          callback.accept(
+              new Failure(
+                  ErrorCode.LIMIT_EXCEEDED,
+                  "the stream's timestamps have already been reset %d times"
+                      .formatted(TimestampResets.MAX_COUNT)));
+          return;
+        }
+      }
       case DescribeProducer _, GetEndOffset _, FindOffset _, CheckEpoch _ -> {}
     }
     sequencer.awaitBarrier(() -> answer(command, callback));
@@ -107,6 +119,7 @@ final class CommandExecutor {
           callback.accept(
               new EndOffset(log.getCommitOffset(), log.getCommitIndex() + 1, generation));
       case CheckEpoch check -> epochs.checkEpoch(check, callback);
+      case ResetTimestamps _ -> callback.accept(new Result.Done());
       case FindOffset find -> times.findOffset(find, callback);
     }
   }

@@ -17,6 +17,7 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.TimestampResets;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -64,6 +65,7 @@ final class Sequencer {
   private int pendingRecordCount;
   private long endOffset;
   private long timestampMicros;
+  private TimestampResets timestampResets;
   private long checkpointIndex;
   private int checkpointLength;
   private long bytesSinceCheckpoint;
@@ -100,6 +102,7 @@ final class Sequencer {
     producers = new ProducerTable(log.getProducers().toCheckpoint());
     endOffset = log.getCommitOffset();
     timestampMicros = log.getCommitTimestampMicros();
+    timestampResets = log.getTimestampResets();
     checkpointIndex = Math.max(log.getCheckpointIndex(), stream.getMetadata().offloadedIndex());
     // This keeps the distance between checkpoints bounded, however often the owner changes.
     endObject();
@@ -163,6 +166,21 @@ final class Sequencer {
     producers.applyChange(change, getNextPosition());
     PagingChange.CODEC.encode(change, nextEntry);
     appendEntry(EntryType.PRODUCER_PAGING);
+  }
+
+  /**
+   * Makes the timestamps continue at the cluster time, if they are ahead of it. Returns false if
+   * the stream has no reset left for that.
+   */
+  boolean resetTimestamps() {
+    if (clusterClock.isInFuture(timestampMicros)) {
+      if (timestampResets.isFull()) {
+        return false;
+      }
+      sealBatches();
+      appendEntry(EntryType.BARRIER, clusterClock.getTimeMicros());
+    }
+    return true;
   }
 
   boolean hasBarrierCapacity() {
@@ -241,7 +259,8 @@ final class Sequencer {
   /** Appends a checkpoint, unless the last entry is one. No batch may be pending. */
   private void appendCheckpoint() {
     if (log.getLastIndex() > checkpointIndex) {
-      Checkpoint.CODEC.encode(producers.toCheckpoint(), nextEntry);
+      Checkpoint.CODEC.encode(
+          producers.toCheckpoint().withTimestampResets(timestampResets), nextEntry);
       checkpointLength = nextEntry.readableBytes();
       appendEntry(EntryType.CHECKPOINT);
       checkpointIndex = log.getLastIndex();
@@ -250,11 +269,17 @@ final class Sequencer {
   }
 
   private void appendEntry(EntryType type) {
-    timestampMicros = Math.max(timestampMicros, clusterClock.getTimeMicros());
+    appendEntry(type, Math.max(timestampMicros, clusterClock.getTimeMicros()));
+  }
+
+  private void appendEntry(EntryType type, long entryMicros) {
     long index = log.getLastIndex() + 1;
     long baseOffset = endOffset - pendingRecordCount;
-    log.append(
-        Entry.fillHeader(nextEntry, type, index, baseOffset, pendingRecordCount, timestampMicros));
+    Entry entry =
+        Entry.fillHeader(nextEntry, type, index, baseOffset, pendingRecordCount, entryMicros);
+    log.append(entry);
+    timestampResets = timestampResets.applyEntry(entry, timestampMicros);
+    timestampMicros = entryMicros;
     bytesSinceCheckpoint += nextEntry.readableBytes();
     bytesSinceObjectEnd += nextEntry.readableBytes();
     orderedBytes += nextEntry.readableBytes();

@@ -1,6 +1,5 @@
 package io.orderbus.broker.owner;
 
-import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.transport.Cancellable;
@@ -16,11 +15,11 @@ import java.util.function.Consumer;
 final class SharedSearches {
   /** One running search, whose successful result never changes. */
   final class Search {
-    private final Command query;
+    private final Record query;
     private Consumer<Result> callback;
     private Cancellable step = Cancellable.NONE;
 
-    private Search(Command query, Consumer<Result> callback) {
+    private Search(Record query, Consumer<Result> callback) {
       this.query = query;
       this.callback = callback;
     }
@@ -47,14 +46,14 @@ final class SharedSearches {
   private static final int MAX_RUNNING_COUNT = 64;
   private static final int MAX_RESULT_COUNT = 256;
 
-  private final Map<Command, Search> runningSearches = new LinkedHashMap<>();
-  private final LinkedHashMap<Command, Result> recentResults = new LinkedHashMap<>();
+  private final Map<Record, Search> runningSearches = new LinkedHashMap<>();
+  private final LinkedHashMap<Record, Result> recentResults = new LinkedHashMap<>();
 
   /**
    * Answers {@code query}, and calls {@code starter} only if it needs a new search. Of concurrent
    * equal queries, the earlier ones are told to retry.
    */
-  void resolveQuery(Command query, Consumer<Search> starter, Consumer<Result> callback) {
+  void resolveQuery(Record query, Consumer<Search> starter, Consumer<Result> callback) {
     Result result = recentResults.get(query);
     Search runningSearch = runningSearches.get(query);
     if (result != null) {

@@ -3,6 +3,7 @@ package io.orderbus.broker.owner;
 import io.orderbus.broker.owner.SharedSearches.Search;
 import io.orderbus.broker.read.TimeSearch;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.log.TimestampResets;
 import io.orderbus.protocol.message.Command.FindOffset;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.OffsetFound;
@@ -10,6 +11,9 @@ import java.util.function.Consumer;
 
 /** Looks up offsets by time in the committed log. */
 final class TimeResolver {
+  /** A reset can change the answer for a time, and then changes {@code startOffset} too. */
+  private record Query(long timestampMicros, long startOffset) {}
+
   private final StreamContext stream;
   private final SharedSearches searches = new SharedSearches();
 
@@ -22,7 +26,10 @@ final class TimeResolver {
       // A later record can still precede the time, so this answer must not be kept.
       callback.accept(new OffsetFound(stream.log().getCommitOffset()));
     } else {
-      searches.resolveQuery(query, search -> startSearch(query, search), callback);
+      TimestampResets resets = stream.log().getTimestampResets();
+      Query key = new Query(query.timestampMicros(), resets.getRangeStart(query.timestampMicros()));
+      long endOffset = resets.getRangeEnd(query.timestampMicros(), stream.log().getCommitOffset());
+      searches.resolveQuery(key, search -> startSearch(key, endOffset, search), callback);
     }
   }
 
@@ -30,12 +37,13 @@ final class TimeResolver {
     searches.close();
   }
 
-  private void startSearch(FindOffset query, Search search) {
+  private void startSearch(Query query, long endOffset, Search search) {
     TimeSearch step =
         new TimeSearch(
             stream.reader(),
             query.timestampMicros(),
-            stream.log().getCommitOffset(),
+            query.startOffset(),
+            endOffset,
             offset -> search.complete(new OffsetFound(offset)),
             () ->
                 search.complete(

@@ -11,8 +11,9 @@ import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds the first record at or after a time. Timestamps never decrease, so this is a binary search
- * over offsets. It excludes the faster tiers first, so a recent time needs no cold read.
+ * Finds the first record at or after a time. Timestamps never decrease in the searched range, so
+ * this is a binary search over offsets. It excludes the faster tiers first, so a recent time needs
+ * no cold read.
  *
  * <p>In the object store, an estimate from the objects' headers chooses the first probes. Only
  * verified entries narrow the range, so a wrong estimate costs time, and never a wrong answer.
@@ -20,6 +21,7 @@ import org.jspecify.annotations.Nullable;
 public final class TimeSearch implements Cancellable {
   private final LogReader reader;
   private final long timestampMicros;
+  private final long startOffset;
   private final LongConsumer callback;
   private final Runnable onExpired;
   private final Consumer<UnreadableRange> onUnreadable;
@@ -32,12 +34,14 @@ public final class TimeSearch implements Cancellable {
   private Cancellable step = Cancellable.NONE;
 
   /**
-   * Prepares a search below the committed {@code endOffset}, which is the result of a miss. {@code
-   * onExpired} runs instead of the callback if a record at or after the time may have expired.
+   * Prepares a search from {@code startOffset} to the committed {@code endOffset}, which is the
+   * result of a miss. {@code onExpired} runs instead of the callback if a record at or after the
+   * time may have expired.
    */
   public TimeSearch(
       LogReader reader,
       long timestampMicros,
+      long startOffset,
       long endOffset,
       LongConsumer callback,
       Runnable onExpired,
@@ -47,6 +51,8 @@ public final class TimeSearch implements Cancellable {
     this.onUnreadable = onUnreadable;
     this.reader = reader;
     this.timestampMicros = timestampMicros;
+    this.startOffset = startOffset;
+    this.lowOffset = startOffset;
     this.highOffset = endOffset;
     this.callback = callback;
   }
@@ -57,7 +63,7 @@ public final class TimeSearch implements Cancellable {
     lowOffset = Math.max(lowOffset, retained.offset());
     if (highOffset < retained.offset()) {
       onExpired.run();
-    } else if (highOffset == retained.offset() && highOffset > 0) {
+    } else if (highOffset == retained.offset() && highOffset > startOffset) {
       readEntry(retained, this::visitRetainedStart, onUnreadable);
     } else if (lowOffset >= highOffset) {
       callback.accept(highOffset);

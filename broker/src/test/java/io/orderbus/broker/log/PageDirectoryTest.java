@@ -10,6 +10,7 @@ import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.ProducerPage;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.TimestampResets;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -45,7 +46,10 @@ class PageDirectoryTest {
             "x".repeat(Limits.MAX_NAME_LENGTH), 0, true, true, 0, epochs, 0, CloseReason.NONE);
     var checkpoint =
         new Checkpoint(
-            Collections.nCopies(Limits.MAX_PRODUCERS_PER_STREAM, row), directory.getPages());
+            Collections.nCopies(Limits.MAX_PRODUCERS_PER_STREAM, row),
+            directory.getPages(),
+            new TimestampResets(
+                Collections.nCopies(TimestampResets.MAX_COUNT, new TimestampResets.Reset(0, 0))));
 
     assertThat(Checkpoint.CODEC.encode(checkpoint).readableBytes())
         .isLessThan(Limits.MAX_ENTRY_BYTES - Entry.HEADER_BYTES);

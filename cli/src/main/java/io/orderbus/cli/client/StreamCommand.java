@@ -18,6 +18,7 @@ import picocli.CommandLine.Parameters;
     subcommands = {
       StreamMoveCommand.class,
       StreamRetentionCommand.class,
+      StreamResetTimestampsCommand.class,
       PreferZoneCommand.class,
       StreamDeleteCommand.class,
       AcceptLossCommand.class

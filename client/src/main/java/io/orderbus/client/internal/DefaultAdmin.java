@@ -163,6 +163,19 @@ final class DefaultAdmin implements Admin {
         });
   }
 
+  @Override
+  public void resetTimestamps(String streamName) {
+    operations.awaitResult(() -> resetTimestampsAsync(streamName));
+  }
+
+  @Override
+  public CompletableFuture<Void> resetTimestampsAsync(String streamName) {
+    return readStream(
+        streamName,
+        (operation, version, stream) ->
+            executeCommand(operation, new Command.ResetTimestamps(stream.streamId())));
+  }
+
   private static long toRetentionMillis(Duration maxAge) {
     if (maxAge.compareTo(MIN_RETENTION) < 0 || maxAge.compareTo(MAX_RETENTION) > 0) {
       throw new IllegalArgumentException(

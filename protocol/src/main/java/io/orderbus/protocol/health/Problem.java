@@ -37,6 +37,7 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
     OBJECT_STORE_FAILING(Verdict.DEGRADED),
     OFFLOAD_STALLED(Verdict.DEGRADED),
     CLOCK_SKEW(Verdict.DEGRADED),
+    TIMESTAMPS_AHEAD(Verdict.DEGRADED),
     LOW_DISK_SPACE(Verdict.DEGRADED),
     RIGHTS_DIFFER(Verdict.DEGRADED),
     RIGHTS_INVALID(Verdict.DEGRADED),
@@ -49,7 +50,6 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
     TARGET_LOST(Verdict.HEALTHY),
     PINNED_TO_REMOVED_BROKER(Verdict.HEALTHY),
     OBJECT_DELETION_PENDING(Verdict.HEALTHY),
-    TIMESTAMPS_AHEAD(Verdict.HEALTHY),
     MIXED_RELEASES(Verdict.HEALTHY);
 
     private final Verdict verdict;

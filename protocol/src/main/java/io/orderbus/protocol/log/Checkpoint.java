@@ -6,11 +6,13 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * The body of a checkpoint entry: the producer table after all earlier entries.
+ * The body of a checkpoint entry: the producer table and the timestamp resets after all earlier
+ * entries.
  *
  * @param pages the locations of the evicted rows, oldest first
  */
-public record Checkpoint(List<ProducerState> producers, List<ProducerPage> pages) {
+public record Checkpoint(
+    List<ProducerState> producers, List<ProducerPage> pages, TimestampResets timestampResets) {
   public static final BodyCodec<Checkpoint> CODEC =
       new BodyCodec<>(Checkpoint.class, 3, Map.of(2, Version2::decodeCheckpoint));
 
@@ -25,6 +27,10 @@ public record Checkpoint(List<ProducerState> producers, List<ProducerPage> pages
 
   /** Creates the checkpoint of a table that has evicted no row. */
   public Checkpoint(List<ProducerState> producers) {
-    this(producers, List.of());
+    this(producers, List.of(), TimestampResets.NONE);
+  }
+
+  public Checkpoint withTimestampResets(TimestampResets resets) {
+    return new Checkpoint(producers, pages, resets);
   }
 }

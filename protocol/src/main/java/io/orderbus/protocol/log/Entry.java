@@ -18,7 +18,7 @@ import java.util.zip.CRC32C;
  * 12  int32  recordCount
  * 16  int64  index
  * 24  int64  baseOffset: the number of records in all earlier entries
- * 32  int64  timestamp, in microseconds since 1970; never decreases within a stream
+ * 32  int64  timestamp, in microseconds since 1970; decreases only at an operator's reset
  * 40         body
  * </pre>
  *

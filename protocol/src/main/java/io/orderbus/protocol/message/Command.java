@@ -161,6 +161,13 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Makes the stream's timestamps continue at the cluster time, if they are ahead of it. Result:
+   * {@link Result.Done} once that is committed, or {@link ErrorCode#LIMIT_EXCEEDED}.
+   */
+  @TypeId(15)
+  record ResetTimestamps(int streamId) implements StreamCommand {}
+
   /** Answered after a synced write. Result: {@link Result.TargetStatus}. */
   @TypeId(20)
   record ProbeTarget() implements TargetCommand {}
