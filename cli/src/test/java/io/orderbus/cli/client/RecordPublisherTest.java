@@ -39,6 +39,14 @@ class RecordPublisherTest {
   }
 
   @Test
+  void exitsWith8IfTheRightToAppendIsRevoked() {
+    Rejected denied = new Rejected(RejectReason.PERMISSION_DENIED);
+
+    assertThat(publishBatches(new Committed(10), denied, denied))
+        .isEqualTo(new Report(2, 10L, 11L, List.of(), "line 3 was rejected: PERMISSION_DENIED", 8));
+  }
+
+  @Test
   void reportsTheIdsOfUnknownBatches() {
     Report report = publishBatches(new Committed(10), createUnknown(3, null), BEHIND_FAILURE);
 

@@ -44,6 +44,12 @@ final class TlsCluster implements AutoCloseable {
 
   private static final int WAL_FILE_BYTES = 2 << 20;
 
+  /**
+   * A node has no close method, since it ends with its process. While the nodes stay reachable, the
+   * leak detector reports only the buffers that they have lost, and not those that they hold.
+   */
+  private static final List<Node> STARTED_NODES = new CopyOnWriteArrayList<>();
+
   private final NavigableSet<String> objectKeys = new ConcurrentSkipListSet<>();
   private final TestDeployment deployment;
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
@@ -156,6 +162,7 @@ final class TlsCluster implements AutoCloseable {
 
   private <T extends Node> T startNode(NodeConfig config, Supplier<T> starter) {
     T node = nodeRuntime.invokeAndWait(starter);
+    STARTED_NODES.add(node);
     getSecurity(config.nodeId()).reportToStatus(nodeRuntime.getEventLoop(), node);
     return node;
   }

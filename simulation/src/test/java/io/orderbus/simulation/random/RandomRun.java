@@ -134,7 +134,7 @@ final class RandomRun {
     ResourceCheck.verifyResources(cluster, OFFLOAD_TIMEOUT);
     BucketCheck.verifyBucket(cluster);
     injector.getClockFaults().correctAllClocks();
-    statusCheck.verifyHealthy();
+    statusCheck.verifyHealthy(!injector.getClockFaults().isWithinFaultModel());
     return new Summary(
         traceHash,
         cluster.getTimeNanos(),

@@ -1,5 +1,6 @@
 package io.orderbus.simulation.random;
 
+import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
@@ -23,6 +24,7 @@ enum RarePath {
   STORE_REJECTED,
   CORRUPTION_REPORTED,
   WRITE_NOT_COMMITTED,
+  PRODUCER_PAGING,
   NODE_REMOVED,
   TARGET_DECLARED_LOST;
 
@@ -36,6 +38,9 @@ enum RarePath {
               OVERLOAD;
           case ProducerSuspended(_, _, var reason) when reason == SuspendReason.NO_SPACE ->
               NO_SPACE;
+          case TargetMessage.StoreEntry store
+              when store.entry().getType() == EntryType.PRODUCER_PAGING ->
+              PRODUCER_PAGING;
           case TargetMessage.StoreRejected _ -> STORE_REJECTED;
           case Response(_, SegmentStatus status) when !status.intact() -> CORRUPTION_REPORTED;
           case Response(_, Result.WriteNotCommitted _) -> WRITE_NOT_COMMITTED;

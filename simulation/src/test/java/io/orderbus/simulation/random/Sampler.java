@@ -49,6 +49,10 @@ final class Sampler {
             drawLogUniform(2, 4096),
             drawLogUniform(256, 64 << 10),
             Duration.ofNanos(drawNanos(200, 3000)));
+    if (drawBoolean(0.25)) {
+      // Holds the steady producers of a stream, and few of its jobs.
+      tuning = tuning.withMaxProducerCount(drawInt(5, 10));
+    }
     return new ClusterConfig(
         drawBoolean(0.15) ? 2 : 1,
         drawBoolean(0.2) ? 2 : 1,

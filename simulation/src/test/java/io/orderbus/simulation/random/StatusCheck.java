@@ -34,6 +34,7 @@ final class StatusCheck {
   private final List<StreamProgress> streams;
   private ClusterStatus lastStatus;
   private long lastUnhealthyNanos;
+  private boolean resetsTimestamps;
 
   StatusCheck(SimulatedCluster cluster, Sampler sampler) {
     this.cluster = cluster;
@@ -54,8 +55,14 @@ final class StatusCheck {
     client.kill();
   }
 
-  /** Requires that the status becomes {@code HEALTHY}. Call it after all faults are healed. */
-  void verifyHealthy() {
+  /**
+   * Requires that the status becomes {@code HEALTHY}. Call it after all faults are healed.
+   *
+   * @param resetsTimestamps whether to follow the action of {@code timestamps_ahead}, which only
+   *     several wrong clocks may cause
+   */
+  void verifyHealthy(boolean resetsTimestamps) {
+    this.resetsTimestamps = resetsTimestamps;
     lastStatus = null;
     client.start();
     pollStatus();
@@ -82,8 +89,21 @@ final class StatusCheck {
             .whenComplete(
                 (status, _) -> {
                   lastStatus = status;
+                  if (resetsTimestamps && status != null) {
+                    resetTimestamps(status);
+                  }
                   client.getEventLoop().schedule(POLL_INTERVAL.toNanos(), this::pollStatus);
                 });
+  }
+
+  private void resetTimestamps(ClusterStatus status) {
+    status.problems().stream()
+        .filter(problem -> problem.kind().equals("timestamps_ahead"))
+        .flatMap(problem -> problem.subjects().stream())
+        .forEach(
+            streamName -> {
+              var _ = client.getClient().getAdmin().resetTimestampsAsync(streamName);
+            });
   }
 
   /** When one stream last made progress in each of its duties. */

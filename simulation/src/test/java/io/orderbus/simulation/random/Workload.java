@@ -1,6 +1,7 @@
 package io.orderbus.simulation.random;
 
 import io.orderbus.client.ProducerEvent;
+import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.Host;
@@ -22,6 +23,7 @@ import java.util.stream.IntStream;
 /** The streams and clients of a run: steady producers and tail readers, and random requests. */
 final class Workload {
   private static final int MAX_EXTRA_READER_COUNT = 4;
+  private static final int JOB_NAME_COUNT = 16;
 
   private final SimulatedCluster cluster;
   private final Sampler sampler;
@@ -106,17 +108,31 @@ final class Workload {
   }
 
   private void startRequest(ClientHost client, StreamHistory stream) {
-    switch (sampler.drawInt(0, 9)) {
+    switch (sampler.drawInt(0, 10)) {
       case 0 -> {
         if (producerChangesAllowed) {
           sampler.drawElement(drivers).replaceInstance(client);
         }
       }
+      case 10 -> runJob(client, stream);
       case 1, 2, 3 -> queryOutcome(client, stream);
       case 4 -> openExtraReader(client, stream);
       case 5, 6 -> openTracingReader(client, stream);
       default -> client.queryEndOffset(stream);
     }
+  }
+
+  /** Uses a producer name briefly, so that a small producer table evicts and reloads rows. */
+  private void runJob(ClientHost client, StreamHistory stream) {
+    if (!producerChangesAllowed) {
+      return;
+    }
+    String name = "job-" + sampler.drawInt(1, JOB_NAME_COUNT);
+    RecordingProducer job =
+        client
+            .openProducer(stream, name, /* usesCursor= */ true, ProducerOptions.DEFAULT)
+            .startLoad(Duration.ofMillis(20), 1, Write.MIN_RECORD_BYTES);
+    client.getEventLoop().schedule(sampler.drawNanos(20, 200), job::close);
   }
 
   /** Queries a write of any age, from one in flight to one that is offloaded. */
