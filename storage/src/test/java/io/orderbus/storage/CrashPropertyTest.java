@@ -168,17 +168,24 @@ class CrashPropertyTest {
     switch (random.nextInt(5)) {
       case 0 -> {
         target.disk.delete(path);
-        target.acceptMissingFiles();
+        acceptLossOfDataFile(path);
       }
       case 1 -> {
         try (DiskFile file = target.disk.open(path, Disk.Mode.READ_WRITE)) {
           file.truncate(random.nextLong(file.getSize() + 1));
         }
-        target.acceptMissingFiles();
+        acceptLossOfDataFile(path);
       }
       default -> target.disk.flipRandomBit(path);
     }
     corrupted = true;
+  }
+
+  /** The loss of any other file must need no operator. */
+  private void acceptLossOfDataFile(Path path) throws IOException {
+    if (path.getFileName().toString().matches("(wal|spill)-.*")) {
+      target.acceptMissingFiles();
+    }
   }
 
   private void restartAndCheck() {

@@ -106,9 +106,11 @@ final class FullTargetTest {
 
     // The quorum needs target-b1, so the takeovers use up its reserve.
     Cancellable cut = cluster.getNetworkFaults().isolateHosts(cluster.getHost("target-c1")::equals);
+    Cancellable queries = startQueries(client, stream, Duration.ofMillis(20));
     fillTarget(cluster, "target-b1", FullTargetTest::reportsFullTarget);
     repeatTakeoversUntilOneBlocks(cluster, stream);
     fillTarget(cluster, "target-b1", StoreRejected.class::isInstance);
+    queries.cancel();
     cut.cancel();
     fillTarget(cluster, "target-c1", FullTargetTest::reportsFullTarget);
     cluster.runFor(Duration.ofMillis(150)); // The other brokers learn it from their next probe.
@@ -178,9 +180,18 @@ final class FullTargetTest {
     ClientHost client = cluster.startClient("a");
     RecordingProducer producer =
         client.openProducer(stream, "gateway").startLoad(Duration.ofMillis(20), 1, 200);
+    startQueries(client, stream, Duration.ofMillis(100));
     cluster.runFor(Duration.ofSeconds(15));
     repeatTakeoversUntilOneBlocks(cluster, stream);
     return producer;
+  }
+
+  /** The barrier of each query takes WAL space. */
+  private static Cancellable startQueries(
+      ClientHost client, StreamHistory stream, Duration interval) {
+    return client
+        .getEventLoop()
+        .scheduleRepeating(interval.toNanos(), () -> client.queryEndOffset(stream));
   }
 
   /** Uses up the reserves, which only the headers and checkpoints of takeovers may use. */

@@ -5,8 +5,11 @@ import static io.orderbus.protocol.metadata.Role.STORAGE;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.client.OrderbusException;
 import io.orderbus.node.disk.SimulatedDisk;
+import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.simulation.cluster.RecordingProducer;
+import io.orderbus.simulation.cluster.RecordingReader;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.io.IOException;
@@ -95,10 +98,17 @@ final class MissingDataTest {
   @Test
   void reportsRecordsOnNoTargetAndAcceptsTheirLoss() {
     targets.forEach(MissingDataTest::deleteSpillFiles);
+    RecordingReader reader = venue.getClient("b").openReader(venue.stream, 0);
     cluster.expectEnd(venue.stream);
 
-    assertThat(operator.waitForProblem("stream_data_missing").description())
-        .contains("offsets 0 to ");
+    String description = operator.waitForProblem("stream_data_missing").description();
+    long endOffset = venue.getMetadata().findAttribute(Gap.class).orElseThrow().end().offset();
+    String expectedOffsets = "offsets 0 to %d".formatted(endOffset - 1);
+    assertThat(description).contains(expectedOffsets);
+    cluster.waitUntil("the reader fails", ofSeconds(5), () -> reader.findFailure().isPresent());
+    OrderbusException failure = reader.findFailure().orElseThrow();
+    assertThat(failure.getCode()).isEqualTo(OrderbusException.Code.UNREADABLE);
+    assertThat(failure).hasMessageContaining(expectedOffsets);
     venue.runFor(ofSeconds(1));
     venue.verifyWritesAreRefused(ofSeconds(3));
 
