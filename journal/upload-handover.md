@@ -10,5 +10,20 @@ Four cases of `FullTargetTest` relied on barriers to block a takeover. They now 
 
 **Controllers** overwrite a preallocated spare log and exchange the names, so a snapshot or restart needs no free space.
 
-**Open, from reading.** A tail that only the third target accepted can exceed the others' reserves. A restart forgets the account.
-An idle broker whose puts alone are denied can get a stream until its first upload fails.
+**A tail that only the third target holds** has no reserve on the other two, and a restart forgets every account. With WAL files of
+256 KiB on two full file systems:
+
+| Tail | Result |
+|---|---|
+| 0.5 MiB | Writes resume with the object store, also after a restart of all targets. |
+| 1 MiB | They resume without that restart, and do not with it. |
+| 1.5 MiB | After the restart, they resume once a second target has more space. |
+| 2.5 MiB | They do not resume with more space either. A takeover sends the tail at once, and it exceeds the free part of a `wal_size` of 3.75 MiB. |
+
+This is open. Dropping entries that two authoritative replies lack would not help after a restart. The tail needs a bound that
+follows the members' free WAL. A first version of the test passed with any size: its burst became one entry, which no target accepted.
+
+**A third copy that does not fit** was expected to suspend producers until its stall timeout of 5 s. It rejected no write
+(`RepairSpaceTest`): the full member causes a roll, which makes the copy obsolete within 0.2 s.
+
+**Open, from reading.** An idle broker whose puts alone are denied can get a stream until its first upload fails.

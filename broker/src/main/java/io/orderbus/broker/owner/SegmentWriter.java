@@ -63,7 +63,7 @@ final class SegmentWriter {
   }
 
   long countFullMembers() {
-    return countMembers(member -> member.getTarget().getSpaceLevel() != SpaceLevel.AVAILABLE);
+    return countMembers(member -> member.getTarget().isFull());
   }
 
   /** Returns whether this segment is on {@code ensemble}, and every member can still store it. */

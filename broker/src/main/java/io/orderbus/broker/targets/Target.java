@@ -130,6 +130,11 @@ public final class Target {
     return status == null ? SpaceLevel.AVAILABLE : status.spaceLevel();
   }
 
+  /** Returns whether the target has only its reserve of space left. */
+  public boolean isFull() {
+    return getSpaceLevel() != SpaceLevel.AVAILABLE;
+  }
+
   /** Keeps this target out of new ensembles for its {@link HoldDown} period. */
   public void reportFailure(String cause) {
     if (holdDown.recordFailure(eventLoop.getTimeNanos())) {

@@ -1,7 +1,6 @@
 package io.orderbus.broker.targets;
 
 import io.orderbus.node.NodeConfig;
-import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -163,10 +162,7 @@ public final class TargetPool {
   }
 
   private void selectEnsemble() {
-    fullTargetCount =
-        targetsById.values().stream()
-            .filter(target -> target.getSpaceLevel() != SpaceLevel.AVAILABLE)
-            .count();
+    fullTargetCount = targetsById.values().stream().filter(Target::isFull).count();
     ensembleSelector.updateEnsemble(rankedTargets);
   }
 }

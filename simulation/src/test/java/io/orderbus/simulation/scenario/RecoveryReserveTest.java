@@ -14,7 +14,10 @@ import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.Write;
+import io.orderbus.storage.StorageNode;
 import io.orderbus.transport.Cancellable;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,6 +75,30 @@ final class RecoveryReserveTest {
     cluster.verifyHistories();
   }
 
+  /** The two full targets have reserved nothing for the tail, and a restart clears all accounts. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void resumesWithTailThatOnlyOneTargetHolds(boolean restartsTargets) {
+    failOverWithTailOnOneTarget(/* producerCount= */ 8, restartsTargets);
+
+    verifyWritesResumeWithObjectStore();
+    cluster.verifyHistories();
+  }
+
+  /** The limit in guarantees.md: this tail exceeds the files that the full targets have. */
+  @Test
+  void reportsTailThatDoesNotFitAndResumesWithMoreSpace() {
+    failOverWithTailOnOneTarget(/* producerCount= */ 24, /* restartsTargets= */ true);
+    Operator operator = new Operator(cluster, "a");
+    operator.waitForProblem("stream_unavailable");
+    operator.waitForProblem("target_full");
+
+    cluster.getServer("target-b1").getDisk().setCapacityBytes(Long.MAX_VALUE);
+
+    verifyWritesResumeWithObjectStore();
+    cluster.verifyHistories();
+  }
+
   /** The delay exceeds the write interval, so some writes are transmitted after the suspension. */
   @ParameterizedTest
   @ValueSource(strings = {"a", "b"})
@@ -89,6 +116,43 @@ final class RecoveryReserveTest {
         .anyMatch(Write::wasReportedUnknown)
         .extracting(Write::getRejectReason)
         .containsOnly(RejectReason.NO_SPACE);
+  }
+
+  /** Each producer adds 64 KiB to the tail. */
+  private void failOverWithTailOnOneTarget(int producerCount, boolean restartsTargets) {
+    List<RecordingProducer> burstProducers =
+        IntStream.range(0, producerCount)
+            .mapToObj(index -> client.openProducer(stream, "burst-" + index))
+            .toList();
+    producer.startLoad(ofMillis(20), 1, 200);
+    ServerHost thirdTarget = cluster.getServer("target-a1");
+    thirdTarget.getDisk().setCapacityBytes(Long.MAX_VALUE);
+    cluster.runFor(ofMillis(500));
+    ServerHost owner = cluster.getOwner(stream);
+    Cancellable cut =
+        cluster
+            .getNetworkFaults()
+            .cutBothWays(
+                owner::equals, host -> host.getRole() == Role.STORAGE && !host.equals(thirdTarget));
+    long writtenBytes = getWrittenBytes(thirdTarget);
+    for (RecordingProducer burst : burstProducers) {
+      burst.append(2, 32 << 10);
+      cluster.runFor(ofMillis(2));
+    }
+    cluster.runFor(ofMillis(20));
+    assertThat(getWrittenBytes(thirdTarget) - writtenBytes)
+        .isGreaterThanOrEqualTo(producerCount * (64L << 10));
+    owner.kill();
+    cut.cancel();
+    if (restartsTargets) {
+      cluster.getServers(Role.STORAGE).forEach(LoadedCluster::restartHost);
+    }
+    owner.start();
+    cluster.runFor(ofSeconds(30));
+  }
+
+  private static long getWrittenBytes(ServerHost target) {
+    return ((StorageNode) target.getNode()).collectStatistics().writtenBytes();
   }
 
   private void fillFileSystems(Role role) {
