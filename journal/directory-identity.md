@@ -38,3 +38,21 @@ revert. In `MissingDataTest`, the stream then did not resume.
 | At most one replaced disk in a new ensemble, while the chain names the previous disks | Chosen. It needs no new state, and ends by itself with offload or repair. |
 
 The status shows `replica_damaged` from the moment that a new disk registers, so a rolling restart that follows the runbook waits.
+
+## Reverting all directories
+
+`RevertedDirectoryTest` moves all nodes of a role to a second directory, empty or a copy, and later back. A rolling revert kept every
+record. A simultaneous revert of the targets made the stream unavailable or reported the gap. A simultaneous revert of the
+**controllers** failed all four cases: two were `HEALTHY` on the old metadata, and two did not recover on the newer directories.
+Three old logs agree with each other, so only the other nodes can tell.
+
+| Option | Result |
+|---|---|
+| Compare the heartbeats' metadata version | A restart of all nodes forgets it. And old controllers that start first pass it, by marking nodes as down. |
+| Compare the epochs of the targets' segments | Misses a roll, which keeps the epoch. |
+| Targets store the version of the last change to a stream | Chosen. No epoch is granted before targets have sent heartbeats. An operator's command to a stream in that interval still advances the version. |
+
+The manifest is written for it only when an open segment changes. Watermarks would add a write for each stream every 5 s.
+
+The same test found that empty controllers answered a read before they had an incarnation. Running clients of the old
+cluster were told that their stream was deleted.

@@ -268,6 +268,7 @@ public final class BrokerNode implements Node {
       return new Heartbeat(
           context.self(),
           context.metadata().getVersion(),
+          context.metadata().getStreamVersion(),
           draining,
           context.targets().getReachableTargetIds(),
           streams.getUnavailableStreamIds(),

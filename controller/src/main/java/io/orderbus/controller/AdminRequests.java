@@ -13,6 +13,7 @@ import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -47,6 +48,7 @@ final class AdminRequests {
   private final ClusterState state;
   private final Consensus consensus;
   private final Proposer proposer;
+  private final RollbackDetector rollbackDetector;
   private final PeerLinks peers;
   private final ClusterInspector inspector;
   private final Set<Request> requests = new LinkedHashSet<>();
@@ -57,6 +59,7 @@ final class AdminRequests {
       ClusterState state,
       Consensus consensus,
       Proposer proposer,
+      RollbackDetector rollbackDetector,
       PeerLinks peers,
       ClusterInspector inspector) {
     this.config = config;
@@ -64,6 +67,7 @@ final class AdminRequests {
     this.state = state;
     this.consensus = consensus;
     this.proposer = proposer;
+    this.rollbackDetector = rollbackDetector;
     this.peers = peers;
     this.inspector = inspector;
   }
@@ -83,6 +87,11 @@ final class AdminRequests {
   void describeAsLeader(DescribeCluster command, Consumer<Result> callback) {
     if (!consensus.isLeader()) {
       callback.accept(createUnavailable("is not the leader"));
+      return;
+    }
+    // Without an incarnation, the answer could reach the clients of an earlier cluster.
+    if (state.getIncarnation() == Incarnation.UNKNOWN || rollbackDetector.isBehindNodes()) {
+      callback.accept(createUnavailable("lacks the cluster's current metadata"));
       return;
     }
     consensus.confirmLeadership(

@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 final class ConsensusMonitor implements NodeProblems.Source {
   private final Consensus consensus;
   private final ClusterMetadata metadata;
+  private final RollbackDetector rollbackDetector;
   private final Path dataDirectory;
   private final StallDetector syncs = new StallDetector(StallDetector.DEFAULT_TIMEOUT);
   private final StallDetector commits = new StallDetector(StallDetector.DEFAULT_TIMEOUT);
@@ -26,9 +27,14 @@ final class ConsensusMonitor implements NodeProblems.Source {
   private long newestVersion;
 
   ConsensusMonitor(
-      Consensus consensus, ClusterMetadata metadata, Path dataDirectory, EventLoop eventLoop) {
+      Consensus consensus,
+      ClusterMetadata metadata,
+      RollbackDetector rollbackDetector,
+      Path dataDirectory,
+      EventLoop eventLoop) {
     this.consensus = consensus;
     this.metadata = metadata;
+    this.rollbackDetector = rollbackDetector;
     this.dataDirectory = dataDirectory;
     eventLoop.scheduleRepeating(StallDetector.SAMPLE_INTERVAL.toNanos(), this::sampleProgress);
   }
@@ -43,7 +49,14 @@ final class ConsensusMonitor implements NodeProblems.Source {
     if (syncs.isStalled()) {
       sink.accept(DiskProbe.createStallProblem(dataDirectory));
     }
-    if (commits.isStalled() && consensus.isLeader()) {
+    if (consensus.isLeader() && rollbackDetector.isBehindNodes()) {
+      sink.accept(
+          ReportedProblem.ofNode(
+              Kind.METADATA_COMMITS_STALLED,
+              "leads with older metadata than %s have seen, so it commits nothing. The controllers run on old data directories."
+                  .formatted(rollbackDetector.getNewerNodeIds()),
+              "Stop all three controllers, and then start them with their newest data_directory. If those are lost, see the runbook."));
+    } else if (commits.isStalled() && consensus.isLeader()) {
       sink.accept(
           ReportedProblem.ofNode(
               Kind.METADATA_COMMITS_STALLED,

@@ -6,6 +6,7 @@ import io.orderbus.controller.consensus.LogStore;
 import io.orderbus.controller.consensus.MicroRaftConsensus;
 import io.orderbus.controller.ownership.CompactReport;
 import io.orderbus.controller.ownership.FailureDetector;
+import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.controller.ownership.OwnershipPlanner;
 import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.Change.UpdateStream;
@@ -39,6 +40,7 @@ import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.Message.Response;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
@@ -51,6 +53,7 @@ import io.orderbus.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -74,6 +77,7 @@ public final class ControllerNode implements Node {
   private final GracefulStop gracefulStop;
   private final ClusterInspector inspector;
   private final ZoneRegistrar zoneRegistrar;
+  private final RollbackDetector rollbackDetector = new RollbackDetector(state.getMetadata());
   private final ConsensusMonitor monitor;
 
   private BiConsumer<String, ControllerMessage> reportListener = (_, _) -> {};
@@ -108,14 +112,18 @@ public final class ControllerNode implements Node {
             consensus,
             planner,
             zoneRegistrar,
+            rollbackDetector,
             peers,
             eventLoop.getRandom(),
             reconcileTask::request);
     inspector = new ClusterInspector(config, state.getMetadata(), consensus, peers, problems);
     adminRequests =
-        new AdminRequests(config, eventLoop, state, consensus, proposer, peers, inspector);
+        new AdminRequests(
+            config, eventLoop, state, consensus, proposer, rollbackDetector, peers, inspector);
     gracefulStop = new GracefulStop(config.nodeId(), consensus, peers);
-    monitor = new ConsensusMonitor(consensus, state.getMetadata(), dataDirectory, eventLoop);
+    monitor =
+        new ConsensusMonitor(
+            consensus, state.getMetadata(), rollbackDetector, dataDirectory, eventLoop);
     problems.addSource(monitor);
     problems.addSource(new DiskProbe(disk, dataDirectory, eventLoop));
     problems.addSource(store::reportLowDiskSpace);
@@ -226,7 +234,12 @@ public final class ControllerNode implements Node {
   private void reconcileState() {
     publisher.publishChanges();
     adminRequests.completeDecidedRequests();
-    planner.updateHealth(detector.getReports(), detector.getRunningTimeNanos());
+    List<HealthReport> reports = detector.getReports();
+    planner.updateHealth(reports, detector.getRunningTimeNanos());
+    // Empty controllers start another cluster, whatever the nodes of an earlier one have seen.
+    if (state.getIncarnation() != Incarnation.UNKNOWN) {
+      rollbackDetector.updateReports(reports);
+    }
     proposer.replicateChanges();
   }
 

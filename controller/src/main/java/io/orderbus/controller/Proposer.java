@@ -30,6 +30,7 @@ final class Proposer {
   private final Consensus consensus;
   private final OwnershipPlanner planner;
   private final ZoneRegistrar zoneRegistrar;
+  private final RollbackDetector rollbackDetector;
   private final PeerLinks peers;
   private final RandomGenerator random;
   private final Runnable onWorkAvailable;
@@ -45,6 +46,7 @@ final class Proposer {
       Consensus consensus,
       OwnershipPlanner planner,
       ZoneRegistrar zoneRegistrar,
+      RollbackDetector rollbackDetector,
       PeerLinks peers,
       RandomGenerator random,
       Runnable onWorkAvailable) {
@@ -52,6 +54,7 @@ final class Proposer {
     this.consensus = consensus;
     this.planner = planner;
     this.zoneRegistrar = zoneRegistrar;
+    this.rollbackDetector = rollbackDetector;
     this.peers = peers;
     this.random = random;
     this.onWorkAvailable = onWorkAvailable;
@@ -83,13 +86,15 @@ final class Proposer {
     return true;
   }
 
-  /** Appends the next entry, if this controller is the leader and there is anything to change. */
+  /**
+   * Appends the next entry, if this controller is a current leader and there is anything to change.
+   */
   void replicateChanges() {
     if (checkedVersion != state.getMetadata().getVersion()) {
       checkedVersion = state.getMetadata().getVersion();
       pendingChanges.removeIf(change -> !state.isEffective(change));
     }
-    if (!consensus.isLeader()) {
+    if (!consensus.isLeader() || rollbackDetector.isBehindNodes()) {
       // Its request repeats it until its timeout. A much later leadership must not apply it.
       pendingChanges.removeIf(Change.ApplyCommand.class::isInstance);
       planner.clearOutages();

@@ -72,7 +72,7 @@ final class SegmentStore implements Closeable {
     pool.recoverFiles(index);
     spill.recoverFiles(index);
     catalog.writeNow();
-    directories.deleteAcceptanceFile();
+    directories.deleteAcceptanceFiles();
     lastDamagedRunAtStart = catalog.getLastDamagedRun();
 
     writer = register(new WalWriter(disk, geometry, pool, eventLoop));
@@ -131,6 +131,11 @@ final class SegmentStore implements Closeable {
 
   int getRunNumber() {
     return catalog.getRunNumber();
+  }
+
+  /** See {@link Catalog#getStreamVersion}. */
+  long getStreamVersion() {
+    return catalog.getStreamVersion();
   }
 
   SegmentIndex getIndex() {
@@ -204,7 +209,7 @@ final class SegmentStore implements Closeable {
   /** Fences and trims as the metadata of {@code streams} allows. */
   void applyMetadata(List<StreamMetadata> streams) {
     streams.forEach(reserve::applyMetadata);
-    streams.forEach(stream -> index.getOrCreateStream(stream.streamId()).applyMetadata(stream));
+    streams.forEach(index::applyMetadata);
     reclaimFiles();
   }
 

@@ -19,6 +19,7 @@ import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.NodeReport;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
+import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
@@ -209,7 +210,14 @@ public final class StorageNode implements Node, AutoCloseable {
   private final class ControllerListener implements ControllerClient.Listener {
     @Override
     public Heartbeat createHeartbeat() {
-      return new Heartbeat(info, metadata.getVersion(), draining, List.of(), List.of());
+      return new Heartbeat(
+          info,
+          metadata.getVersion(),
+          store.getStreamVersion(),
+          draining,
+          List.of(),
+          List.of(),
+          UploadState.IDLE);
     }
 
     @Override

@@ -31,6 +31,9 @@ final class TargetDirectories implements Closeable {
   /** An operator creates this file in the data directory. It applies to one start. */
   private static final String ACCEPTANCE_FILE = "accept-missing-files";
 
+  /** Likewise. The target then forgets which metadata its earlier runs have seen. */
+  private static final String METADATA_ACCEPTANCE_FILE = "accept-older-metadata";
+
   private static final String DISCARD_REMEDY =
       "To discard this target's records instead, empty both directories.";
 
@@ -81,14 +84,23 @@ final class TargetDirectories implements Closeable {
     }
     storeIncarnation(getIncarnation());
     files.setDiskIds(diskIds);
-    return new Catalog(disk, eventLoop, files, manifest.orElseGet(() -> createEmptyManifest(data)));
+    boolean acceptsOlderMetadata = disk.exists(data.getPath().resolve(METADATA_ACCEPTANCE_FILE));
+    return new Catalog(
+        disk,
+        eventLoop,
+        files,
+        manifest.orElseGet(() -> createEmptyManifest(data)),
+        acceptsOlderMetadata ? 0 : files.getRecordedStreamVersion());
   }
 
-  /** Ends an operator's acceptance, once the durable manifest omits the missing files. Blocks. */
-  void deleteAcceptanceFile() throws IOException {
-    if (disk.exists(getAcceptanceFile())) {
-      disk.delete(getAcceptanceFile());
-      disk.syncDirectory(config.dataDirectory());
+  /** Ends an operator's acceptance, once the durable manifest reflects it. Blocks. */
+  void deleteAcceptanceFiles() throws IOException {
+    for (String name : List.of(ACCEPTANCE_FILE, METADATA_ACCEPTANCE_FILE)) {
+      Path file = config.dataDirectory().resolve(name);
+      if (disk.exists(file)) {
+        disk.delete(file);
+        disk.syncDirectory(config.dataDirectory());
+      }
     }
   }
 

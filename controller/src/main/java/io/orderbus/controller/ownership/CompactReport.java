@@ -58,6 +58,7 @@ public record CompactReport(
         new Heartbeat(
             heartbeat.node(),
             heartbeat.metadataVersion(),
+            heartbeat.streamVersion(),
             heartbeat.draining(),
             targetIds,
             heartbeat.unavailableStreamIds(),

@@ -19,6 +19,8 @@ public sealed interface ControllerMessage extends Message {
    * fixed interval. It registers the node. The controller pushes {@link MetadataChanged} from the
    * first heartbeat's {@code metadataVersion} on. The lists are empty for a target.
    *
+   * @param streamVersion the version of the last change to any stream that the node has seen. A
+   *     target includes its earlier runs.
    * @param draining whether the node was asked to stop
    * @param reachableTargetIds the targets that recently answered this broker's synced probe
    * @param unavailableStreamIds the streams that this broker owns as of {@code metadataVersion} and
@@ -28,12 +30,13 @@ public sealed interface ControllerMessage extends Message {
   record Heartbeat(
       NodeInfo node,
       long metadataVersion,
+      long streamVersion,
       boolean draining,
       List<String> reachableTargetIds,
       List<Integer> unavailableStreamIds,
       UploadState uploadState)
       implements ControllerMessage {
-    /** Creates the heartbeat of a node that uploads nothing. */
+    /** Creates the heartbeat of a node that has seen no stream and uploads nothing. */
     public Heartbeat(
         NodeInfo node,
         long metadataVersion,
@@ -43,6 +46,7 @@ public sealed interface ControllerMessage extends Message {
       this(
           node,
           metadataVersion,
+          /* streamVersion= */ 0,
           draining,
           reachableTargetIds,
           unavailableStreamIds,

@@ -30,6 +30,7 @@ public final class ClusterMetadata {
   private final Map<String, NodeMetadata> controllersById = new TreeMap<>();
 
   private long version;
+  private long streamVersion;
 
   /** Applies {@code update}, unless it is outdated or leaves a gap. Returns whether it did. */
   public boolean apply(MetadataUpdate update) {
@@ -61,6 +62,11 @@ public final class ClusterMetadata {
 
   public long getVersion() {
     return version;
+  }
+
+  /** Returns the version of the last change to any stream. */
+  public long getStreamVersion() {
+    return streamVersion;
   }
 
   /** Returns a live view, ordered by node id. */
@@ -180,6 +186,7 @@ public final class ClusterMetadata {
   }
 
   private void putStream(StreamMetadata stream) {
+    streamVersion = Math.max(streamVersion, stream.version());
     if (stream.isDeleted()) {
       deletedStreamsById.put(stream.streamId(), stream);
       // The name may belong to a newer stream already.

@@ -81,6 +81,22 @@ final class ClusterStatusTest {
   }
 
   @Test
+  void namesFollowersThatApplyNoChange() {
+    ServerHost leader = cluster.findLeader().orElseThrow();
+    List<ServerHost> followers =
+        cluster.getServers(Role.CONTROLLER).stream().filter(host -> !host.equals(leader)).toList();
+    followers.forEach(follower -> follower.getDisk().setHung(true));
+
+    operator.waitForProblem("controller_lagging");
+    loaded.runFor(ofSeconds(2));
+    assertThat(getSubjects("controller_lagging"))
+        .containsExactlyElementsOf(followers.stream().map(ServerHost::getName).toList());
+
+    followers.forEach(follower -> follower.getDisk().setHung(false));
+    operator.waitUntilHealthy();
+  }
+
+  @Test
   void namesNodeWhoseReportDoesNotReachLeader() {
     ServerHost leader = cluster.findLeader().orElseThrow();
     loaded.network.cutBothWays(leader::equals, loaded.getTarget("b")::equals);

@@ -11,6 +11,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.controller.ControllerNode;
+import io.orderbus.controller.consensus.MicroRaftConsensus;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Role;
@@ -89,6 +90,24 @@ final class ControllerFailureTest {
     venue.verifyWritesResume();
     ClusterMetadata restored = ((ControllerNode) damaged.getNode()).getMetadata();
     assertThat(restored.findStream("orders").orElseThrow().epoch()).isEqualTo(3);
+    cluster.verifyHistories();
+  }
+
+  /** The changes exceed Raft's limit on pending entries, and cause several snapshots. */
+  @Test
+  void failsOverWhileDiskOfLeaderHangs() {
+    cluster.findLeader().orElseThrow().getDisk().setHung(true);
+    Operator operator = new Operator(cluster, "a");
+    cluster.createStream("idle");
+    for (int count = 0; count < 5 * MicroRaftConsensus.SNAPSHOT_INTERVAL; count++) {
+      String zone = count % 2 == 0 ? "a" : "b";
+      operator.execute(admin -> admin.setPreferredZoneAsync("idle", zone));
+    }
+    operator.waitForProblem("disk_stalled");
+
+    venue.getOwner().kill();
+
+    venue.verifyWritesResume();
     cluster.verifyHistories();
   }
 

@@ -34,17 +34,20 @@ public final class Catalog implements AutoCloseable {
   private final Queue<Runnable> callbacks = new ArrayDeque<>();
   private long sequence;
   private long lastGeneration;
+  private long streamVersion;
   private int lastDamagedRun;
   private boolean changed;
   private boolean writing;
 
   /** Begins the run after that of {@code previous}. */
-  public Catalog(Disk disk, EventLoop eventLoop, ManifestFiles files, Manifest previous) {
+  public Catalog(
+      Disk disk, EventLoop eventLoop, ManifestFiles files, Manifest previous, long streamVersion) {
     this.eventLoop = eventLoop;
     this.files = files;
     this.thread = disk.startThread("manifest", eventLoop);
     this.writeTask = new DeferredTask(eventLoop, this::startWrite);
     this.runNumber = previous.runNumber() + 1;
+    this.streamVersion = streamVersion;
     this.sequence = previous.sequence();
     this.lastGeneration = previous.lastGeneration();
     this.lastDamagedRun = previous.lastDamagedRun();
@@ -58,6 +61,16 @@ public final class Catalog implements AutoCloseable {
 
   public int getLastDamagedRun() {
     return lastDamagedRun;
+  }
+
+  /** Returns the version of the last change to any stream that this or an earlier run has seen. */
+  public long getStreamVersion() {
+    return streamVersion;
+  }
+
+  /** Starts no write, since every watermark has a new {@code version}. */
+  public void raiseStreamVersion(long version) {
+    streamVersion = Math.max(streamVersion, version);
   }
 
   public List<WalRecord> getWalFiles() {
@@ -102,9 +115,15 @@ public final class Catalog implements AutoCloseable {
     requestWrite();
   }
 
+  /** Makes all changes durable in the background. */
+  public void requestWrite() {
+    changed = true;
+    writeTask.request();
+  }
+
   /** Makes all changes durable. Blocks; only for start-up, before any background write. */
   public void writeNow() throws IOException {
-    files.writeFirst(createManifest());
+    files.writeFirst(createManifest(), streamVersion);
   }
 
   @Override
@@ -117,11 +136,6 @@ public final class Catalog implements AutoCloseable {
         ++sequence, runNumber, lastDamagedRun, lastGeneration, getWalFiles(), getSpillFiles());
   }
 
-  private void requestWrite() {
-    changed = true;
-    writeTask.request();
-  }
-
   private void startWrite() {
     if (writing || !changed) {
       return;
@@ -129,9 +143,12 @@ public final class Catalog implements AutoCloseable {
     writing = true;
     changed = false;
     Manifest manifest = createManifest();
+    long writtenStreamVersion = streamVersion;
     int callbackCount = callbacks.size();
     thread.execute(
-        () -> files.write(manifest), () -> finishWrite(callbackCount), this::handleWriteFailure);
+        () -> files.write(manifest, writtenStreamVersion),
+        () -> finishWrite(callbackCount),
+        this::handleWriteFailure);
   }
 
   private void finishWrite(int callbackCount) {

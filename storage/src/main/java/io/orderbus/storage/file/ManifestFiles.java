@@ -25,7 +25,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class ManifestFiles {
   /** The contents of a copy. */
-  public record Contents(DiskIds diskIds, Manifest manifest) {}
+  public record Contents(DiskIds diskIds, long streamVersion, Manifest manifest) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ManifestFiles.class);
   private static final ChecksummedFile<Contents> FORMAT =
@@ -38,6 +38,7 @@ public final class ManifestFiles {
   private final List<Path> copies;
   private ByteBuffer buffer = Disk.allocateAligned(BLOCK_BYTES);
   private @Nullable DiskIds diskIds;
+  private long recordedStreamVersion;
 
   /** The copy that is safe to overwrite, because the other one is valid and at least as new. */
   private int nextCopyIndex;
@@ -76,19 +77,25 @@ public final class ManifestFiles {
     return Optional.ofNullable(diskIds);
   }
 
+  /** Returns the {@link Catalog#getStreamVersion} that {@link #read} has found, or 0. */
+  public long getRecordedStreamVersion() {
+    return recordedStreamVersion;
+  }
+
   /** Sets the disk ids that each write records. Precedes the first. */
   public void setDiskIds(DiskIds diskIds) {
     this.diskIds = diskIds;
   }
 
   /** Like {@link #write}, for the first write of a run, which may create the copies. */
-  void writeFirst(Manifest manifest) throws IOException {
-    write(manifest);
+  void writeFirst(Manifest manifest, long streamVersion) throws IOException {
+    write(manifest, streamVersion);
     disk.syncDirectory(directory);
   }
 
-  void write(Manifest manifest) throws IOException {
-    ByteBuf bytes = FORMAT.encode(new Contents(Objects.requireNonNull(diskIds), manifest));
+  void write(Manifest manifest, long streamVersion) throws IOException {
+    ByteBuf bytes =
+        FORMAT.encode(new Contents(Objects.requireNonNull(diskIds), streamVersion, manifest));
     int length = Blocks.roundUp(bytes.readableBytes());
     if (buffer.capacity() < length) {
       buffer = Disk.allocateAligned(2 * length);
@@ -109,6 +116,7 @@ public final class ManifestFiles {
     }
     Contents contents = FORMAT.decode(bytes, path);
     diskIds = contents.diskIds();
+    recordedStreamVersion = Math.max(recordedStreamVersion, contents.streamVersion());
     return contents.manifest();
   }
 }

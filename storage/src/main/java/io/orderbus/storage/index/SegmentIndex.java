@@ -4,6 +4,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.storage.file.Catalog;
 import io.orderbus.transport.Connection;
 import java.util.ArrayList;
@@ -32,6 +33,16 @@ public final class SegmentIndex {
       streams.put(streamId, stream);
     }
     return stream;
+  }
+
+  /** Fences and trims as {@code metadata} allows, and records its version. */
+  public void applyMetadata(StreamMetadata metadata) {
+    StoredStream stream = getOrCreateStream(metadata.streamId());
+    catalog.raiseStreamVersion(metadata.version());
+    if (stream.getOpenSegmentId() != metadata.getOpenSegmentId()) {
+      catalog.requestWrite();
+    }
+    stream.applyMetadata(metadata);
   }
 
   public @Nullable StoredSegment findSegment(int streamId, long segmentId) {

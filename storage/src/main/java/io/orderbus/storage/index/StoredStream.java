@@ -69,6 +69,11 @@ public final class StoredStream {
     return segments.get(segmentId);
   }
 
+  /** Returns the open segment of the last metadata, or 0. */
+  long getOpenSegmentId() {
+    return metadata == null ? 0 : metadata.getOpenSegmentId();
+  }
+
   Collection<StoredSegment> getSegments() {
     return segments.values();
   }
@@ -84,7 +89,7 @@ public final class StoredStream {
   }
 
   /** Fences lower epochs, deletes obsolete segments and trims the others. */
-  public void applyMetadata(StreamMetadata newMetadata) {
+  void applyMetadata(StreamMetadata newMetadata) {
     metadata = newMetadata;
     raiseFence(newMetadata.epoch());
     for (StoredSegment segment : new ArrayList<>(segments.values())) {
