@@ -29,10 +29,20 @@ empty group after 50 to 100 ms of idleness narrows the window.
 **`intact` is tracked by run.** A segment is written in one run, and so is a WAL file. One integer in the manifest, the last
 damaged run, covers every segment that a corrupt group could have held, and leaves later segments trusted.
 
-**The pool grows on demand.** Zeroing everything first means 27 GB for six targets with 4.5 GiB each on one disk. With
-trim 1 to 2 s behind, the pool stopped at 448 MiB for 90 MB/s and 864 MiB for 300 MB/s. When fewer than three spares are
-left, a new file is sparse (252 µs a write instead of 158 µs), so that the writer does not wait for zeroing. The cost: a
-disk can fill before the pool is complete, and the target then works with a smaller pool.
+**The whole pool is written before the target serves.** Until 0.1.0 it grew on demand, because zeroing everything first
+means 27 GB for six targets with 4.5 GiB each on one disk, while with trim 1 to 2 s behind the pool stopped at 448 MiB for
+90 MB/s and 864 MiB for 300 MB/s. With fewer than three spares left, a new file was sparse (252 µs a write instead of
+158 µs). That was the wrong trade: the pool grows exactly when the load steps up or offload falls behind, and zeroing then
+doubles the bytes that the disk takes. At venue peak on tmpfs, 6 of 11 warmed runs had a p99 over 50 ms with growth, and 0 of
+14 with a prototype that preallocated; those runs differ in other settings too.
+
+- Creation in the background remains for two cases: the file system was full, or a file of another size is replaced. Files that do
+  not exist no longer count as free, so no entry is admitted on the promise of one.
+- The spill threshold follows the files that exist. A quarter of a `wal_size` that does not fit can exceed all of them, and
+  every entry would then be copied to a spill that has no space.
+- `fallocate` is no substitute: the first synced write to an unwritten extent commits the file system's journal.
+- The costs: a new disk joins later, by `wal_size` over the disk's bandwidth. A WAL that does not fit leaves spill only one file
+  above the reserve. A sparse file of 0.1.0 keeps its holes until its first use.
 
 **The WAL's index is dense, although the plan was a sparse one.** With 24 interleaved streams, a sparse index makes each
 stream's reader scan everyone's bytes: 24 times the data. At 20 MB/s of ingest, an offload that has fallen behind would need

@@ -73,6 +73,7 @@ final class SegmentStore implements Closeable {
     spill.recoverFiles(index);
     catalog.writeNow();
     directories.deleteAcceptanceFiles();
+    pool.createMissingFiles();
     lastDamagedRunAtStart = catalog.getLastDamagedRun();
 
     writer = register(new WalWriter(disk, geometry, pool, eventLoop));
@@ -103,7 +104,7 @@ final class SegmentStore implements Closeable {
         catalog.getSpillFiles().size());
   }
 
-  /** Locks the directories and scans their files. Blocks. */
+  /** Locks the directories, scans their files and creates the WAL. Blocks. */
   static SegmentStore open(StorageConfig config, EventLoop eventLoop, Disk disk)
       throws IOException {
     Deque<AutoCloseable> resources = new ArrayDeque<>();

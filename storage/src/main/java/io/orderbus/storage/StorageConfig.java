@@ -7,7 +7,7 @@ import java.nio.file.Path;
 /**
  * The settings of a storage target.
  *
- * @param walBytes the most space that the WAL's files use
+ * @param walBytes the space that the WAL's files use from the first start
  * @param spillLimitBytes the most space that spill uses, or {@link #NO_SPILL_LIMIT}
  * @param walFileBytes the size of each WAL file; an entry must fit in one
  */

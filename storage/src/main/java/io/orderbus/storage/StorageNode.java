@@ -84,7 +84,7 @@ public final class StorageNode implements Node, AutoCloseable {
 
   /**
    * Opens or formats the directories, and starts to serve. Call it on {@code eventLoop}, which it
-   * blocks while it scans the WAL.
+   * blocks while it creates or scans the WAL.
    *
    * @throws UncheckedIOException with a message for the operator, if a directory or the listen
    *     address cannot be used

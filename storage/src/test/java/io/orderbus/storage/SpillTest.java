@@ -34,7 +34,7 @@ class SpillTest {
     }
 
     assertThat(target.listFiles("spill-")).isEmpty();
-    assertThat(target.getTotalBytes("wal-")).isLessThan(target.config.walBytes());
+    assertThat(target.getTotalBytes("wal-")).isEqualTo(target.config.walBytes());
   }
 
   @Test
@@ -118,9 +118,8 @@ class SpillTest {
     assertThat(target.findMissingIndexes(segment, lastIndex / 2, lastIndex)).isEmpty();
   }
 
-  /** The files that the WAL has yet to create count as free, until a creation fails. */
   @Test
-  void rejectsEntryThatWaitsForFileWhichCannotBeCreated() {
+  void rejectsEntryUntilWalFilesCanBeCreated() {
     TargetFixture target = new TargetFixture(1, SPILL_LIMIT_BYTES);
     target.disk.setCapacityBytes(TargetFixture.FILE_BYTES);
     target.disk.setLatency(100_000_000, 100_000_000);
@@ -131,7 +130,7 @@ class SpillTest {
     target.runForMillis(1000);
 
     assertThat(target.notices)
-        .containsExactly(new StoreRejected(1, segment.segmentId(), RejectReason.DISK_FAILED));
+        .containsExactly(new StoreRejected(1, segment.segmentId(), RejectReason.NO_SPACE));
     assertThat(probe).isDone();
     target.disk.setCapacityBytes(Long.MAX_VALUE);
     target.runForMillis(5000);

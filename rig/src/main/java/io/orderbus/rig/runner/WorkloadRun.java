@@ -22,6 +22,7 @@ import io.orderbus.rig.system.ServerPlan;
 import io.orderbus.rig.system.SystemUnderTest;
 import io.orderbus.rig.system.SystemUnderTest.ClusterAdmin;
 import io.orderbus.rig.workload.Workload;
+import io.orderbus.rig.workload.Zone;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -167,7 +168,29 @@ final class WorkloadRun {
         memoryDirectory,
         URI.create("http://" + store.getHost().getAddress() + ":" + OBJECT_STORE_PORT),
         ObjectStoreServer.BUCKET_NAME,
-        workload.getWalCapacityBytes(options.workload.rateFactor));
+        chooseWalCapacityBytes(storeParent));
+  }
+
+  /**
+   * Returns {@code wal_capacity}, or less if preallocated WALs on the tmpfs would take over half of
+   * the space that objects and histories leave. The other half is for spill and the processes.
+   */
+  private long chooseWalCapacityBytes(Path storeParent) throws IOException {
+    long capacityBytes = workload.getWalCapacityBytes(options.workload.rateFactor);
+    if (!serverDirectory.equals(memoryDirectory)) {
+      return capacityBytes;
+    }
+    long freeBytes = Files.getFileStore(memoryDirectory).getUsableSpace() - estimateMemoryBytes();
+    if (!storeParent.equals(memoryDirectory)) {
+      freeBytes += workload.getPayloadBytes(options.workload.rateFactor);
+    }
+    long limitBytes = Math.max(0, freeBytes / 2 / Zone.values().length);
+    if (limitBytes < capacityBytes) {
+      log.printProgress(
+          "wal_capacity does not fit in memory, so each zone gets %d MiB of WAL instead of %d MiB"
+              .formatted(limitBytes >> 20, capacityBytes >> 20));
+    }
+    return Math.min(capacityBytes, limitBytes);
   }
 
   /** A real object store has its own disks, so this one shares the servers' only if it must. */

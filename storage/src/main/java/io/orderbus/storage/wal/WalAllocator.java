@@ -1,7 +1,5 @@
 package io.orderbus.storage.wal;
 
-import static io.orderbus.node.disk.Disk.BLOCK_BYTES;
-
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
 import io.orderbus.storage.file.Blocks;
@@ -25,23 +23,19 @@ final class WalAllocator {
   }
 
   /**
-   * Creates a durable file of the full size.
-   *
-   * @param urgent whether the file may be sparse. That takes no time, but the first synced write to
-   *     each block then also commits the file system's journal.
+   * Creates a durable file of the full size, and writes every block. The first synced write to a
+   * block that is only reserved would also commit the file system's journal.
    */
-  void createFile(int fileNumber, boolean urgent) throws IOException {
+  void createFile(int fileNumber) throws IOException {
     int fileBytes = geometry.fileBytes();
     long freeBytes = disk.getFreeBytes(directory);
     long reserveBytes = geometry.getLargeFileReserveBytes();
     if (freeBytes < fileBytes + reserveBytes) {
       throw new IOException("%s has only %d bytes free".formatted(directory, freeBytes));
     }
-    // freeBytes includes the unwritten blocks of all sparse files, which walBytes bounds.
-    boolean sparse = urgent && freeBytes - reserveBytes >= geometry.walBytes();
     Path path = WalFile.resolvePath(directory, fileNumber);
     try (DiskFile file = new ReserveCheckingFile(disk, path, reserveBytes)) {
-      for (int position = sparse ? fileBytes - BLOCK_BYTES : 0; position < fileBytes; ) {
+      for (int position = 0; position < fileBytes; ) {
         int length = Math.min(fileBytes - position, zeros.capacity());
         file.write(zeros.slice(0, length), position);
         position += length;

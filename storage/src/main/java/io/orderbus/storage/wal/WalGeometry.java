@@ -44,7 +44,7 @@ public record WalGeometry(long walBytes, int fileBytes) {
     return 2L * fileBytes;
   }
 
-  /** Returns what WAL growth and large spill files leave free, so that small spill files fit. */
+  /** Returns what new WAL files and large spill files leave free, so that small spill files fit. */
   public long getLargeFileReserveBytes() {
     return getDiskReserveBytes() + fileBytes;
   }
@@ -53,8 +53,8 @@ public record WalGeometry(long walBytes, int fileBytes) {
     return Math.min(fileBytes, MAX_GROUP_BYTES);
   }
 
-  /** Returns the count of free files below which spill runs. */
-  long getLowWatermark() {
-    return Math.max(walBytes / fileBytes / 4, SPARE_FILE_COUNT + 1);
+  /** Returns the count of free files below which spill runs, given the size of all files. */
+  long getLowWatermark(long allocatedBytes) {
+    return Math.max(Math.min(allocatedBytes, walBytes) / fileBytes / 4, SPARE_FILE_COUNT + 1);
   }
 }

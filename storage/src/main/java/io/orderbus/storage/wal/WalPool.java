@@ -27,8 +27,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The files of the WAL. The pool grows on demand up to its limit, and reuses a file before it
- * creates one. A file goes through these states:
+ * The files of the WAL. All are created before the target serves. One is created later only if it
+ * did not fit on the file system, or replaces one of another size. A file goes through these
+ * states:
  *
  * <ol>
  *   <li>free: not in the manifest;
@@ -55,7 +56,6 @@ public final class WalPool implements AutoCloseable {
   private final List<WalFile> releasedFiles = new ArrayList<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private int pendingSpareCount;
-  private int takenFileCount;
   private int lastFileNumber;
   private long allocatedBytes;
   private boolean creating;
@@ -93,7 +93,29 @@ public final class WalPool implements AutoCloseable {
     }
   }
 
-  /** Adds a task that runs whenever a file is taken or becomes a spare, or creation fails. */
+  /**
+   * Creates the missing files, as far as the file system has space. Blocks. The manifest must be
+   * durable, because a directory with WAL files and no manifest is refused.
+   */
+  public void createMissingFiles() {
+    if (getUncreatedCount() > 0) {
+      LOG.info(
+          "Writing {} WAL files of {} bytes in {}",
+          getUncreatedCount(),
+          geometry.fileBytes(),
+          directory);
+    }
+    try {
+      while (getUncreatedCount() > 0) {
+        allocator.createFile(lastFileNumber + 1);
+        addCreatedFile();
+      }
+    } catch (IOException e) {
+      handleCreationFailure(e);
+    }
+  }
+
+  /** Adds a task that runs whenever a file is taken or becomes a spare. */
   public void addListener(Runnable listener) {
     listeners.add(listener);
   }
@@ -125,7 +147,7 @@ public final class WalPool implements AutoCloseable {
   }
 
   public boolean isBelowLowWatermark() {
-    return getFreeFileCount() < geometry.getLowWatermark();
+    return getFreeFileCount() < geometry.getLowWatermark(allocatedBytes);
   }
 
   /** Returns a live view of the files that can be spilled, oldest first. */
@@ -153,7 +175,7 @@ public final class WalPool implements AutoCloseable {
     while (getSpareCount() < WalGeometry.SPARE_FILE_COUNT && !freeFileNumbers.isEmpty()) {
       prepareSpare(freeFileNumbers.pop());
     }
-    if (getSpareCount() < WalGeometry.SPARE_FILE_COUNT && !creating && getUncreatedCount() > 0) {
+    if (!creating && getUncreatedCount() > 0) {
       createFile();
     }
   }
@@ -165,14 +187,13 @@ public final class WalPool implements AutoCloseable {
 
   /** Returns the number of files that the writer can use without any trim or spill. */
   long getFreeFileCount() {
-    return getSpareCount() + freeFileNumbers.size() + (creationFailed ? 0 : getUncreatedCount());
+    return (long) getSpareCount() + freeFileNumbers.size();
   }
 
   /** Returns the spare with the lowest generation, if there is one. */
   @Nullable WalFile takeSpare() {
     WalFile file = spareFiles.poll();
     if (file != null) {
-      takenFileCount++;
       reclaimFiles();
       notifyListeners();
     }
@@ -259,25 +280,33 @@ public final class WalPool implements AutoCloseable {
   private void createFile() {
     creating = true;
     int fileNumber = lastFileNumber + 1;
-    // Once the writer outruns the allocator, a slower file is better than none.
-    boolean sparse = takenFileCount > 1 && getSpareCount() < WalGeometry.SPARE_FILE_COUNT / 2;
     thread.execute(
-        () -> allocator.createFile(fileNumber, sparse),
+        () -> allocator.createFile(fileNumber),
         () -> {
-          creationFailed = false;
-          lastFileNumber = fileNumber;
-          allocatedBytes += geometry.fileBytes();
-          freeFileNumbers.add(fileNumber);
+          addCreatedFile();
           finishCreation();
         },
         e -> {
-          if (!creationFailed) {
-            LOG.warn("Cannot grow the WAL beyond {} bytes: {}", allocatedBytes, e.getMessage());
-          }
-          creationFailed = true;
-          notifyListeners();
+          handleCreationFailure(e);
           eventLoop.schedule(RETRY_DELAY_NANOS, this::finishCreation);
         });
+  }
+
+  private void addCreatedFile() {
+    creationFailed = false;
+    allocatedBytes += geometry.fileBytes();
+    freeFileNumbers.add(++lastFileNumber);
+  }
+
+  private void handleCreationFailure(IOException cause) {
+    if (!creationFailed) {
+      LOG.warn(
+          "The WAL has only {} bytes of wal_size={}, until another file can be created: {}",
+          allocatedBytes,
+          geometry.walBytes(),
+          cause.getMessage());
+    }
+    creationFailed = true;
   }
 
   private void finishCreation() {

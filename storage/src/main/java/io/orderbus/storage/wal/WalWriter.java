@@ -187,8 +187,7 @@ public final class WalWriter implements Closeable {
     }
     WalFile file = activeFile;
     if (file == null) {
-      // The groups were admitted while the files that the pool has failed to create counted as
-      // free.
+      // A probe is admitted even if the file system has had no space for any file.
       if (pool.getFreeFileCount() == 0) {
         failQueuedGroups();
       }
