@@ -22,10 +22,14 @@ final class ArchiveMaintenance {
   /** A run is repeated after this time, and then at doubling intervals, for late uploads. */
   private static final long FIRST_REPEAT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
+  /** A run is also repeated after an offload, so that no lifecycle rule expires the name first. */
+  private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
+
   private final StreamContext stream;
   private final TickClock clock;
   private @Nullable Cancellable run;
   private @Nullable LogPosition runStart;
+  private long runOffloadedIndex;
   private long runNanos;
   private long repeatNanos = FIRST_REPEAT_NANOS;
   private boolean hasFinishedRun;
@@ -54,6 +58,10 @@ final class ArchiveMaintenance {
         && clock.hasElapsed(repeatNanos, runNanos)) {
       repeatNanos *= 2;
       startRun(metadata);
+    } else if (run == null
+        && metadata.offloadedIndex() > runOffloadedIndex
+        && clock.hasElapsed(REFRESH_INTERVAL_NANOS, runNanos)) {
+      startRun(metadata);
     }
   }
 
@@ -66,6 +74,7 @@ final class ArchiveMaintenance {
   private void startRun(StreamMetadata metadata) {
     close();
     runStart = metadata.getRetainedStart();
+    runOffloadedIndex = metadata.offloadedIndex();
     runNanos = clock.getTimeNanos();
     run =
         stream

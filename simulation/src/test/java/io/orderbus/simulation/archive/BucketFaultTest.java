@@ -85,6 +85,17 @@ final class BucketFaultTest {
   }
 
   @Test
+  void storesAnExpiredDescriptorAgainWithoutARestart() {
+    archive.appendObjects(producer, 1);
+
+    archive.getObjects().keySet().removeIf(key -> key.startsWith("old/streams/"));
+    archive.appendObjects(producer, 1);
+    cluster.runFor(ofSeconds(600));
+
+    assertThat(archive.getObjects().keySet()).anyMatch(key -> key.startsWith("old/streams/"));
+  }
+
+  @Test
   void deletesUploadThatArrivesLongAfterItsStreamWasDeleted() {
     archive.appendObjects(producer, 1);
     String key = archive.listKeys().getLast().toString();
