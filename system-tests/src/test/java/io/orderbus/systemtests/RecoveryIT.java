@@ -50,7 +50,7 @@ class RecoveryIT {
       verifyDamageIsFound(oldConfig, newConfig);
       assertThat(runRestore(newConfig).assertSuccess().stdout())
           .containsPattern("orders +1 +0 +10000 ")
-          .contains("restored old as new");
+          .contains("restored old as new", "keep the prefix old/");
 
       runNewCluster();
     }
