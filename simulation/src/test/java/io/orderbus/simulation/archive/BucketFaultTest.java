@@ -3,6 +3,7 @@ package io.orderbus.simulation.archive;
 import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -90,7 +91,7 @@ final class BucketFaultTest {
 
     archive.getObjects().keySet().removeIf(key -> key.startsWith("old/streams/"));
     archive.appendObjects(producer, 1);
-    cluster.runFor(ofSeconds(600));
+    cluster.runFor(ofMinutes(10));
 
     assertThat(archive.getObjects().keySet()).anyMatch(key -> key.startsWith("old/streams/"));
   }
