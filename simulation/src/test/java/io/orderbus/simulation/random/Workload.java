@@ -78,7 +78,7 @@ final class Workload {
     clients.forEach(Host::powerOff);
     ClientHost observer = cluster.startClient(SimulatedCluster.ZONES.getFirst());
     cluster.getStreams().forEach(stream -> observer.replayStream(stream, Duration.ofSeconds(60)));
-    cluster.runFor(Duration.ofMillis(ProducerDriver.MAX_SESSION_TIMEOUT_MILLIS).plusMillis(500));
+    waitForSessionTimeouts();
     for (ProducerDriver driver : drivers) {
       ProducerEvent last = driver.getInstance().getStream().getLastEvent(driver.getProducerName());
       cluster
@@ -90,6 +90,21 @@ final class Workload {
               () -> "the last event of the silent %s is %s".formatted(driver.getInstance(), last));
     }
     cluster.getViolations().throwFirstFailure();
+  }
+
+  /** A new owner restarts the session timeouts, and balancing can move a stream at any time. */
+  private void waitForSessionTimeouts() {
+    for (int moveCount = 0; moveCount <= cluster.getStreams().size(); moveCount++) {
+      List<Integer> epochs = getEpochs();
+      Duration timeout = Duration.ofMillis(ProducerDriver.MAX_SESSION_TIMEOUT_MILLIS).plusMillis(500);
+      if (!cluster.runUntil(() -> !getEpochs().equals(epochs), timeout)) {
+        return;
+      }
+    }
+  }
+
+  private List<Integer> getEpochs() {
+    return cluster.getStreams().stream().map(stream -> cluster.getMetadata(stream).epoch()).toList();
   }
 
   private void scheduleRequest() {
