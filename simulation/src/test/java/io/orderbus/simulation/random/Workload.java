@@ -96,7 +96,8 @@ final class Workload {
   private void waitForSessionTimeouts() {
     for (int moveCount = 0; moveCount <= cluster.getStreams().size(); moveCount++) {
       List<Integer> epochs = getEpochs();
-      Duration timeout = Duration.ofMillis(ProducerDriver.MAX_SESSION_TIMEOUT_MILLIS).plusMillis(500);
+      Duration timeout =
+          Duration.ofMillis(ProducerDriver.MAX_SESSION_TIMEOUT_MILLIS).plusMillis(500);
       if (!cluster.runUntil(() -> !getEpochs().equals(epochs), timeout)) {
         return;
       }
@@ -104,7 +105,9 @@ final class Workload {
   }
 
   private List<Integer> getEpochs() {
-    return cluster.getStreams().stream().map(stream -> cluster.getMetadata(stream).epoch()).toList();
+    return cluster.getStreams().stream()
+        .map(stream -> cluster.getMetadata(stream).epoch())
+        .toList();
   }
 
   private void scheduleRequest() {
