@@ -17,7 +17,7 @@ A link is the evidence of the fix's author.
 | B5 | A stale state of the object store | `ObjectStoreStatusTest` | [All three cases failed.](object-store-state.md) |
 | C1 | One wrong clock | `WrongClockTest`, `FutureTimestampTest`, `monitoring/alerts-test.yml` | [14 of 15 cases of the first failed.](cluster-time.md) The others test new features. |
 | D1 | One broker cannot upload | `UploadOutageTest` | [Three cases failed.](upload-handover.md) |
-| D2 | A shared file system fills | `FileSystemReserveTest`, `RecoveryReserveTest`: `resumesAfterRestartOfAllNodesOnFullFileSystems` | Test of the second: a controller crashed. Steps: on full file systems, no controller restarted. Neither a bulk load nor 500 records/s of 3 KB reproduced the 1.4 MiB: 80 MiB stayed free. |
+| D2 | A shared file system fills | `FileSystemReserveTest`, `RecoveryReserveTest`: `resumesAfterRestartOfAllNodesOnFullFileSystems` | Test: one of two cases of the first failed, and in the second a controller crashed. Steps: on full file systems, no controller restarted. Neither a bulk load nor 500 records/s of 3 KB reproduced the 1.4 MiB: 80 MiB stayed free. |
 | D3 | 10,000 producer names | `ProducerNameLimitTest`, `ProducerEvictionTest` | [The first failed.](producer-eviction.md) |
 | D4 | No reserve for a takeover | `RecoveryReserveTest`: `completesRepeatedTakeoversOnFullTargets` | Test: the epoch rose to 5 before any restart. |
 | E1 | Exit code 3 for a mistyped stream | `StreamCommandsIT`, `ExitCodeTest` | Steps: 3, and now 14. Test of the second: a limit gave 3. |
