@@ -2,6 +2,7 @@ package io.orderbus.client;
 
 import io.orderbus.client.internal.ClientConfig;
 import io.orderbus.client.internal.DefaultClient;
+import io.orderbus.client.internal.warmup.ClientWarmUp;
 import io.orderbus.protocol.Address;
 import io.orderbus.transport.tls.CredentialStore;
 import java.io.IOException;
@@ -19,6 +20,7 @@ public final class ClientBuilder {
   private Duration requestTimeout = ClientConfig.DEFAULT_REQUEST_TIMEOUT;
   private long producerQueueBytes = ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES;
   private @Nullable Path credentialsDirectory;
+  private boolean warmUpEnabled;
 
   ClientBuilder() {}
 
@@ -70,15 +72,31 @@ public final class ClientBuilder {
   }
 
   /**
+   * Sets whether {@link #build} first has the JVM compile the client's append and read paths, once
+   * in each process. That blocks for a few seconds, uses a loopback port, and sends nothing to the
+   * cluster. It is off by default, since a short program gains nothing; enable it where the first
+   * seconds of traffic have a latency limit. See journal/warm-up.md.
+   */
+  public ClientBuilder warmUp(boolean enabled) {
+    warmUpEnabled = enabled;
+    return this;
+  }
+
+  /**
    * Starts the client. It connects in the background, so this succeeds while the cluster is down.
    * Its thread keeps the JVM alive until it is closed.
    *
    * @throws IllegalArgumentException if a setting or the credentials are invalid
    */
   public OrderbusClient build() {
-    return DefaultClient.start(
-        new ClientConfig(bootstrap, zone, writeTimeout, requestTimeout, producerQueueBytes),
-        credentialsDirectory == null ? null : openCredentials(credentialsDirectory));
+    ClientConfig config =
+        new ClientConfig(bootstrap, zone, writeTimeout, requestTimeout, producerQueueBytes);
+    CredentialStore credentials =
+        credentialsDirectory == null ? null : openCredentials(credentialsDirectory);
+    if (warmUpEnabled) {
+      ClientWarmUp.runOnce(credentials != null);
+    }
+    return DefaultClient.start(config, credentials);
   }
 
   private static CredentialStore openCredentials(Path directory) {

@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  * blocks, events are dropped, so logging never stalls an event loop.
  */
 public final class Logging {
-  /** Threads with this prefix run nodes that exist only in memory. Their events are dropped. */
+  /** Threads with this prefix run the nodes of the warm-up. Their events are dropped. */
   public static final String WARM_UP_THREAD_PREFIX = "warm-up-loop";
 
   private static final String LEVEL_VARIABLE = "ORDERBUS_LOG_LEVEL";

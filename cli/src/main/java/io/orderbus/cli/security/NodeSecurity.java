@@ -109,6 +109,10 @@ public final class NodeSecurity implements AutoCloseable {
         : runtime.createNetwork(tls.credentials, idleTimeout.toNanos());
   }
 
+  public boolean usesTls() {
+    return tls != null;
+  }
+
   public AccessPolicy getPolicy() {
     return tls == null ? AccessPolicy.UNRESTRICTED : tls.policy.getValue();
   }

@@ -62,15 +62,15 @@ abstract class ServerCommand implements Callable<Void> {
       description = "The node to run, if FILE lists the whole cluster.")
   @Nullable String nodeId;
 
-  // The warm-up takes about 3 s of CPU time, which a few cores cannot spare beside a live event
-  // loop. Enable it there if the first failover matters more; see journal/failover-time.md.
+  // The warm-up keeps about 3 cores busy, which a small machine cannot spare beside its other
+  // nodes. Enable it there if the first peak matters more than the start; see journal/warm-up.md.
   @Option(
       names = "--warm-up",
       paramLabel = "true|false",
       arity = "1",
       description =
-          "Run failovers in memory at startup, so that the first real one is fast. Default: true"
-              + " with more than 4 cores.")
+          "Run traffic and failovers in a private cluster at startup, so that the first real ones"
+              + " are fast. Default: true with more than 4 cores.")
   boolean warmUpEnabled = Runtime.getRuntime().availableProcessors() > 4;
 
   /**
@@ -90,14 +90,8 @@ abstract class ServerCommand implements Callable<Void> {
             "controllers' addresses",
             List.of(configFile),
             new ControllerAddressLoader(config.controllers().keySet(), this::readNodeConfig));
-    if (warmUpEnabled) {
-      WarmUp.start();
-    }
     NettyRuntime runtime =
-        NettyRuntime.start(
-            config.nodeId(),
-            role == Role.CONTROLLER ? Duration.ZERO : MAX_POLL_TIME,
-            ServerCommand::haltOnFailure);
+        NettyRuntime.start(config.nodeId(), getMaxPollTime(role), ServerCommand::haltOnFailure);
     EventLoop loop = runtime.getEventLoop();
     Network network = security.createNetwork(runtime, config.getIdleTimeout());
     Node node =
@@ -135,11 +129,15 @@ abstract class ServerCommand implements Callable<Void> {
   /** Reads the configuration file again. */
   abstract NodeConfig readNodeConfig();
 
-  /** Opens the HTTP port first, so that a long recovery of the WAL does not look like a hang. */
+  /**
+   * Opens the HTTP port first, so that the warm-up or a long recovery of the WAL does not look like
+   * a hang.
+   */
   private Node startWithHttpPort(
       Role role, NodeConfig config, EventLoop loop, NodeSecurity security, Supplier<Node> starter) {
     Optional<Address> address = HttpConfig.findListenAddress(configFile, role, nodeId);
     if (address.isEmpty()) {
+      warmUp(role, security);
       return starter.get();
     }
     MonitoringServer server;
@@ -150,9 +148,27 @@ abstract class ServerCommand implements Callable<Void> {
       var _ = starter.get();
       throw e;
     }
+    warmUp(role, security);
     Node node = starter.get();
     server.serveNode(config, role, loop, node);
     return node;
+  }
+
+  /** A broker or target gets traffic once it registers, so it waits. A controller does not. */
+  private void warmUp(Role role, NodeSecurity security) {
+    if (!warmUpEnabled) {
+      return;
+    }
+    var options = new WarmUp.Options(role, security.usesTls(), getMaxPollTime(role));
+    if (role == Role.CONTROLLER) {
+      Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.runAndLog(options));
+    } else {
+      WarmUp.runAndLog(options);
+    }
+  }
+
+  private static Duration getMaxPollTime(Role role) {
+    return role == Role.CONTROLLER ? Duration.ZERO : MAX_POLL_TIME;
   }
 
   private static ReportedProblem createConfigProblem(String error) {

@@ -1,20 +1,16 @@
 package io.orderbus.cli.warmup;
 
 import io.orderbus.broker.BrokerNode;
-import io.orderbus.cli.console.Logging;
+import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusClient;
-import io.orderbus.client.Producer;
 import io.orderbus.client.StreamDescription;
-import io.orderbus.client.StreamReader;
-import io.orderbus.transport.Cancellable;
-import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.netty.NettyRuntime;
-import java.nio.ByteBuffer;
+import io.orderbus.client.internal.warmup.CompilationMonitor;
+import io.orderbus.client.internal.warmup.SyntheticTraffic;
+import io.orderbus.node.Node;
+import io.orderbus.protocol.metadata.Role;
+import java.io.IOException;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
@@ -22,119 +18,129 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Loads, links and profiles the code of a failover, by running a {@link MemoryCluster} through the
- * loss of an owner, the loss of a target, and a handover. See journal/failover-time.md for the gain
- * and the cost.
+ * Runs a {@link LoopbackCluster} through the loss of an owner, the loss of a target and a handover,
+ * and continues its traffic until the code is compiled. The failovers come first, so that the
+ * compiled code includes their branches. See journal/warm-up.md for the gain and the cost.
  */
 public final class WarmUp {
+  /**
+   * What the real node of this process uses.
+   *
+   * @param maxPollTime of its event loop
+   */
+  public record Options(Role role, boolean usesTls, Duration maxPollTime) {}
+
+  /** What a warm-up did. {@code stream} is the final state of the stream that failed over. */
+  record Summary(StreamDescription stream, long recordCount, boolean isCompiled) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
-  private static final String STREAM_NAME = "orders";
-  private static final Duration TIMEOUT = Duration.ofSeconds(60);
-  private static final Duration APPEND_INTERVAL = Duration.ofMillis(2);
-  private static final int RECORD_BYTES = 100;
+  private static final List<String> STREAM_NAMES = List.of("hot", "warm", "cool", "cold");
 
-  /** A method is compiled, and its branches are profiled, after 200 calls. */
-  private static final int MIN_RECORD_COUNT = 300;
+  /** From the start, the longest wait for the compilers. */
+  private static final Duration COMPILATION_TIMEOUT =
+      Duration.ofSeconds(12);
 
-  private final NettyRuntime runtime;
+  /** From the start, the time after which a step that has not completed is a failure. */
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
-  /** Fails when the loop fails, or at the timeout. */
-  private final CompletableFuture<?> failure;
+  private final LoopbackCluster cluster;
+  private final SyntheticTraffic traffic;
+  private final List<OrderbusClient> clients;
+  private final Admin admin;
 
-  private final MemoryCluster cluster;
-  private final Map<String, BrokerNode> brokersById = new HashMap<>();
-
-  private WarmUp(NettyRuntime runtime, CompletableFuture<?> failure) {
-    this.runtime = runtime;
-    this.failure = failure;
-    this.cluster = runtime.invokeAndWait(() -> new MemoryCluster(runtime.getEventLoop()));
+  private WarmUp(LoopbackCluster cluster, SyntheticTraffic traffic) {
+    this.cluster = cluster;
+    this.traffic = traffic;
+    this.clients = LoopbackCluster.ZONES.stream().map(cluster::startClient).toList();
+    this.admin = clients.getLast().getAdmin();
   }
 
-  /** Starts the warm-up in the background. Its failure is logged, and does not affect the node. */
-  public static void start() {
-    Thread.ofPlatform().name("warm-up").daemon().start(WarmUp::runAndLog);
-  }
-
-  /** Runs the warm-up, and returns the stream's final state. */
-  static StreamDescription runFailovers() {
-    CompletableFuture<?> failure =
-        new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-    try (NettyRuntime runtime =
-        NettyRuntime.start(Logging.WARM_UP_THREAD_PREFIX, failure::completeExceptionally)) {
-      return new WarmUp(runtime, failure).runSteps();
-    }
-  }
-
-  private static void runAndLog() {
+  /** Runs the warm-up, and blocks for that time. Its failure is only logged. */
+  public static void runAndLog(Options options) {
+    LOG.info("warming up");
     long startNanos = System.nanoTime();
     try {
-      runFailovers();
-      LOG.info("warmed up in {} ms", TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos));
-    } catch (RuntimeException e) {
-      LOG.warn("the warm-up failed, so the first failover may be slower", e);
+      if (options.role != Role.CONTROLLER) {
+        CompilerExclusions.excludeUnusedCode(options.role);
+      }
+      Summary summary = run(options, COMPILATION_TIMEOUT);
+      LOG.info(
+          "warmed up in {} ms: record_count={}, compilation_settled={}",
+          TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
+          summary.recordCount,
+          summary.isCompiled);
+    } catch (IOException | RuntimeException e) {
+      LOG.warn("the warm-up failed, so the first peak and the first failover may be slower", e);
     }
   }
 
-  private StreamDescription runSteps() {
-    List<String> brokerIds = List.of("broker-a", "broker-b1", "broker-b2");
-    startBroker("broker-a", "a");
-    OrderbusClient client =
-        runtime.invokeAndWait(() -> cluster.startClient("b", brokerIds, TIMEOUT));
-    awaitResult(client.getAdmin().createStreamAsync(STREAM_NAME));
-    Producer producer = awaitResult(client.openProducerAsync(STREAM_NAME, "gateway"));
-    StreamReader reader = awaitResult(client.openReaderAsync(STREAM_NAME, 0));
-    BrokerNode follower = startBroker("broker-b1", "b");
-    startBroker("broker-b2", "b");
-    runtime.invokeAndWait(() -> startTraffic(producer, reader));
-    EventLoop loop = runtime.getEventLoop();
-
-    // The owners are normally the brokers in order, but a starved loop causes other failovers.
-    String firstOwner =
-        waitUntil(client, _ -> reader.getNextOffset() >= MIN_RECORD_COUNT).ownerId();
-    // The first scrape would otherwise load this code on the live event loop, for about 3 ms.
-    loop.execute(() -> follower.collectStreamStatistics(_ -> {}, () -> {}));
-    loop.execute(() -> cluster.isolateNode(firstOwner));
-    waitUntil(client, stream -> !stream.ownerId().equals(firstOwner));
-    loop.execute(() -> cluster.isolateNode("storage-a"));
-    String secondOwner =
-        waitUntil(client, stream -> !stream.ensemble().contains("storage-a")).ownerId();
-    // broker-b2 has not followed the stream, so it recovers from a checkpoint.
-    BrokerNode drained = Objects.requireNonNull(brokersById.get(secondOwner));
-    loop.execute(() -> drained.drain(() -> cluster.isolateNode(secondOwner)));
-    return waitUntil(client, stream -> !stream.ownerId().equals(secondOwner));
+  static Summary run(Options options, Duration compilationTimeout) throws IOException {
+    // A controller has no optimizing compiler, and no traffic to prepare for.
+    var compilation =
+        new CompilationMonitor(
+            options.role == Role.CONTROLLER ? Duration.ZERO : compilationTimeout);
+    CompletableFuture<?> failure =
+        new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    try (LoopbackCluster cluster = new LoopbackCluster(options, failure)) {
+      cluster.startNodes();
+      return new WarmUp(cluster, new SyntheticTraffic(failure)).runSteps(compilation);
+    } finally {
+      failure.cancel(false);
+    }
   }
 
-  private BrokerNode startBroker(String nodeId, String zone) {
-    BrokerNode broker = runtime.invokeAndWait(() -> cluster.startBroker(nodeId, zone));
-    brokersById.put(nodeId, broker);
+  private Summary runSteps(CompilationMonitor compilation) {
+    LoopbackCluster.getNodeIds(Role.BROKER).forEach(this::waitUntilReady);
+    STREAM_NAMES.stream().map(admin::createStreamAsync).toList().forEach(traffic::awaitResult);
+    traffic.openSessions(clients, STREAM_NAMES);
+    traffic.runUntilProfiled();
+    runFailovers();
+    traffic.runUntilCompiled(compilation);
+    return new Summary(waitUntil(_ -> true), traffic.getReadRecordCount(), compilation.isSettled());
+  }
+
+  /** Each node restarts, so that the remaining traffic has the usual three zones. */
+  private void runFailovers() {
+    String firstOwner = waitUntil(_ -> true).ownerId();
+    traffic.awaitResult(cluster.callNode(firstOwner, WarmUp::collectStatistics));
+    cluster.killNode(firstOwner);
+    waitUntil(stream -> !stream.ownerId().equals(firstOwner));
+    cluster.startNode(firstOwner);
+
+    String targetId = LoopbackCluster.getNodeIds(Role.STORAGE).getFirst();
+    cluster.killNode(targetId);
+    String secondOwner = waitUntil(stream -> !stream.ensemble().contains(targetId)).ownerId();
+    cluster.startNode(targetId);
+
+    CompletableFuture<Void> drained = new CompletableFuture<>();
+    traffic.awaitResult(cluster.callNode(secondOwner, node -> startDrain(node, drained)));
+    traffic.awaitResult(drained);
+    cluster.killNode(secondOwner);
+    cluster.startNode(secondOwner);
+  }
+
+  /** The first scrape would otherwise load this code on the live event loop, for about 3 ms. */
+  private static Node collectStatistics(Node broker) {
+    ((BrokerNode) broker).collectStreamStatistics(_ -> {}, () -> {});
     return broker;
   }
 
-  private Cancellable startTraffic(Producer producer, StreamReader reader) {
-    ByteBuffer payload = ByteBuffer.allocate(RECORD_BYTES);
-    return runtime
-        .getEventLoop()
-        .scheduleRepeating(
-            APPEND_INTERVAL.toNanos(),
-            () -> {
-              producer.appendRecordAsync(payload.clear());
-              reader.pollRecords((_, _, _) -> {}, Integer.MAX_VALUE);
-            });
+  private static Node startDrain(Node node, CompletableFuture<Void> drained) {
+    node.drain(() -> drained.complete(null));
+    return node;
   }
 
-  /** Waits until the stream commits, and its description satisfies {@code condition}. */
-  private StreamDescription waitUntil(
-      OrderbusClient client, Predicate<StreamDescription> condition) {
+  private void waitUntilReady(String nodeId) {
+    while (traffic.awaitResult(cluster.callNode(nodeId, Node::findReadinessProblem)).isPresent()) {}
+  }
+
+  /** Waits until the first stream commits, and its description satisfies {@code condition}. */
+  private StreamDescription waitUntil(Predicate<StreamDescription> condition) {
     StreamDescription stream;
     do {
-      stream = awaitResult(client.getAdmin().describeStreamAsync(STREAM_NAME));
-      awaitResult(client.getEndOffsetAsync(STREAM_NAME));
+      stream = traffic.awaitResult(admin.describeStreamAsync(STREAM_NAMES.getFirst()));
+      traffic.awaitResult(clients.getLast().getEndOffsetAsync(STREAM_NAMES.getFirst()));
     } while (!stream.takeoverComplete() || !condition.test(stream));
     return stream;
-  }
-
-  private <T> T awaitResult(CompletableFuture<T> result) {
-    CompletableFuture.anyOf(failure, result).join();
-    return result.join();
   }
 }

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orderbus.broker.BrokerConfig;
 import io.orderbus.broker.BrokerNode;
 import io.orderbus.cli.config.ConfigFiles;
-import io.orderbus.cli.warmup.DiscardingObjectStore;
+import io.orderbus.cli.warmup.MemoryBucket;
 import io.orderbus.cli.warmup.MemoryDisk;
 import io.orderbus.client.ClientBuilder;
 import io.orderbus.client.OrderbusClient;
@@ -50,7 +50,7 @@ final class TlsCluster implements AutoCloseable {
    */
   private static final List<Node> STARTED_NODES = new CopyOnWriteArrayList<>();
 
-  private final NavigableSet<String> objectKeys = new ConcurrentSkipListSet<>();
+  private final MemoryBucket bucket = new MemoryBucket();
   private final TestDeployment deployment;
   private final List<Throwable> fatalErrors = new CopyOnWriteArrayList<>();
   private final NettyRuntime nodeRuntime = NettyRuntime.start("nodes", fatalErrors::add);
@@ -155,7 +155,7 @@ final class TlsCluster implements AutoCloseable {
                     config,
                     loop,
                     brokerNetwork,
-                    new DiscardingObjectStore(loop, objectKeys),
+                    bucket.createStore(loop),
                     security.getPolicy()));
     security.setPolicyListener(policy -> loop.execute(() -> broker.setAccessPolicy(policy)));
   }

@@ -3,6 +3,7 @@ package io.orderbus.rig.bus;
 import io.orderbus.client.AppendListener;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.AppendStatus;
+import io.orderbus.client.ClientBuilder;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
 import io.orderbus.client.RecordBatch;
@@ -16,13 +17,22 @@ import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Drives orderbus through its public client API, with the default settings. */
+/** Drives orderbus through its public client API, with the default settings and a warm-up. */
 final class OrderbusAdapter implements BusClient {
   private final OrderbusClient client;
   private final Map<String, Integer> streamIdsByName = new ConcurrentHashMap<>();
 
   OrderbusAdapter(ClientSettings settings, Zone zone) {
-    client = settings.createBuilder().zone(zone.toString()).build();
+    client = enableWarmUp(settings.createBuilder()).zone(zone.toString()).build();
+  }
+
+  /** As a venue would. Like the servers, it does without on a small machine. */
+  private static ClientBuilder enableWarmUp(ClientBuilder builder) {
+    try {
+      return builder.warmUp(Runtime.getRuntime().availableProcessors() > 4);
+    } catch (NoSuchMethodError _) {
+      return builder; // ORDERBUS_PRODUCT_HOME names a release that has no warm-up.
+    }
   }
 
   @Override

@@ -1,0 +1,193 @@
+package io.orderbus.client.internal.warmup;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.ClientMessage.Acks;
+import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.ConnectionHandler;
+import io.orderbus.transport.EventLoop;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Plays a broker for one client that never reconnects: commits each batch in memory after a delay,
+ * acknowledges it, and delivers it. Runs on its event loop.
+ */
+final class StubBroker implements ConnectionHandler {
+  /** Long enough for an entry to collect several batches, and for a send window to fill. */
+  private static final long COMMIT_DELAY_NANOS = 400_000;
+
+  private static final long INCARNATION = 1;
+
+  private final EventLoop eventLoop;
+  private final NodeInfo self;
+  private final List<String> streamNames;
+  private final List<Log> logs = new ArrayList<>();
+  private final Map<Integer, Subscription> subscriptionsById = new HashMap<>();
+  private final Map<Long, Long> lastSequencesByEpoch = new HashMap<>();
+  private final BatchReader batchReader = new BatchReader();
+  private final ByteBuf pendingAcks;
+  private long lastEpoch;
+
+  StubBroker(EventLoop eventLoop, NodeInfo self, List<String> streamNames) {
+    this.eventLoop = eventLoop;
+    this.self = self;
+    this.streamNames = streamNames;
+    this.pendingAcks = eventLoop.getAllocator().buffer();
+    streamNames.forEach(name -> logs.add(new Log()));
+  }
+
+  /** Frees the buffers. Call it after the event loop has stopped. */
+  void release() {
+    pendingAcks.release();
+    for (Log log : logs) {
+      log.pendingBatches.release();
+      log.entries.forEach(entry -> entry.bytes().release());
+    }
+  }
+
+  @Override
+  public void handleOpen(Connection connection) {}
+
+  @Override
+  public void handleClose(Connection connection, String reason, boolean timedOut) {}
+
+  @Override
+  public void handleMessage(Connection connection, Message message) {
+    if (message instanceof ClientMessage.Append append) {
+      appendBatches(connection, append.batches());
+    } else if (message instanceof ClientMessage.GrantCredit grant) {
+      Subscription subscription = subscriptionsById.get(grant.subscriptionId());
+      if (subscription != null) {
+        subscription.creditBytes += grant.creditBytes();
+        subscription.deliverEntries(connection);
+      }
+    } else if (message instanceof ClientMessage.Subscribe request) {
+      Log log = getLog(request.streamId());
+      subscriptionsById.put(request.subscriptionId(), new Subscription(request, log));
+      connection.send(
+          new ClientMessage.SubscriptionStatus(
+              request.subscriptionId(),
+              SubscriptionState.AVAILABLE,
+              log.committedOffset,
+              log.entries.size() + 1L));
+    } else if (message instanceof ClientMessage.AttachProducer attach) {
+      connection.send(new ClientMessage.ProducerReady(attach.streamId(), attach.producerEpoch()));
+    } else if (message instanceof Message.AnnounceIncarnation) {
+      connection.send(new Message.AnnounceIncarnation(INCARNATION));
+    } else if (message instanceof Message.Request request) {
+      connection.send(
+          new Message.Response(request.requestId(), runCommand(connection, request.command())));
+    }
+  }
+
+  private Result runCommand(Connection connection, Command command) {
+    if (command instanceof Command.LookupStream lookup) {
+      return new Result.StreamRoute(streamNames.indexOf(lookup.name()) + 1, 0, List.of(self));
+    } else if (command instanceof Command.DescribeProducer) {
+      return new Result.ProducerInfo(0, false, 0, false, 0);
+    } else if (command instanceof Command.OpenProducer) {
+      return new Result.ProducerInfo(++lastEpoch, true, 0, false, 0);
+    } else if (command instanceof Command.CloseProducer close) {
+      commitBatches(connection);
+      long epoch = close.producerEpoch();
+      long lastSequence = lastSequencesByEpoch.getOrDefault(epoch, 0L);
+      connection.send(
+          new ClientMessage.ProducerEnded(close.streamId(), epoch, lastSequence, false));
+      return new Result.ProducerInfo(epoch, false, lastSequence, false, 0);
+    }
+    return Result.Failure.createUnavailable("the warm-up does not support " + command);
+  }
+
+  private void appendBatches(Connection connection, ByteBuf batches) {
+    if (!pendingAcks.isReadable()) {
+      eventLoop.schedule(COMMIT_DELAY_NANOS, () -> commitBatches(connection));
+    }
+    BatchReader batch = batchReader.reset(batches);
+    while (batch.nextBatch()) {
+      long epoch = batch.getProducerEpoch();
+      if (batch.getBaseSequence() == lastSequencesByEpoch.getOrDefault(epoch, 0L) + 1) {
+        lastSequencesByEpoch.put(epoch, batch.getLastSequence());
+        Log log = getLog(batch.getStreamId());
+        Acks.writeAck(
+            pendingAcks,
+            batch.getStreamId(),
+            epoch,
+            batch.getBaseSequence(),
+            batch.getRecordCount(),
+            log.committedOffset + log.pendingRecordCount);
+        batch.copyBatchTo(log.pendingBatches);
+        log.pendingRecordCount += batch.getRecordCount();
+      }
+    }
+  }
+
+  private void commitBatches(Connection connection) {
+    if (pendingAcks.isReadable()) {
+      connection.send(new Acks(pendingAcks));
+      pendingAcks.clear();
+      logs.forEach(Log::commitPendingBatches);
+      subscriptionsById.values().forEach(subscription -> subscription.deliverEntries(connection));
+    }
+  }
+
+  private Log getLog(int streamId) {
+    return logs.get(streamId - 1);
+  }
+
+  private final class Log {
+    final List<Entry> entries = new ArrayList<>();
+    final ByteBuf pendingBatches = eventLoop.getAllocator().buffer();
+    int pendingRecordCount;
+    long committedOffset;
+
+    void commitPendingBatches() {
+      if (pendingRecordCount > 0) {
+        entries.add(
+            Entry.create(
+                eventLoop.getAllocator(),
+                EntryType.DATA,
+                entries.size() + 1L,
+                committedOffset,
+                pendingRecordCount,
+                eventLoop.getWallTimeMicros(),
+                pendingBatches));
+        committedOffset += pendingRecordCount;
+        pendingRecordCount = 0;
+        pendingBatches.clear();
+      }
+    }
+  }
+
+  /** Starts at the log's first entry. */
+  private static final class Subscription {
+    final int id;
+    final Log log;
+    int creditBytes;
+    int deliveredEntryCount;
+
+    Subscription(ClientMessage.Subscribe request, Log log) {
+      this.id = request.subscriptionId();
+      this.log = log;
+      this.creditBytes = request.creditBytes();
+    }
+
+    void deliverEntries(Connection connection) {
+      while (creditBytes > 0 && deliveredEntryCount < log.entries.size()) {
+        Entry entry = log.entries.get(deliveredEntryCount++);
+        creditBytes -= entry.getLength();
+        connection.send(new ClientMessage.Deliver(id, entry));
+      }
+    }
+  }
+}
