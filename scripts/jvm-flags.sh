@@ -17,10 +17,12 @@ server_flags=(-XX:+UseZGC -XX:CICompilerCount=2 -XX:ConcGCThreads=1 -Djdk.virtua
 server_flags+=(-XX:-CrashOnOutOfMemoryError -XX:+ExitOnOutOfMemoryError -XX:-SuppressFatalErrorMessage)
 # A page fault can stall the event loop, so the heap that is normally used is resident from the start.
 resident_heap_flags=(-XX:+AlwaysPreTouch -XX:-ZUncommit)
+# The warm-up waits for C2, so it gets a second thread, which exists only while the queue is long.
+compiler_flags=(-XX:CICompilerCount=3)
 case ${1:-} in
-  storage) jvm_flags+=("${server_flags[@]}" "${resident_heap_flags[@]}" -Xms256m -XX:SoftMaxHeapSize=256m -Xmx2g -XX:MaxDirectMemorySize=4g) ;;
+  storage) jvm_flags+=("${server_flags[@]}" "${compiler_flags[@]}" "${resident_heap_flags[@]}" -Xms256m -XX:SoftMaxHeapSize=256m -Xmx2g -XX:MaxDirectMemorySize=4g) ;;
   broker)
-    jvm_flags+=("${server_flags[@]}" "${resident_heap_flags[@]}" -Xms512m -XX:SoftMaxHeapSize=512m -Xmx4g -XX:MaxDirectMemorySize=8g)
+    jvm_flags+=("${server_flags[@]}" "${compiler_flags[@]}" "${resident_heap_flags[@]}" -Xms512m -XX:SoftMaxHeapSize=512m -Xmx4g -XX:MaxDirectMemorySize=8g)
     # A killed process closes its sockets only after freeing its pages, so the buffers use huge ones.
     # malloc requests those only for a separate mapping, and 32 MiB chunks lose little to alignment.
     jvm_flags+=(-Dio.netty.allocator.maxOrder=12)

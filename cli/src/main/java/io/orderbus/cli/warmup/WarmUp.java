@@ -36,12 +36,14 @@ public final class WarmUp {
   private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
   private static final List<String> STREAM_NAMES = List.of("hot", "warm", "cool", "cold");
 
-  /** From the start, the longest wait for the compilers. */
-  private static final Duration COMPILATION_TIMEOUT =
-      Duration.ofSeconds(12);
+  /** A step costs about 1 ms of CPU time in the nine nodes, which the compilers need more. */
+  private static final Duration STEP_INTERVAL = Duration.ofMillis(1);
+
+  /** From the start, the longest wait for the compilers. Only a busy machine reaches it. */
+  private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(25);
 
   /** From the start, the time after which a step that has not completed is a failure. */
-  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
   private final LoopbackCluster cluster;
   private final SyntheticTraffic traffic;
@@ -83,7 +85,8 @@ public final class WarmUp {
         new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     try (LoopbackCluster cluster = new LoopbackCluster(options, failure)) {
       cluster.startNodes();
-      return new WarmUp(cluster, new SyntheticTraffic(failure)).runSteps(compilation);
+      return new WarmUp(cluster, new SyntheticTraffic(STEP_INTERVAL, failure))
+          .runSteps(compilation);
     } finally {
       failure.cancel(false);
     }

@@ -30,8 +30,6 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.NavigableSet;
-import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 
@@ -152,11 +150,7 @@ final class TlsCluster implements AutoCloseable {
             config.node(),
             () ->
                 BrokerNode.start(
-                    config,
-                    loop,
-                    brokerNetwork,
-                    bucket.createStore(loop),
-                    security.getPolicy()));
+                    config, loop, brokerNetwork, bucket.createStore(loop), security.getPolicy()));
     security.setPolicyListener(policy -> loop.execute(() -> broker.setAccessPolicy(policy)));
   }
 

@@ -178,7 +178,8 @@ public final class Credentials {
   }
 
   private SslContext buildContext(SslContextBuilder builder) throws IOException {
-    // The default type, PKCS #12, runs 10,000 rounds of PBKDF2 to encrypt a key that stays in memory.
+    // The default type, PKCS #12, runs 10,000 rounds of PBKDF2 to encrypt a key that stays in
+    // memory.
     return builder.keyStoreType("JKS").protocols(PROTOCOL).trustManager(trustManager).build();
   }
 

@@ -27,7 +27,8 @@ public final class ClientWarmUp {
   private static final String ZONE = "a";
   private static final List<String> STREAM_NAMES = List.of("hot", "warm", "cool", "cold");
   private static final int SESSIONS_PER_STREAM = 3;
-  private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(8);
+  private static final Duration STEP_INTERVAL = Duration.ofNanos(200_000);
+  private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(10);
 
   /** From the start, the time after which a step that has not completed is a failure. */
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
@@ -61,7 +62,11 @@ public final class ClientWarmUp {
     NodeInfo brokerInfo = new NodeInfo(brokerIdentity.nodeId(), Role.BROKER, ZONE, address, 1, 0);
     ClientConfig config =
         new ClientConfig(
-            List.of(address), ZONE, TIMEOUT, ClientConfig.DEFAULT_REQUEST_TIMEOUT, ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES);
+            List.of(address),
+            ZONE,
+            TIMEOUT,
+            ClientConfig.DEFAULT_REQUEST_TIMEOUT,
+            ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES);
     CompletableFuture<?> failure =
         new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
     StubBroker broker = null;
@@ -76,7 +81,7 @@ public final class ClientWarmUp {
       OrderbusClient client =
           clientRuntime.invokeAndWait(
               () -> new DefaultClient(config, clientRuntime.getEventLoop(), network));
-      SyntheticTraffic traffic = new SyntheticTraffic(failure);
+      SyntheticTraffic traffic = new SyntheticTraffic(STEP_INTERVAL, failure);
       traffic.openSessions(Collections.nCopies(SESSIONS_PER_STREAM, client), STREAM_NAMES);
       traffic.runUntilCompiled(compilation);
       CompletableFuture.anyOf(failure, client.closeAsync()).join();

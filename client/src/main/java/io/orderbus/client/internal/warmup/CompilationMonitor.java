@@ -44,7 +44,7 @@ public final class CompilationMonitor {
       settled =
           samplesMillis.size() > WINDOW_SAMPLE_COUNT
               && samplesMillis.getLast() - samplesMillis.removeFirst() <= MAX_SETTLED_MILLIS
-&& hasEnoughCalls;
+              && hasEnoughCalls;
     }
     return settled || nowNanos - deadlineNanos >= 0;
   }

@@ -10,6 +10,7 @@ import io.orderbus.client.RejectReason;
 import io.orderbus.client.StreamReader;
 import io.orderbus.client.WriteId;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
@@ -24,7 +25,6 @@ import java.util.function.BooleanSupplier;
  * everything that a peak does: skew, sizes, bursts, kinds of write, and readers that fall behind.
  */
 public final class SyntheticTraffic {
-  private static final long STEP_NANOS = 300_000;
   private static final int MAX_RECORD_BYTES = 64 << 10;
   private static final int MAX_SMALL_RECORD_BYTES = 256;
 
@@ -44,6 +44,7 @@ public final class SyntheticTraffic {
   /** The first reader stops polling for this many steps, and then polls for as many. */
   private static final int READER_PAUSE_STEPS = 1000;
 
+  private final long stepNanos;
   private final CompletableFuture<?> failure;
   private final SplittableRandom random = new SplittableRandom(1);
   private final List<Producer> producers = new ArrayList<>();
@@ -67,7 +68,8 @@ public final class SyntheticTraffic {
   private long readRecordCount;
 
   /** Creates traffic without sessions. Each method throws once {@code failure} has failed. */
-  public SyntheticTraffic(CompletableFuture<?> failure) {
+  public SyntheticTraffic(Duration stepInterval, CompletableFuture<?> failure) {
+    this.stepNanos = stepInterval.toNanos();
     this.failure = failure;
   }
 
@@ -97,7 +99,7 @@ public final class SyntheticTraffic {
       if (!producers.isEmpty()) {
         runStep();
       }
-      LockSupport.parkNanos(STEP_NANOS);
+      LockSupport.parkNanos(stepNanos);
     }
   }
 

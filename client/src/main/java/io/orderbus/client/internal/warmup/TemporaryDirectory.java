@@ -27,6 +27,7 @@ public final class TemporaryDirectory implements Closeable {
   private static final Duration STALE_AGE = Duration.ofMinutes(2);
 
   private final Path path;
+  private final Thread shutdownHook = new Thread(this::deleteAtShutdown, "orderbus-cleanup");
 
   /** Creates a directory in {@code java.io.tmpdir}. */
   public TemporaryDirectory() throws IOException {
@@ -38,6 +39,7 @@ public final class TemporaryDirectory implements Closeable {
     try (DirectoryStream<Path> siblings = Files.newDirectoryStream(parent, PREFIX + "*")) {
       siblings.forEach(this::deleteIfStale);
     }
+    Runtime.getRuntime().addShutdownHook(shutdownHook);
   }
 
   public Path getPath() {
@@ -46,7 +48,16 @@ public final class TemporaryDirectory implements Closeable {
 
   @Override
   public void close() throws IOException {
+    Runtime.getRuntime().removeShutdownHook(shutdownHook);
     deleteTree(path);
+  }
+
+  private void deleteAtShutdown() {
+    try {
+      deleteTree(path);
+    } catch (IOException | UncheckedIOException e) {
+      LOGGER.debug("cannot remove {}, which is still in use", path, e);
+    }
   }
 
   private void deleteIfStale(Path sibling) {
