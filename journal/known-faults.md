@@ -45,6 +45,11 @@ A link is the evidence of the fix's author.
 | R1 | One broker has an old file, or none | `rights_differ`, `rights_invalid`. |
 | O1 | Retention and deletion | No record object remains. |
 
+## Found by drawing evictions
+
+With a small producer table, seed 101 crashed a broker. Before retention passed a page, it marked the watermark as a checkpoint. But during a takeover on
+full targets, an object can end at a segment header, where the log has a data entry. It now marks the log's last checkpoint. Only that seed covers this.
+
 ## Leak reports
 
 The tests of `cli` reported leaked buffers of `StreamLog`. A node has no close method, so a discarded one still holds its cache. With the nodes of

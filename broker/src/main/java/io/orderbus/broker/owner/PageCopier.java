@@ -60,7 +60,8 @@ final class PageCopier {
       if (!isPassDue(metadata)) {
         return;
       }
-      passCheckpoint = new LogPosition(metadata.offloadedIndex(), metadata.offloadedOffset());
+      // Not the watermark: at a segment header, the entry with that index is no checkpoint.
+      passCheckpoint = stream.log().getCheckpointPosition();
       passEndIndex = 0;
     }
     if (passEndIndex == 0) {
