@@ -5,14 +5,13 @@ import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
+import java.util.Base64;
+import java.util.zip.CRC32C;
 
-/** Decodes the body of a PutObject request. Signatures and checksums are not verified. */
-@SuppressWarnings("ThreadPriorityCheck")
+/** Decodes the body of a PutObject request, and verifies its CRC32C header but no signature. */
 final class RequestBody {
-  /**
-   * A transfer yields the core after this many bytes. A real store has its own machines, so no
-   * thread of the bus waits behind it.
-   */
+  static final String CHECKSUM_HEADER = "x-amz-checksum-crc32c";
   static final int BUFFER_BYTES = 64 << 10;
 
   private static final int MAX_LINE_LENGTH = 1024;
@@ -20,13 +19,14 @@ final class RequestBody {
   private final InputStream input;
   private final OutputStream output;
   private final byte[] buffer = new byte[BUFFER_BYTES];
+  private final CRC32C checksum = new CRC32C();
 
   private RequestBody(InputStream input, OutputStream output) {
     this.input = input;
     this.output = output;
   }
 
-  /** Copies the object's content to {@code output}, and throws if the body is incomplete. */
+  /** Copies the object's content to {@code output}, and throws if it is incomplete or corrupt. */
   static void copyContent(Headers headers, InputStream input, OutputStream output)
       throws IOException {
     RequestBody body = new RequestBody(input, output);
@@ -38,6 +38,16 @@ final class RequestBody {
     } else {
       throw new S3Error(411, "MissingContentLength", "the Content-Length header is required");
     }
+    String expected = headers.getFirst(CHECKSUM_HEADER);
+    String actual = body.formatChecksum();
+    if (expected != null && !expected.equals(actual)) {
+      throw new S3Error(400, "BadDigest", "the body has CRC32C=" + actual + ", not " + expected);
+    }
+  }
+
+  private String formatChecksum() {
+    ByteBuffer value = ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue());
+    return Base64.getEncoder().encodeToString(value.array());
   }
 
   /** An aws-chunked body repeats {@code HEX_SIZE[;signature] CRLF DATA CRLF} until size 0. */
@@ -62,7 +72,7 @@ final class RequestBody {
         throw new EOFException("the request body ended before byteCount=" + byteCount);
       }
       output.write(buffer, 0, length);
-      Thread.yield();
+      checksum.update(buffer, 0, length);
     }
   }
 

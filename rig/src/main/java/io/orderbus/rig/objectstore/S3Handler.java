@@ -19,7 +19,6 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** PutObject, GetObject, ListObjectsV2 and HeadBucket on one path-style bucket. Thread-safe. */
-@SuppressWarnings("ThreadPriorityCheck")
 final class S3Handler implements HttpHandler {
   private static final int NO_BODY = -1;
   private static final int MAX_KEYS_PER_PAGE = 1000;
@@ -81,6 +80,10 @@ final class S3Handler implements HttpHandler {
         key,
         "*".equals(headers.getFirst("If-None-Match")),
         output -> RequestBody.copyContent(headers, exchange.getRequestBody(), output));
+    String checksum = headers.getFirst(RequestBody.CHECKSUM_HEADER);
+    if (checksum != null) {
+      exchange.getResponseHeaders().set(RequestBody.CHECKSUM_HEADER, checksum);
+    }
     exchange.sendResponseHeaders(200, NO_BODY);
   }
 
@@ -102,7 +105,6 @@ final class S3Handler implements HttpHandler {
         int byteCount =
             content.readNBytes(buffer, 0, (int) Math.min(range.end - position, buffer.length));
         exchange.getResponseBody().write(buffer, 0, byteCount);
-        Thread.yield();
       }
     }
   }

@@ -24,7 +24,9 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -75,10 +77,18 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private final String bucket;
   private final String location;
+  private final SdkHttpClient httpClient;
   private final S3Client client;
   private final RequestPool uploads;
   private final RequestPool reads;
   private final RequestPool deletions;
+  private final boolean isPlaintext;
+
+  /**
+   * Whether the latest upload's response repeated its CRC32C. Without that or TLS, an upload needs
+   * the SHA-256 of a signed payload against corruption in transit.
+   */
+  private volatile boolean confirmsChecksums;
 
   public S3ObjectStore(S3Config config, EventLoop loop) {
     this(config, loop::execute);
@@ -91,7 +101,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     this.uploads = new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, callbackExecutor);
     this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, callbackExecutor);
     this.deletions = new RequestPool("s3-delete-", DELETION_THREAD_COUNT, callbackExecutor);
-    this.client = createClient(config);
+    this.isPlaintext = config.endpoint() != null && "http".equals(config.endpoint().getScheme());
+    this.httpClient = createHttpClient();
+    this.client = createClient(config, httpClient);
   }
 
   @Override
@@ -145,27 +157,46 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     reads.close();
     deletions.close();
     client.close();
+    httpClient.close();
   }
 
   private String putObject(String key, ByteBuf content) {
     try {
-      int length = content.readableBytes();
-      PutObjectResponse response =
-          client.putObject(
-              PutObjectRequest.builder()
-                  .bucket(bucket)
-                  .key(key)
-                  .checksumCRC32C(computeChecksum(content))
-                  .overrideConfiguration(createTimeout(length))
-                  .build(),
-              RequestBody.fromContentProvider(
-                  () -> new YieldingInputStream(new ByteBufInputStream(content.duplicate())),
-                  length,
-                  "application/octet-stream"));
-      return requireField("PutObject", "ETag", response.eTag());
+      String checksum = computeChecksum(content);
+      boolean signsPayload = isPlaintext && !confirmsChecksums;
+      PutObjectResponse response = sendPut(key, content, checksum, signsPayload);
+      String entityTag = requireField("PutObject", "ETag", response.eTag());
+      boolean isConfirmed = checksum.equals(response.checksumCRC32C());
+      confirmsChecksums = isConfirmed;
+      if (isPlaintext && !signsPayload && !isConfirmed) {
+        // Only TCP's checksum has protected that body, and the WAL is trimmed after an upload.
+        return requireField("PutObject", "ETag", sendPut(key, content, checksum, true).eTag());
+      }
+      return entityTag;
     } finally {
       content.release();
     }
+  }
+
+  private PutObjectResponse sendPut(
+      String key, ByteBuf content, String checksum, boolean signsPayload) {
+    int length = content.readableBytes();
+    AwsRequestOverrideConfiguration.Builder options = createTimeout(length).toBuilder();
+    if (!signsPayload) {
+      options.putHeader(
+          UnsignedPayloadAuthScheme.HEADER_NAME, UnsignedPayloadAuthScheme.HEADER_VALUE);
+    }
+    return client.putObject(
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(key)
+            .checksumCRC32C(checksum)
+            .overrideConfiguration(options.build())
+            .build(),
+        RequestBody.fromContentProvider(
+            () -> new YieldingInputStream(new ByteBufInputStream(content.duplicate())),
+            length,
+            "application/octet-stream"));
   }
 
   /**
@@ -258,7 +289,21 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         .build();
   }
 
-  private static S3Client createClient(S3Config config) {
+  private static SdkHttpClient createHttpClient() {
+    SdkHttpClient client =
+        Apache5HttpClient.builder()
+            .maxConnections(UPLOAD_THREAD_COUNT + READ_THREAD_COUNT + DELETION_THREAD_COUNT)
+            .connectionTimeout(CONNECT_TIMEOUT)
+            .connectionMaxIdleTime(IDLE_TIMEOUT)
+            .expectContinueEnabled(false)
+            .build();
+    // Only the SDK's client applies the proxy of the system properties or the environment.
+    return ProxyConfiguration.builder().build().host() != null
+        ? client
+        : new UploadHttpClient(client, UPLOAD_THREAD_COUNT, CONNECT_TIMEOUT, IDLE_TIMEOUT);
+  }
+
+  private static S3Client createClient(S3Config config, SdkHttpClient httpClient) {
     S3ClientBuilder builder =
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)
@@ -266,12 +311,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .credentialsProvider(
                 StaticCredentialsProvider.create(
                     AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(UPLOAD_THREAD_COUNT + READ_THREAD_COUNT + DELETION_THREAD_COUNT)
-                    .connectionTimeout(CONNECT_TIMEOUT)
-                    .connectionMaxIdleTime(IDLE_TIMEOUT)
-                    .expectContinueEnabled(false))
+            .putAuthScheme(new UnsignedPayloadAuthScheme())
+            .httpClient(httpClient)
             .overrideConfiguration(options -> options.retryStrategy(AwsRetryStrategy.doNotRetry()))
             // Several S3-compatible servers reject checksum trailers, so putObject sets a header.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
