@@ -24,9 +24,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.sync.RequestBody;
-import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
-import software.amazon.awssdk.http.apache5.ProxyConfiguration;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
@@ -77,7 +75,6 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private final String bucket;
   private final String location;
-  private final SdkHttpClient httpClient;
   private final S3Client client;
   private final RequestPool uploads;
   private final RequestPool reads;
@@ -102,8 +99,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, callbackExecutor);
     this.deletions = new RequestPool("s3-delete-", DELETION_THREAD_COUNT, callbackExecutor);
     this.isPlaintext = config.endpoint() != null && "http".equals(config.endpoint().getScheme());
-    this.httpClient = createHttpClient();
-    this.client = createClient(config, httpClient);
+    this.client = createClient(config);
   }
 
   @Override
@@ -157,7 +153,6 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     reads.close();
     deletions.close();
     client.close();
-    httpClient.close();
   }
 
   private String putObject(String key, ByteBuf content) {
@@ -289,21 +284,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         .build();
   }
 
-  private static SdkHttpClient createHttpClient() {
-    SdkHttpClient client =
-        Apache5HttpClient.builder()
-            .maxConnections(UPLOAD_THREAD_COUNT + READ_THREAD_COUNT + DELETION_THREAD_COUNT)
-            .connectionTimeout(CONNECT_TIMEOUT)
-            .connectionMaxIdleTime(IDLE_TIMEOUT)
-            .expectContinueEnabled(false)
-            .build();
-    // Only the SDK's client applies the proxy of the system properties or the environment.
-    return ProxyConfiguration.builder().build().host() != null
-        ? client
-        : new UploadHttpClient(client, UPLOAD_THREAD_COUNT, CONNECT_TIMEOUT, IDLE_TIMEOUT);
-  }
-
-  private static S3Client createClient(S3Config config, SdkHttpClient httpClient) {
+  private static S3Client createClient(S3Config config) {
     S3ClientBuilder builder =
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)
@@ -312,7 +293,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                 StaticCredentialsProvider.create(
                     AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
             .putAuthScheme(new UnsignedPayloadAuthScheme())
-            .httpClient(httpClient)
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(UPLOAD_THREAD_COUNT + READ_THREAD_COUNT + DELETION_THREAD_COUNT)
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .connectionMaxIdleTime(IDLE_TIMEOUT)
+                    .expectContinueEnabled(false))
             .overrideConfiguration(options -> options.retryStrategy(AwsRetryStrategy.doNotRetry()))
             // Several S3-compatible servers reject checksum trailers, so putObject sets a header.
             .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
