@@ -61,7 +61,6 @@ public final class CoordinateCommand implements Callable<Integer> {
   public Integer call() throws InterruptedException {
     RunDefinition definition = options.readDefinition();
     LoadPlan plan = definition.createPlan();
-    ObjectStoreServer.configureProcess();
     try (TemporaryDirectory workDirectory = TemporaryDirectory.create(options.workDirectory);
         TimeServer _ = new TimeServer(options.listenAddress);
         OrderbusAdmin admin = connectAdmin();

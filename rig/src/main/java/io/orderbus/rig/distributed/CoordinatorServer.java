@@ -41,6 +41,8 @@ final class CoordinatorServer implements AutoCloseable {
     this.runId = runId;
     this.definition = definition;
     this.load = load;
+    // The JDK reads this when a process creates its first HTTP server.
+    System.setProperty("sun.net.httpserver.nodelay", "true");
     try {
       server = HttpServer.create(address, 0, "/", this::handleRequest);
     } catch (IOException e) {

@@ -52,7 +52,6 @@ public final class ObjectStoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
-    ObjectStoreServer.configureProcess();
     Path directory = backend.directory;
     try (ObjectStoreServer server =
         directory == null

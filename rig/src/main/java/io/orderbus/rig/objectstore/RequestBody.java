@@ -14,8 +14,6 @@ final class RequestBody {
   static final String CHECKSUM_HEADER = "x-amz-checksum-crc32c";
   static final int BUFFER_BYTES = 64 << 10;
 
-  private static final int MAX_LINE_LENGTH = 1024;
-
   private final InputStream input;
   private final OutputStream output;
   private final byte[] buffer = new byte[BUFFER_BYTES];
@@ -53,13 +51,13 @@ final class RequestBody {
   /** An aws-chunked body repeats {@code HEX_SIZE[;signature] CRLF DATA CRLF} until size 0. */
   private void copyChunks() throws IOException {
     while (true) {
-      long chunkBytes = Long.parseLong(readLine().split(";")[0], 16);
+      long chunkBytes = Long.parseLong(Exchange.readLine(input).split(";")[0], 16);
       if (chunkBytes == 0) {
         input.transferTo(OutputStream.nullOutputStream());
         return;
       }
       copyBytes(chunkBytes);
-      if (!readLine().isEmpty()) {
+      if (!Exchange.readLine(input).isEmpty()) {
         throw new S3Error(400, "InvalidRequest", "a chunk exceeds its size of " + chunkBytes);
       }
     }
@@ -74,16 +72,5 @@ final class RequestBody {
       output.write(buffer, 0, length);
       checksum.update(buffer, 0, length);
     }
-  }
-
-  private String readLine() throws IOException {
-    StringBuilder line = new StringBuilder();
-    for (int next = input.read(); next != '\n'; next = input.read()) {
-      if (next < 0 || line.length() == MAX_LINE_LENGTH) {
-        throw new S3Error(400, "IncompleteBody", "a chunk header has no line terminator");
-      }
-      line.append((char) next);
-    }
-    return line.toString().strip();
   }
 }

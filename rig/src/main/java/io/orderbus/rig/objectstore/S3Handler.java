@@ -3,8 +3,6 @@ package io.orderbus.rig.objectstore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -19,8 +17,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** PutObject, GetObject, ListObjectsV2 and HeadBucket on one path-style bucket. Thread-safe. */
-final class S3Handler implements HttpHandler {
-  private static final int NO_BODY = -1;
+final class S3Handler implements BlockingHttpServer.Handler {
   private static final int MAX_KEYS_PER_PAGE = 1000;
   private static final Pattern RANGE = Pattern.compile("bytes=(?:(\\d+)-(\\d+)?|-(\\d+))");
   private static final Set<String> LIST_PARAMETERS =
@@ -35,20 +32,18 @@ final class S3Handler implements HttpHandler {
   }
 
   @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      try {
+  public void handleRequest(Exchange exchange) throws IOException {
+    try {
         dispatchRequest(exchange);
       } catch (NumberFormatException e) {
         sendError(exchange, new S3Error(400, "InvalidArgument", e.toString()));
       } catch (S3Error e) {
         sendError(exchange, e);
-      }
     }
   }
 
-  private void dispatchRequest(HttpExchange exchange) throws IOException {
-    String[] path = exchange.getRequestURI().getPath().split("/", 3);
+  private void dispatchRequest(Exchange exchange) throws IOException {
+    String[] path = exchange.getRequestUri().getPath().split("/", 3);
     if (!path[1].equals(bucketName)) {
       throw new S3Error(404, "NoSuchBucket", "the only bucket is " + bucketName);
     }
@@ -65,16 +60,16 @@ final class S3Handler implements HttpHandler {
     } else if (isObjectRequest && method.equals("GET")) {
       getObject(exchange, key);
     } else if (key.isEmpty() && method.equals("HEAD")) {
-      exchange.sendResponseHeaders(200, NO_BODY);
+      exchange.startResponse(200, 0);
     } else if (query.containsKey("list-type") && LIST_PARAMETERS.containsAll(query.keySet())) {
       listObjects(exchange, query);
     } else {
       throw new S3Error(
-          501, "NotImplemented", method + " " + exchange.getRequestURI() + " is not supported");
+          501, "NotImplemented", method + " " + exchange.getRequestUri() + " is not supported");
     }
   }
 
-  private void putObject(HttpExchange exchange, String key) throws IOException {
+  private void putObject(Exchange exchange, String key) throws IOException {
     Headers headers = exchange.getRequestHeaders();
     bucket.putObject(
         key,
@@ -84,10 +79,10 @@ final class S3Handler implements HttpHandler {
     if (checksum != null) {
       exchange.getResponseHeaders().set(RequestBody.CHECKSUM_HEADER, checksum);
     }
-    exchange.sendResponseHeaders(200, NO_BODY);
+    exchange.startResponse(200, 0);
   }
 
-  private void getObject(HttpExchange exchange, String key) throws IOException {
+  private void getObject(Exchange exchange, String key) throws IOException {
     try (FileChannel file = bucket.openObject(key)) {
       String rangeHeader = exchange.getRequestHeaders().getFirst("Range");
       ByteRange range = new ByteRange(0, file.size());
@@ -97,14 +92,14 @@ final class S3Handler implements HttpHandler {
         exchange.getResponseHeaders().set("Content-Range", contentRange);
       }
       long length = range.end - range.start;
-      exchange.sendResponseHeaders(rangeHeader == null ? 200 : 206, length == 0 ? NO_BODY : length);
+      OutputStream body = exchange.startResponse(rangeHeader == null ? 200 : 206, length);
       // FileChannel.transferTo would write to the socket in pieces of 8 KiB.
       byte[] buffer = new byte[RequestBody.BUFFER_BYTES];
       InputStream content = Channels.newInputStream(file.position(range.start));
       for (long position = range.start; position < range.end; position += buffer.length) {
         int byteCount =
             content.readNBytes(buffer, 0, (int) Math.min(range.end - position, buffer.length));
-        exchange.getResponseBody().write(buffer, 0, byteCount);
+        body.write(buffer, 0, byteCount);
       }
     }
   }
@@ -130,7 +125,7 @@ final class S3Handler implements HttpHandler {
   }
 
   /** A continuation token is the last key of its page. */
-  private void listObjects(HttpExchange exchange, Map<String, String> query) throws IOException {
+  private void listObjects(Exchange exchange, Map<String, String> query) throws IOException {
     String startAfter =
         query.getOrDefault("continuation-token", query.getOrDefault("start-after", ""));
     int pageSize = getPageSize(exchange);
@@ -141,7 +136,7 @@ final class S3Handler implements HttpHandler {
 
   /** Sends the first page of {@code objects}. {@code hasMore} says that others follow them. */
   static void sendListing(
-      HttpExchange exchange, List<Map.Entry<String, Long>> objects, boolean hasMore)
+      Exchange exchange, List<Map.Entry<String, Long>> objects, boolean hasMore)
       throws IOException {
     int pageSize = getPageSize(exchange);
     boolean isTruncated = hasMore || objects.size() > pageSize;
@@ -159,16 +154,16 @@ final class S3Handler implements HttpHandler {
     sendXml(exchange, 200, xml + "</ListBucketResult>");
   }
 
-  private static int getPageSize(HttpExchange exchange) {
+  private static int getPageSize(Exchange exchange) {
     String maxKeys = parseQuery(exchange).get("max-keys");
     return maxKeys == null
         ? MAX_KEYS_PER_PAGE
         : Math.clamp(Integer.parseInt(maxKeys), 1, MAX_KEYS_PER_PAGE);
   }
 
-  static Map<String, String> parseQuery(HttpExchange exchange) {
+  static Map<String, String> parseQuery(Exchange exchange) {
     Map<String, String> parameters = new HashMap<>();
-    String query = exchange.getRequestURI().getRawQuery();
+    String query = exchange.getRequestUri().getRawQuery();
     for (String parameter : query == null ? new String[0] : query.split("&")) {
       String[] parts = parameter.split("=", 2);
       parameters.put(parts[0], parts.length == 2 ? URLDecoder.decode(parts[1], UTF_8) : "");
@@ -176,10 +171,9 @@ final class S3Handler implements HttpHandler {
     return parameters;
   }
 
-  static void sendError(HttpExchange exchange, S3Error error) throws IOException {
-    exchange.getRequestBody().transferTo(OutputStream.nullOutputStream());
+  static void sendError(Exchange exchange, S3Error error) throws IOException {
     if (exchange.getRequestMethod().equals("HEAD")) {
-      exchange.sendResponseHeaders(error.getHttpStatus(), NO_BODY);
+      exchange.startResponse(error.getHttpStatus(), 0);
       return;
     }
     String elements =
@@ -188,11 +182,10 @@ final class S3Handler implements HttpHandler {
     sendXml(exchange, error.getHttpStatus(), "<Error>" + elements + "</Error>");
   }
 
-  private static void sendXml(HttpExchange exchange, int status, String xml) throws IOException {
+  private static void sendXml(Exchange exchange, int status, String xml) throws IOException {
     byte[] body = xml.getBytes(UTF_8);
     exchange.getResponseHeaders().set("Content-Type", "application/xml");
-    exchange.sendResponseHeaders(status, body.length);
-    exchange.getResponseBody().write(body);
+    exchange.startResponse(status, body.length).write(body);
   }
 
   private static String formatElement(String name, Object value) {

@@ -1,7 +1,5 @@
 package io.orderbus.rig.objectstore;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -29,7 +27,7 @@ import java.util.zip.CRC32C;
  * selects, and a listing merges all shards. It has no state, so any number can serve one list of
  * shards. Thread-safe.
  */
-final class ShardRouter implements HttpHandler {
+final class ShardRouter implements BlockingHttpServer.Handler {
   private static final Duration REQUEST_TIMEOUT = Duration.ofSeconds(30);
   private static final Set<String> TRANSPORT_HEADERS =
       Set.of(
@@ -46,25 +44,23 @@ final class ShardRouter implements HttpHandler {
   }
 
   @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    try (exchange) {
-      try {
+  public void handleRequest(Exchange exchange) throws IOException {
+    try {
         if (S3Handler.parseQuery(exchange).containsKey("list-type")) {
           mergeListings(exchange);
         } else {
           CRC32C hash = new CRC32C();
-          hash.update(exchange.getRequestURI().getPath().getBytes(StandardCharsets.UTF_8));
+          hash.update(exchange.getRequestUri().getPath().getBytes(StandardCharsets.UTF_8));
           URI shard = shards.get(Math.floorMod(hash.getValue(), shards.size()));
           sendResponse(exchange, forwardRequest(exchange, shard).join());
         }
       } catch (CompletionException e) {
         S3Handler.sendError(
             exchange, new S3Error(503, "ServiceUnavailable", "a shard failed: " + e.getCause()));
-      }
     }
   }
 
-  private void mergeListings(HttpExchange exchange) throws IOException {
+  private void mergeListings(Exchange exchange) throws IOException {
     List<CompletableFuture<HttpResponse<byte[]>>> responses = new ArrayList<>();
     for (URI shard : shards) {
       responses.add(forwardRequest(exchange, shard));
@@ -89,10 +85,10 @@ final class ShardRouter implements HttpHandler {
     S3Handler.sendListing(exchange, List.copyOf(sizesByKey.entrySet()), hasMore);
   }
 
-  private CompletableFuture<HttpResponse<byte[]>> forwardRequest(HttpExchange exchange, URI shard)
+  private CompletableFuture<HttpResponse<byte[]>> forwardRequest(Exchange exchange, URI shard)
       throws IOException {
     HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(shard.toString() + exchange.getRequestURI()))
+        HttpRequest.newBuilder(URI.create(shard.toString() + exchange.getRequestUri()))
             .timeout(REQUEST_TIMEOUT)
             .method(
                 exchange.getRequestMethod(),
@@ -101,12 +97,11 @@ final class ShardRouter implements HttpHandler {
     return client.sendAsync(request.build(), BodyHandlers.ofByteArray());
   }
 
-  private static void sendResponse(HttpExchange exchange, HttpResponse<byte[]> response)
+  private static void sendResponse(Exchange exchange, HttpResponse<byte[]> response)
       throws IOException {
     copyHeaders(response.headers().map(), exchange.getResponseHeaders()::add);
     byte[] body = response.body();
-    exchange.sendResponseHeaders(response.statusCode(), body.length == 0 ? -1 : body.length);
-    exchange.getResponseBody().write(body);
+    exchange.startResponse(response.statusCode(), body.length).write(body);
   }
 
   private static void copyHeaders(

@@ -30,6 +30,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
 class ObjectStoreServerTest {
@@ -101,6 +102,19 @@ class ObjectStoreServerTest {
                     RequestBody.fromString("second")))
         .hasMessageContaining("Status Code: 412");
     assertThat(getBytes("key", null)).asString(UTF_8).isEqualTo("first");
+  }
+
+  @Test
+  void verifiesAndConfirmsTheChecksumHeader() {
+    String checksum = "4waSgw==";
+    PutObjectRequest request =
+        PutObjectRequest.builder().bucket(BUCKET_NAME).key("key").checksumCRC32C(checksum).build();
+
+    assertThat(client.putObject(request, RequestBody.fromString("123456789")).checksumCRC32C())
+        .isEqualTo(checksum);
+    assertThatThrownBy(() -> client.putObject(request, RequestBody.fromString("123456780")))
+        .hasMessageContaining("Status Code: 400");
+    assertThat(getBytes("key", null)).asString(UTF_8).isEqualTo("123456789");
   }
 
   @Test
