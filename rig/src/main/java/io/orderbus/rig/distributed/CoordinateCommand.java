@@ -8,7 +8,6 @@ import io.orderbus.rig.environment.Polling;
 import io.orderbus.rig.environment.TimeServer;
 import io.orderbus.rig.history.RunHistory;
 import io.orderbus.rig.load.LoadSession;
-import io.orderbus.rig.objectstore.ObjectStoreServer;
 import io.orderbus.rig.plan.LoadPlan;
 import io.orderbus.rig.plan.WorkerPlan;
 import io.orderbus.rig.runner.ClusterMonitor;

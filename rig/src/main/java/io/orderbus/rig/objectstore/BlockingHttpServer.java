@@ -27,8 +27,9 @@ final class BlockingHttpServer implements AutoCloseable {
   private final Set<Socket> sockets = ConcurrentHashMap.newKeySet();
 
   BlockingHttpServer(InetSocketAddress address, Handler handler) throws IOException {
-    this.listener = new ServerSocket(address.getPort(), BACKLOG, address.getAddress());
+    this.listener = new ServerSocket();
     this.handler = handler;
+    listener.bind(address, BACKLOG);
     Thread.ofPlatform().name("http-acceptor").start(this::acceptConnections);
   }
 

@@ -27,12 +27,18 @@ public final class ObjectStoreServer implements AutoCloseable {
   }
 
   private ObjectStoreServer(
-      InetSocketAddress address, BlockingHttpServer.Handler handler, Duration minLatency, Duration maxLatency)
+      InetSocketAddress address,
+      BlockingHttpServer.Handler handler,
+      Duration minLatency,
+      Duration maxLatency)
       throws IOException {
-    server = new BlockingHttpServer(address, exchange -> {
-      sleepBetween(minLatency, maxLatency);
-      handler.handleRequest(exchange);
-    });
+    server =
+        new BlockingHttpServer(
+            address,
+            exchange -> {
+              sleepBetween(minLatency, maxLatency);
+              handler.handleRequest(exchange);
+            });
   }
 
   /** Arguments: address, port, directory, and the minimum and maximum latency in ISO 8601. */

@@ -34,11 +34,11 @@ final class S3Handler implements BlockingHttpServer.Handler {
   @Override
   public void handleRequest(Exchange exchange) throws IOException {
     try {
-        dispatchRequest(exchange);
-      } catch (NumberFormatException e) {
-        sendError(exchange, new S3Error(400, "InvalidArgument", e.toString()));
-      } catch (S3Error e) {
-        sendError(exchange, e);
+      dispatchRequest(exchange);
+    } catch (NumberFormatException e) {
+      sendError(exchange, new S3Error(400, "InvalidArgument", e.toString()));
+    } catch (S3Error e) {
+      sendError(exchange, e);
     }
   }
 
@@ -135,8 +135,7 @@ final class S3Handler implements BlockingHttpServer.Handler {
   }
 
   /** Sends the first page of {@code objects}. {@code hasMore} says that others follow them. */
-  static void sendListing(
-      Exchange exchange, List<Map.Entry<String, Long>> objects, boolean hasMore)
+  static void sendListing(Exchange exchange, List<Map.Entry<String, Long>> objects, boolean hasMore)
       throws IOException {
     int pageSize = getPageSize(exchange);
     boolean isTruncated = hasMore || objects.size() > pageSize;

@@ -46,17 +46,17 @@ final class ShardRouter implements BlockingHttpServer.Handler {
   @Override
   public void handleRequest(Exchange exchange) throws IOException {
     try {
-        if (S3Handler.parseQuery(exchange).containsKey("list-type")) {
-          mergeListings(exchange);
-        } else {
-          CRC32C hash = new CRC32C();
-          hash.update(exchange.getRequestUri().getPath().getBytes(StandardCharsets.UTF_8));
-          URI shard = shards.get(Math.floorMod(hash.getValue(), shards.size()));
-          sendResponse(exchange, forwardRequest(exchange, shard).join());
-        }
-      } catch (CompletionException e) {
-        S3Handler.sendError(
-            exchange, new S3Error(503, "ServiceUnavailable", "a shard failed: " + e.getCause()));
+      if (S3Handler.parseQuery(exchange).containsKey("list-type")) {
+        mergeListings(exchange);
+      } else {
+        CRC32C hash = new CRC32C();
+        hash.update(exchange.getRequestUri().getPath().getBytes(StandardCharsets.UTF_8));
+        URI shard = shards.get(Math.floorMod(hash.getValue(), shards.size()));
+        sendResponse(exchange, forwardRequest(exchange, shard).join());
+      }
+    } catch (CompletionException e) {
+      S3Handler.sendError(
+          exchange, new S3Error(503, "ServiceUnavailable", "a shard failed: " + e.getCause()));
     }
   }
 

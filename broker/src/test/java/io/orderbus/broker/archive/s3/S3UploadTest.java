@@ -48,7 +48,8 @@ class S3UploadTest {
     server.start();
     URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
     Executor directExecutor = Runnable::run;
-    store = new S3ObjectStore(new S3Config("bucket", "us-east-1", endpoint, "a", "b"), directExecutor);
+    store =
+        new S3ObjectStore(new S3Config("bucket", "us-east-1", endpoint, "a", "b"), directExecutor);
   }
 
   @AfterEach
