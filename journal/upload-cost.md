@@ -28,7 +28,7 @@ does not. The signature's protection against tampering is lost, but over http th
 
 **Large writes were removed.** The SDK's Apache client has no setting for its buffers, so this took a second HTTP client of 130 lines, with
 its own TLS settings and a fallback for proxies. It saved 0.1 to 0.3 s/GB. I expected more, but the time in `write` is mostly the
-copy, not the number of calls. It was added in ADDED and removed in REMOVED.
+copy, not the number of calls. It was added in `a5969c6` and removed in `b888ab3`.
 
 **What remains,** from a profile of *Both* that includes its warm-up, in s/GB: the SDK's work for each request 0.87, the socket's
 `write` 0.37, CRC32C 0.21, the copy to the heap 0.18, the Java side of the writes 0.10, and `sched_yield` 0.05. The SDK's share is 3.6 ms for each
