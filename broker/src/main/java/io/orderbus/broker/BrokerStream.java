@@ -60,7 +60,8 @@ final class BrokerStream implements ServedStream {
             broker.unreadableHistory(),
             broker.backgroundQueue(),
             broker.readAheadBudget(),
-            broker.tuning().fetchBytes());
+            broker.tuning().fetchBytes(),
+            broker.tuning().readsTrimmedEntries());
     context = new StreamContext(broker, () -> metadata, log, reader, clients);
     offloadLag = new OffloadLag(log);
     monitor = new StreamMonitor(context);

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.IoThread;
+import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message.Response;
@@ -25,6 +26,8 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Serves reads in order of arrival on a few threads. A read waits while its connection has a
@@ -44,6 +47,7 @@ final class ReadQueue implements AutoCloseable {
   /** A thread and its buffers, which serve one read at a time. */
   private record Worker(IoThread thread, FileWindow window, ByteBuf entries) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(ReadQueue.class);
   private static final int MAX_PENDING_READS = 4096;
 
   private final List<Worker> workers = new ArrayList<>();
@@ -102,7 +106,7 @@ final class ReadQueue implements AutoCloseable {
 
   private Optional<Extent> findExtent(ReadEntries request) {
     return Optional.ofNullable(index.findSegment(request.streamId(), request.segmentId()))
-        .flatMap(segment -> segment.findExtent(request.position()));
+        .flatMap(segment -> segment.findReadableExtent(request.position()));
   }
 
   private void startRead(PendingRead read, Extent extent) {
@@ -122,9 +126,7 @@ final class ReadQueue implements AutoCloseable {
               }
             },
             () -> {
-              collector
-                  .getCorruption()
-                  .ifPresent(e -> index.reportCorruption(extent.getSegment(), e));
+              collector.getCorruption().ifPresent(e -> reportCorruption(extent, e));
               if (entries.isReadable()) {
                 read.respond(new EntriesRead(entries));
               } else {
@@ -137,6 +139,16 @@ final class ReadQueue implements AutoCloseable {
                   Failure.createUnavailable("cannot read %s: %s".formatted(access.path(), e)));
               finishRead(worker, file);
             });
+  }
+
+  private void reportCorruption(Extent extent, MalformedDataException cause) {
+    if (extent.isTrimmed()) {
+      // The extent is no copy, so the segment stays intact.
+      LOG.warn("Found a corrupt trimmed entry: {}: {}", extent.getSegment(), cause.getMessage());
+      extent.getFile().discardTrimmedExtents();
+    } else {
+      index.reportCorruption(extent.getSegment(), cause);
+    }
   }
 
   private void finishRead(Worker worker, DataFile file) {

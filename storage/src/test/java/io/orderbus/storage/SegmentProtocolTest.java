@@ -127,7 +127,7 @@ class SegmentProtocolTest {
     target.publishStream(2, 50, segment);
     target.waitForMetadata();
 
-    assertThat(target.findMissingIndexes(segment, 20, 20)).containsExactly(20L);
+    assertThat(target.locateEntry(segment, 20)).isEmpty();
     assertThat(target.getStatus(segment).lastIndex()).isEqualTo(20);
     target.storeEntries(segment, 21, 60);
     assertThat(target.findMissingIndexes(segment, 50, 60)).isEmpty();

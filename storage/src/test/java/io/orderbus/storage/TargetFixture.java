@@ -15,6 +15,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.FenceSegment;
+import io.orderbus.protocol.message.Command.LocateEntry;
 import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
@@ -22,6 +23,7 @@ import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EntriesRead;
+import io.orderbus.protocol.message.Result.EntryLocated;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
@@ -31,6 +33,7 @@ import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamAttribute.RetainedStart;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
@@ -49,6 +52,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
@@ -261,6 +265,27 @@ final class TargetFixture {
     return missingIndexes;
   }
 
+  /** Returns the first index from {@code index} on of which the target counts as a copy. */
+  OptionalLong locateEntry(TestSegment segment, long index) {
+    Result result =
+        call(new LocateEntry(segment.streamId(), segment.segmentId(), LogPosition.atIndex(index)));
+    if (result instanceof EntryLocated(LogPosition position)) {
+      return OptionalLong.of(position.index());
+    }
+    assertThat(((Failure) result).code()).isEqualTo(ErrorCode.ENTRY_NOT_FOUND);
+    return OptionalLong.empty();
+  }
+
+  /** Expires the entries of {@code segment}'s published stream that precede {@code index}. */
+  void publishRetainedStart(TestSegment segment, long index) {
+    publishMetadata(
+        metadata
+            .findStream("s" + segment.streamId())
+            .orElseThrow()
+            .withAttribute(
+                new RetainedStart(new LogPosition(index, 0)), metadata.getVersion() + 1));
+  }
+
   /** Publishes a stream whose chain is {@code chain}, with this run in each ensemble. */
   void publishStream(int epoch, long offloadedIndex, TestSegment... chain) {
     publishStream(epoch, offloadedIndex, getBootId(), chain);
@@ -280,8 +305,7 @@ final class TargetFixture {
     StreamMetadata stream =
         new StreamMetadata(
             streamId, "s" + streamId, epoch, "broker", 1, segments, offloadedIndex, 0, version);
-    metadata.apply(new MetadataUpdate(version - 1, version, List.of(), List.of(stream)));
-    pushMetadata();
+    publishMetadata(stream);
   }
 
   void waitForMetadata() {
@@ -324,6 +348,12 @@ final class TargetFixture {
       }
     }
     return Objects.requireNonNull(corruptFile, "no file has index=" + index);
+  }
+
+  private void publishMetadata(StreamMetadata stream) {
+    long version = stream.version();
+    metadata.apply(new MetadataUpdate(version - 1, version, List.of(), List.of(stream)));
+    pushMetadata();
   }
 
   private void pushMetadata() {

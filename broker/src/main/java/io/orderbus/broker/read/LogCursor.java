@@ -195,10 +195,10 @@ public final class LogCursor implements Cancellable {
     }
   }
 
-  private void handleFetched(ByteBuf entries) {
+  private void handleFetched(ByteBuf entries, boolean isFromTargets) {
     fetchedEntries = entries;
     // A search ends within the first, smaller fetches. The object store has its own prefetch.
-    if (fetchScale == MAX_FETCH_SCALE && reader.isOnlyOnTargets(position.index())) {
+    if (fetchScale == MAX_FETCH_SCALE && isFromTargets) {
       readAhead.startAfter(entries);
     }
     fetchScale = Math.min(2 * fetchScale, MAX_FETCH_SCALE);

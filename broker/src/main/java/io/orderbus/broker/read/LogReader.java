@@ -28,6 +28,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens cursors on one stream, and fetches the committed entries that are not in memory. */
 public final class LogReader {
+  /** Receives the result of a {@link #fetch}. */
+  @FunctionalInterface
+  interface FetchHandler {
+    /** Releases {@code entries}, which come from the object store unless {@code isFromTargets}. */
+    void handleEntries(ByteBuf entries, boolean isFromTargets);
+  }
+
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private final StreamLog log;
@@ -40,6 +47,7 @@ public final class LogReader {
   private final BackgroundQueue backgroundQueue;
   private final ReadAheadBudget readAheadBudget;
   private final int fetchBytes;
+  private final boolean readsTrimmedEntries;
   private final Set<Fetch> fetches = new LinkedHashSet<>();
 
   /**
@@ -58,7 +66,8 @@ public final class LogReader {
       UnreadableHistory unreadableHistory,
       BackgroundQueue backgroundQueue,
       ReadAheadBudget readAheadBudget,
-      int fetchBytes) {
+      int fetchBytes,
+      boolean readsTrimmedEntries) {
     this.log = log;
     this.metadata = metadata;
     this.eventLoop = eventLoop;
@@ -69,6 +78,7 @@ public final class LogReader {
     this.backgroundQueue = backgroundQueue;
     this.readAheadBudget = readAheadBudget;
     this.fetchBytes = fetchBytes;
+    this.readsTrimmedEntries = readsTrimmedEntries;
   }
 
   /** Returns a paused cursor at {@code position}. If it needs an expired entry, it stalls. */
@@ -156,7 +166,7 @@ public final class LogReader {
     return backgroundQueue.isCongested();
   }
 
-  /** Returns whether the record at {@code offset} can be read only from the object store. */
+  /** Returns whether the record at {@code offset} may be in the object store only. */
   public boolean isCold(long offset) {
     return offset < Math.min(log.getFirstCachedOffset(), metadata.get().offloadedOffset());
   }
@@ -181,14 +191,15 @@ public final class LogReader {
 
   /**
    * Fetches entries from the committed {@code position} on, retrying until it succeeds. {@code
-   * onEntries} runs in a later task, and releases the buffer.
+   * onEntries} runs in a later task. Targets serve offloaded entries until they reuse the space, so
+   * the object store is asked only after them.
    *
    * @param scale multiplies the size of the read
    */
   Cancellable fetch(
       LogPosition position,
       int scale,
-      Consumer<ByteBuf> onEntries,
+      FetchHandler onEntries,
       Runnable onExpired,
       Consumer<UnreadableRange> onUnreadable) {
     Fetch fetch = new Fetch(position, scale, onEntries, onExpired, onUnreadable);
@@ -213,13 +224,13 @@ public final class LogReader {
     return LogCursor.MAX_FETCH_SCALE * fetchBytes;
   }
 
-  /** Returns whether the entry at {@code index} is committed, not cached and not offloaded. */
-  boolean isOnlyOnTargets(long index) {
-    return metadata.get().offloadedIndex() < index && index < log.getFirstCachedIndex();
+  /** Returns whether the entry at {@code index} is committed, not cached and not expired. */
+  boolean mayBeOnTargets(long index) {
+    return getRetainedStart().index() <= index && index < log.getFirstCachedIndex();
   }
 
   /**
-   * Reads the entry at {@code firstIndex}, which {@link #isOnlyOnTargets}, and more up to {@code
+   * Reads the entry at {@code firstIndex}, which {@link #mayBeOnTargets}, and more up to {@code
    * lastIndex}, from the least busy target. {@code onEntries} releases the buffer.
    */
   Cancellable readRange(
@@ -242,19 +253,33 @@ public final class LogReader {
       Consumer<ByteBuf> onEntries,
       Runnable onFailure) {
     StreamMetadata stream = metadata.get();
+    boolean isOffloaded = isOffloaded(position);
     long lastIndex = maxIndex;
     for (Segment segment : stream.chain().reversed()) {
       if (!position.isWithin(segment.startIndex() - 1, segment.startOffset())) {
         var request =
             new ReadEntries(
                 stream.streamId(), segment.segmentId(), position, lastIndex, maxBytes, false);
-        return new EnsembleRead(
-            sortSources.apply(segment.ensemble()), request, onEntries, onFailure);
+        List<Target> sources =
+            sortSources.apply(segment.ensemble()).stream()
+                .filter(target -> !isOffloaded || isSourceOfTrimmedEntries(target))
+                .toList();
+        return sources.isEmpty()
+            ? eventLoop.schedule(0, onFailure)
+            : new EnsembleRead(sources, request, onEntries, onFailure);
       }
       lastIndex = Math.min(lastIndex, segment.startIndex() - 1);
     }
+    if (isOffloaded) {
+      return eventLoop.schedule(0, onFailure);
+    }
     throw new InvariantViolationError(
         "no segment or object holds %s: %s".formatted(position, stream));
+  }
+
+  /** Excludes a target that may not answer: the object store is faster than its timeout. */
+  private boolean isSourceOfTrimmedEntries(Target target) {
+    return readsTrimmedEntries && target.isReachable() && !target.isSlow();
   }
 
   private ByteBuf copyEntries(ByteBuf entries) {
@@ -264,7 +289,7 @@ public final class LogReader {
   private final class Fetch implements Cancellable {
     private final LogPosition position;
     private final int scale;
-    private final Consumer<ByteBuf> onEntries;
+    private final FetchHandler onEntries;
     private final Runnable onExpired;
     private final Consumer<UnreadableRange> onUnreadable;
     private Cancellable pending = Cancellable.NONE;
@@ -273,7 +298,7 @@ public final class LogReader {
     Fetch(
         LogPosition position,
         int scale,
-        Consumer<ByteBuf> onEntries,
+        FetchHandler onEntries,
         Runnable onExpired,
         Consumer<UnreadableRange> onUnreadable) {
       this.onExpired = onExpired;
@@ -294,16 +319,6 @@ public final class LogReader {
         pending = eventLoop.schedule(0, this::expire);
         return;
       }
-      if (isOffloaded(position)) {
-        pending =
-            archive.read(
-                log.getStreamId(),
-                position,
-                scale * fetchBytes,
-                this::complete,
-                this::diagnoseRead);
-        return;
-      }
       // A first fetch stops at the cache. If later ones did, they would chase its eviction forever.
       long lastIndex = scale == 1 ? log.getFirstCachedIndex() - 1 : log.getCommitIndex();
       pending =
@@ -312,11 +327,21 @@ public final class LogReader {
               lastIndex,
               scale * fetchBytes,
               targets::sortForReading,
-              this::complete,
+              entries -> complete(entries, /* isFromTargets= */ true),
               this::handleTargetsFailed);
     }
 
     private void handleTargetsFailed() {
+      if (isOffloaded(position)) {
+        pending =
+            archive.read(
+                log.getStreamId(),
+                position,
+                scale * fetchBytes,
+                entries -> complete(entries, /* isFromTargets= */ false),
+                this::diagnoseRead);
+        return;
+      }
       // The entries may have been trimmed or moved, which newer metadata will show.
       pending = eventLoop.schedule(RETRY_DELAY_NANOS, this::start);
       if (!searchingGap) {
@@ -349,9 +374,9 @@ public final class LogReader {
       onExpired.run();
     }
 
-    private void complete(ByteBuf entries) {
+    private void complete(ByteBuf entries, boolean isFromTargets) {
       fetches.remove(this);
-      onEntries.accept(copyEntries(entries));
+      onEntries.handleEntries(copyEntries(entries), isFromTargets);
     }
   }
 }

@@ -120,7 +120,7 @@ final class ReadAhead {
       Map.Entry<Long, Range> previous = ranges.floorEntry(index);
       if (previous != null && previous.getValue().lastIndex >= index) {
         index = previous.getValue().lastIndex + 1;
-      } else if (reader.isOnlyOnTargets(index) && budget.tryAcquire(isDelivery)) {
+      } else if (reader.mayBeOnTargets(index) && budget.tryAcquire(isDelivery)) {
         startRead(index);
       } else {
         return;

@@ -16,6 +16,8 @@ import java.time.Duration;
  * @param fetchBytes the size of a read from a target or an object
  * @param auditInterval how long the watermark may be stuck before closed segments are audited
  * @param maxProducerCount the rows of a producer table, above which some are evicted to the log
+ * @param readsTrimmedEntries whether a read of offloaded entries asks the targets first. Without
+ *     it, a short stream is read from the object store as a long one is.
  */
 public record BrokerTuning(
     int entryBytes,
@@ -25,7 +27,8 @@ public record BrokerTuning(
     int maxLagEntries,
     int fetchBytes,
     Duration auditInterval,
-    int maxProducerCount) {
+    int maxProducerCount,
+    boolean readsTrimmedEntries) {
   public static final BrokerTuning DEFAULT =
       new BrokerTuning(
           256 << 10,
@@ -36,7 +39,7 @@ public record BrokerTuning(
           256 << 10,
           Duration.ofSeconds(10));
 
-  /** Uses the default {@code maxProducerCount}. */
+  /** Uses the default {@code maxProducerCount} and {@code readsTrimmedEntries}. */
   public BrokerTuning(
       int entryBytes,
       int checkpointBytes,
@@ -53,7 +56,8 @@ public record BrokerTuning(
         maxLagEntries,
         fetchBytes,
         auditInterval,
-        Limits.MAX_PRODUCERS_PER_STREAM);
+        Limits.MAX_PRODUCERS_PER_STREAM,
+        /* readsTrimmedEntries= */ true);
   }
 
   public BrokerTuning withMaxProducerCount(int rowCount) {
@@ -65,6 +69,20 @@ public record BrokerTuning(
         maxLagEntries,
         fetchBytes,
         auditInterval,
-        rowCount);
+        rowCount,
+        readsTrimmedEntries);
+  }
+
+  public BrokerTuning withoutTrimmedReads() {
+    return new BrokerTuning(
+        entryBytes,
+        checkpointBytes,
+        checkpointInterval,
+        uncommittedBytes,
+        maxLagEntries,
+        fetchBytes,
+        auditInterval,
+        maxProducerCount,
+        /* readsTrimmedEntries= */ false);
   }
 }

@@ -121,7 +121,7 @@ public final class Target {
   }
 
   /** Returns whether the pending probe is overdue, or the last one was. */
-  boolean isSlow() {
+  public boolean isSlow() {
     return slow;
   }
 

@@ -46,7 +46,8 @@ class LogSearchTest {
           null,
           new BackgroundQueue(eventLoop),
           new ReadAheadBudget(),
-          BrokerTuning.DEFAULT.fetchBytes());
+          BrokerTuning.DEFAULT.fetchBytes(),
+          BrokerTuning.DEFAULT.readsTrimmedEntries());
 
   @ParameterizedTest
   @ValueSource(doubles = {0.002, 0.1, 0.9})

@@ -34,13 +34,14 @@ import java.util.stream.LongStream;
 
 /**
  * A cluster and one client, with blocking helpers. The record at offset N that cluster C appended
- * is {@code "C N"}. The brokers cache almost nothing, so that reads reach the object store.
+ * is {@code "C N"}. The brokers cache almost nothing and read no trimmed entries, so that reads
+ * reach the object store.
  */
 final class ArchiveCluster {
   static final String STREAM = "orders";
   static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  private static final ClusterConfig CONFIG = ClusterConfig.DEFAULT.withCacheBytes(1);
+  private static final ClusterConfig CONFIG = forceObjectReads(ClusterConfig.DEFAULT);
 
   final SimulatedCluster cluster;
   final ClientHost clientHost;
@@ -51,11 +52,9 @@ final class ArchiveCluster {
     this(CONFIG);
   }
 
-  /** The same, with {@code config} except for its cache size. */
+  /** The same, with {@code config} except for the sources of reads. */
   ArchiveCluster(ClusterConfig config) {
-    this(
-        new SimulatedCluster(
-            1, config.withCacheBytes(CONFIG.cacheBytes()), created -> created.setClusterId("old")));
+    this(new SimulatedCluster(1, forceObjectReads(config), created -> created.setClusterId("old")));
     createStream(STREAM);
   }
 
@@ -207,6 +206,10 @@ final class ArchiveCluster {
       throw (RuntimeException) future.exceptionNow();
     }
     return future.resultNow();
+  }
+
+  private static ClusterConfig forceObjectReads(ClusterConfig config) {
+    return config.withCacheBytes(1).withTuning(config.tuning().withoutTrimmedReads());
   }
 
   private static void writeInitialLog(

@@ -53,6 +53,10 @@ final class Sampler {
       // Holds the steady producers of a stream, and few of its jobs.
       tuning = tuning.withMaxProducerCount(drawInt(5, 10));
     }
+    if (drawBoolean(0.25)) {
+      // Every offloaded entry that is not cached then comes from the object store.
+      tuning = tuning.withoutTrimmedReads();
+    }
     return new ClusterConfig(
         drawBoolean(0.15) ? 2 : 1,
         drawBoolean(0.2) ? 2 : 1,

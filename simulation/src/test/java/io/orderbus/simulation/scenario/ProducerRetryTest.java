@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.RejectReason;
 import io.orderbus.client.WriteId;
@@ -36,7 +37,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class ProducerRetryTest {
   private static final int WINDOW_BYTES = 2 << 20;
 
-  private final LoadedCluster venue = new LoadedCluster(LoadedCluster.FULL_SIZE_WAL);
+  private final LoadedCluster venue =
+      new LoadedCluster(
+          LoadedCluster.FULL_SIZE_WAL.withTuning(BrokerTuning.DEFAULT.withoutTrimmedReads()));
   private final SimulatedCluster cluster = venue.cluster;
   private final ClientHost client = cluster.startClient("b");
   private final RecordingProducer producer = venue.openProducer(client, "subject");

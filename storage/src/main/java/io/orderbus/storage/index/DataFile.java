@@ -5,12 +5,17 @@ import java.nio.file.Path;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 
-/** A WAL generation or a spill file, and the untrimmed extents in it. */
+/**
+ * A WAL generation or a spill file, and the untrimmed extents in it. It can also have trimmed
+ * extents, which serve reads and nothing else: they never keep the file in use.
+ */
 public abstract class DataFile {
   private final Path path;
   private final Set<Extent> extents = new LinkedHashSet<>();
+  private final Set<Extent> trimmedExtents = new LinkedHashSet<>();
   private int pinCount;
 
   protected DataFile(Path path) {
@@ -23,6 +28,13 @@ public abstract class DataFile {
   /** Returns how to read all untrimmed entries, from the disk and not from the page cache. */
   public abstract FileAccess getCopyAccess();
 
+  /**
+   * Returns whether an extent stays readable after its trim, until {@link #discardTrimmedExtents}.
+   */
+  protected boolean retainsTrimmedExtents() {
+    return false;
+  }
+
   public Path getPath() {
     return path;
   }
@@ -34,6 +46,15 @@ public abstract class DataFile {
 
   public boolean hasExtents() {
     return !extents.isEmpty();
+  }
+
+  public boolean hasTrimmedExtents() {
+    return !trimmedExtents.isEmpty();
+  }
+
+  /** Makes the trimmed extents unreadable. Call it before the file is overwritten or deleted. */
+  public void discardTrimmedExtents() {
+    List.copyOf(trimmedExtents).forEach(extent -> extent.getSegment().discardTrimmedExtent(extent));
   }
 
   /** Keeps the file from being recycled or deleted while an I/O thread reads it. */
@@ -55,5 +76,13 @@ public abstract class DataFile {
 
   void removeExtent(Extent extent) {
     extents.remove(extent);
+  }
+
+  void addTrimmedExtent(Extent extent) {
+    trimmedExtents.add(extent);
+  }
+
+  void removeTrimmedExtent(Extent extent) {
+    trimmedExtents.remove(extent);
   }
 }

@@ -20,6 +20,11 @@ public interface Extent {
   /** Returns an immutable description of the extent, for use on an I/O thread. */
   EntrySource createSource();
 
+  /** Returns whether no entry of the extent is needed any more. */
+  default boolean isTrimmed() {
+    return getLastIndex() < getSegment().getTrimIndex();
+  }
+
   default long getFirstUntrimmedIndex() {
     return Math.max(getFirstIndex(), getSegment().getTrimIndex());
   }

@@ -23,6 +23,7 @@ public final class StoredSegment {
   private final int runNumber;
   private final Collection<Connection> watchers;
   private final NavigableMap<Long, Extent> extentsByFirstIndex = new TreeMap<>();
+  private final NavigableMap<Long, Extent> trimmedExtentsByFirstIndex = new TreeMap<>();
   private @Nullable Extent lastExtent;
   private @Nullable Connection connection;
   private long acceptedIndex = NO_INDEX;
@@ -140,17 +141,24 @@ public final class StoredSegment {
     return lastExtent;
   }
 
-  /** Returns the extent that has the entry at {@code position}, or else a later one. */
+  /** Returns the untrimmed extent that has the entry at {@code position}, or else a later one. */
   public Optional<Extent> findExtent(LogPosition position) {
-    Long floorIndex = extentsByFirstIndex.floorKey(position.index());
-    return extentsByFirstIndex.tailMap(floorIndex == null ? 0 : floorIndex).values().stream()
-        .filter(extent -> position.isWithin(extent.getLastIndex(), extent.getEndOffset()))
-        .findFirst();
+    return findExtent(extentsByFirstIndex, position);
+  }
+
+  /** Returns the only extent, trimmed or not, that can have the entry at {@code position}. */
+  public Optional<Extent> findReadableExtent(LogPosition position) {
+    return findExtent(trimmedExtentsByFirstIndex, position)
+        .or(() -> findExtent(position))
+        .filter(
+            extent ->
+                position.index() == LogPosition.UNKNOWN_INDEX
+                    || extent.getFirstIndex() <= position.index());
   }
 
   /** Adds {@code extent}, unless all of it is trimmed. */
   public void addExtent(Extent extent) {
-    if (extent.getLastIndex() < trimIndex) {
+    if (extent.isTrimmed()) {
       return;
     }
     var previous = extentsByFirstIndex.floorEntry(extent.getLastIndex());
@@ -182,19 +190,46 @@ public final class StoredSegment {
     corrupt = true;
   }
 
-  /** Drops the extents that lie entirely below {@code index}. */
+  /** Trims the extents that lie entirely below {@code index}. */
   void trim(long index) {
     trimIndex = Math.max(trimIndex, index);
     while (!extentsByFirstIndex.isEmpty()
-        && extentsByFirstIndex.firstEntry().getValue().getLastIndex() < trimIndex) {
-      removeExtent(extentsByFirstIndex.firstEntry().getValue());
+        && extentsByFirstIndex.firstEntry().getValue().isTrimmed()) {
+      Extent extent = extentsByFirstIndex.firstEntry().getValue();
+      removeExtent(extent);
+      if (extent.getFile().retainsTrimmedExtents()) {
+        trimmedExtentsByFirstIndex.put(extent.getFirstIndex(), extent);
+        extent.getFile().addTrimmedExtent(extent);
+      }
     }
+  }
+
+  /** Makes the trimmed extents that lie entirely below {@code index} unreadable. */
+  void discardTrimmedExtents(long index) {
+    while (!trimmedExtentsByFirstIndex.isEmpty()
+        && trimmedExtentsByFirstIndex.firstEntry().getValue().getLastIndex() < index) {
+      discardTrimmedExtent(trimmedExtentsByFirstIndex.firstEntry().getValue());
+    }
+  }
+
+  void discardTrimmedExtent(Extent extent) {
+    trimmedExtentsByFirstIndex.remove(extent.getFirstIndex(), extent);
+    extent.getFile().removeTrimmedExtent(extent);
   }
 
   /** Drops all entries, including those that are still being written or spilled. */
   void delete() {
     deleted = true;
     trim(Long.MAX_VALUE);
+    discardTrimmedExtents(Long.MAX_VALUE);
+  }
+
+  private static Optional<Extent> findExtent(
+      NavigableMap<Long, Extent> extents, LogPosition position) {
+    Long floorIndex = extents.floorKey(position.index());
+    return extents.tailMap(floorIndex == null ? 0 : floorIndex).values().stream()
+        .filter(extent -> position.isWithin(extent.getLastIndex(), extent.getEndOffset()))
+        .findFirst();
   }
 
   private void updateLastExtent() {

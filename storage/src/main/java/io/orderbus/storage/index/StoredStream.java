@@ -98,6 +98,7 @@ public final class StoredStream {
         segment.delete();
       } else {
         segment.trim(newMetadata.offloadedIndex());
+        segment.discardTrimmedExtents(newMetadata.getRetainedStart().index());
       }
     }
   }

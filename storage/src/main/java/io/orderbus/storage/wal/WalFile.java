@@ -96,6 +96,11 @@ final class WalFile extends DataFile {
     return new FileAccess(getPath(), Disk.Mode.DIRECT_READ, _ -> windowBytes);
   }
 
+  @Override
+  protected boolean retainsTrimmedExtents() {
+    return true;
+  }
+
   private int chooseWindowBytes(int position) {
     boolean cached = prefetched[position / PREFETCH_BYTES];
     prefetched[position / PREFETCH_BYTES] = true;

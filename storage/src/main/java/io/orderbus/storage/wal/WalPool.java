@@ -14,10 +14,12 @@ import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
@@ -36,7 +38,8 @@ import org.slf4j.LoggerFactory;
  *   <li>spare: the manifest has durably given it a new generation;
  *   <li>active: the writer has taken it;
  *   <li>sealed: it is complete, and holds untrimmed entries;
- *   <li>released: it holds none, and becomes free when no read uses it.
+ *   <li>trimmed: it holds none and counts as free, but serves reads until it is needed as a spare;
+ *   <li>released: it serves no new read, and becomes free when no read uses it.
  * </ol>
  */
 public final class WalPool implements AutoCloseable {
@@ -53,6 +56,8 @@ public final class WalPool implements AutoCloseable {
   private final Deque<Integer> freeFileNumbers = new ArrayDeque<>();
   private final Queue<WalFile> spareFiles = new ArrayDeque<>();
   private final List<WalFile> sealedFiles = new ArrayList<>();
+  private final Queue<WalFile> trimmedFiles =
+      new PriorityQueue<>(Comparator.comparingLong(file -> file.getRecord().generation()));
   private final List<WalFile> releasedFiles = new ArrayList<>();
   private final List<Runnable> listeners = new ArrayList<>();
   private int pendingSpareCount;
@@ -162,18 +167,23 @@ public final class WalPool implements AutoCloseable {
       if (!file.hasExtents()) {
         files.remove();
         catalog.removeFile(file.getRecord().generation());
-        releasedFiles.add(file);
+        if (file.hasTrimmedExtents() && isReusable(file)) {
+          trimmedFiles.add(file);
+        } else {
+          releaseFile(file);
+        }
       }
     }
-    for (Iterator<WalFile> files = releasedFiles.iterator(); files.hasNext(); ) {
-      WalFile file = files.next();
-      if (!file.isPinned()) {
-        files.remove();
-        freeFile(file);
+    freeReleasedFiles();
+    while (getSpareCount() < WalGeometry.SPARE_FILE_COUNT) {
+      if (!freeFileNumbers.isEmpty()) {
+        prepareSpare(freeFileNumbers.pop());
+      } else if (!trimmedFiles.isEmpty()) {
+        releaseFile(trimmedFiles.remove());
+        freeReleasedFiles();
+      } else {
+        break;
       }
-    }
-    while (getSpareCount() < WalGeometry.SPARE_FILE_COUNT && !freeFileNumbers.isEmpty()) {
-      prepareSpare(freeFileNumbers.pop());
     }
     if (!creating && getUncreatedCount() > 0) {
       createFile();
@@ -187,7 +197,7 @@ public final class WalPool implements AutoCloseable {
 
   /** Returns the number of files that the writer can use without any trim or spill. */
   long getFreeFileCount() {
-    return (long) getSpareCount() + freeFileNumbers.size();
+    return (long) getSpareCount() + freeFileNumbers.size() + trimmedFiles.size();
   }
 
   /** Returns the spare with the lowest generation, if there is one. */
@@ -239,11 +249,30 @@ public final class WalPool implements AutoCloseable {
     freeFileNumbers.add(fileNumber);
   }
 
+  private void releaseFile(WalFile file) {
+    file.discardTrimmedExtents();
+    releasedFiles.add(file);
+  }
+
+  private void freeReleasedFiles() {
+    for (Iterator<WalFile> files = releasedFiles.iterator(); files.hasNext(); ) {
+      WalFile file = files.next();
+      if (!file.isPinned()) {
+        files.remove();
+        freeFile(file);
+      }
+    }
+  }
+
+  private boolean isReusable(WalFile file) {
+    return !file.isTruncated()
+        && file.getRecord().sizeBytes() == geometry.fileBytes()
+        && allocatedBytes <= geometry.walBytes();
+  }
+
   private void freeFile(WalFile file) {
     int sizeBytes = file.getRecord().sizeBytes();
-    if (!file.isTruncated()
-        && sizeBytes == geometry.fileBytes()
-        && allocatedBytes <= geometry.walBytes()) {
+    if (isReusable(file)) {
       freeFileNumbers.push(file.getRecord().fileNumber());
       return;
     }
