@@ -151,7 +151,9 @@ public final class BrokerNode implements Node {
       ObjectStore objectStore,
       AccessPolicy policy) {
     var metadata = new ClusterMetadata();
-    var bucket = new BucketGate(objectStore, config.node().clusterId(), eventLoop, metadata);
+    var bucket =
+        new BucketGate(
+            objectStore, config.node().clusterId(), config.node().nodeId(), eventLoop, metadata);
     var peers =
         new IncarnationCheckingNetwork(
             new RoleCheckingNetwork(network, Role.BROKER),

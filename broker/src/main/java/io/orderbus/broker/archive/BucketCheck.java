@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 /**
  * One comparison of a bucket with the cluster's {@link BucketIdentity}. The bucket is the cluster's
  * if no other incarnation has claimed the prefix, it has the latest offload, and its location is a
- * recorded one or was proven to name the same bucket. See journal/bucket-identity.md.
+ * recorded one or was proven to name the same bucket. Before the first offload, at least half of
+ * the brokers must have voted in it instead. See journal/bucket-identity.md.
  */
 final class BucketCheck {
   /** The first call is the result. Concurrent requests can add a second refusal or failure. */
@@ -25,12 +26,16 @@ final class BucketCheck {
      */
     void handleRefused(String cause, boolean isReadable);
 
+    /** Handles a bucket that too few brokers have voted in so far. */
+    void handleUndecided(String cause);
+
     void handleFailure(RuntimeException failure);
   }
 
   private static final int MAX_KEY_COUNT = 1000;
 
   private final ObjectStore store;
+  private final String brokerId;
   private final BucketMarkers markers;
   private final BucketIdentity identity;
   private final Listener listener;
@@ -39,8 +44,13 @@ final class BucketCheck {
   private List<String> markerKeys = List.of();
 
   BucketCheck(
-      ObjectStore store, BucketMarkers markers, BucketIdentity identity, Listener listener) {
+      ObjectStore store,
+      String brokerId,
+      BucketMarkers markers,
+      BucketIdentity identity,
+      Listener listener) {
     this.store = store;
+    this.brokerId = brokerId;
     this.markers = markers;
     this.identity = identity;
     this.listener = listener;
@@ -147,7 +157,7 @@ final class BucketCheck {
    */
   private void checkLocation() {
     if (isLocationProven()) {
-      completeMarkers();
+      checkVotes();
       return;
     }
     storeMissingMarkers(
@@ -156,6 +166,35 @@ final class BucketCheck {
             refuseBucket(
                 "the cluster uses %s, and no broker there has confirmed that both are one bucket"
                     .formatted(String.join(", ", identity.locations()))));
+  }
+
+  /** Only the other brokers can tell a new cluster's bucket from another empty one. */
+  private void checkVotes() {
+    int voterCount = identity.voterIds().size();
+    if (voterCount <= 2 || hasLocationMarker()) {
+      completeMarkers();
+      return;
+    }
+    String voteKey = markers.formatVoteKey(brokerId);
+    if (!markerKeys.contains(voteKey)) {
+      storeMissingMarkers(List.of(voteKey), () -> listMarkers(this::countVotes));
+    } else {
+      countVotes();
+    }
+  }
+
+  private void countVotes() {
+    List<String> absentIds =
+        identity.voterIds().stream()
+            .filter(voterId -> !markerKeys.contains(markers.formatVoteKey(voterId)))
+            .toList();
+    if (2 * absentIds.size() <= identity.voterIds().size()) {
+      completeMarkers();
+    } else {
+      listener.handleUndecided(
+          "the first offload needs a bucket that half of the brokers use, and %s have not used it"
+              .formatted(String.join(", ", absentIds)));
+    }
   }
 
   /**
@@ -177,8 +216,11 @@ final class BucketCheck {
   }
 
   private boolean isLocationProven() {
-    return identity.allowsLocation(store.getLocation())
-        || markerKeys.contains(markers.formatLocationKey(store.getLocation()));
+    return identity.allowsLocation(store.getLocation()) || hasLocationMarker();
+  }
+
+  private boolean hasLocationMarker() {
+    return markerKeys.contains(markers.formatLocationKey(store.getLocation()));
   }
 
   private void refuseForeignObject(String key) {

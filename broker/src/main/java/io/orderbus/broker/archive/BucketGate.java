@@ -12,6 +12,7 @@ import io.orderbus.transport.RateLimitedLog;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -33,11 +34,15 @@ public final class BucketGate implements ObjectStore {
 
   private static final long FULL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** Brokers that start together have voted by then. A longer election is a problem. */
+  private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
   /** Far below one day, which is the lowest age at which a lifecycle rule deletes an object. */
   private static final long MARKER_REFRESH_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private final ObjectStore store;
   private final String clusterId;
+  private final String brokerId;
   private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final RateLimitedLog log;
@@ -57,10 +62,17 @@ public final class BucketGate implements ObjectStore {
   private Optional<BucketIdentity> acceptedIdentity = Optional.empty();
   private Optional<ReportedProblem> refusal = Optional.empty();
   private boolean allowsReads;
+  private OptionalLong electionStartNanos = OptionalLong.empty();
 
-  public BucketGate(ObjectStore store, String clusterId, EventLoop loop, ClusterMetadata metadata) {
+  public BucketGate(
+      ObjectStore store,
+      String clusterId,
+      String brokerId,
+      EventLoop loop,
+      ClusterMetadata metadata) {
     this.store = store;
     this.clusterId = clusterId;
+    this.brokerId = brokerId;
     this.loop = loop;
     this.metadata = metadata;
     this.log = new RateLimitedLog(BucketGate.class, loop);
@@ -164,11 +176,20 @@ public final class BucketGate implements ObjectStore {
   }
 
   private void submitChange(Runnable start, Consumer<RuntimeException> onFailure) {
-    if (acceptedIdentity.isPresent() && loop.getTimeNanos() - verdictNanos < MAX_CHECK_AGE_NANOS) {
+    if (acceptedIdentity.filter(this::allowsChanges).isPresent()
+        && loop.getTimeNanos() - verdictNanos < MAX_CHECK_AGE_NANOS) {
       start.run();
     } else {
       awaitCheck(new Request(/* isRead= */ false, start, onFailure));
     }
+  }
+
+  /**
+   * An object that precedes the first {@link RecordBucket} would seem to be another cluster's once
+   * the markers have expired. Without a stream, no owner proposes that change.
+   */
+  private boolean allowsChanges(BucketIdentity identity) {
+    return !identity.locations().isEmpty() || metadata.getStreams().isEmpty();
   }
 
   private void awaitCheck(Request request) {
@@ -200,7 +221,7 @@ public final class BucketGate implements ObjectStore {
     var identity = BucketIdentity.of(metadata);
     var listener = new CheckListener(identity, List.copyOf(waitingRequests));
     waitingRequests.clear();
-    var check = new BucketCheck(store, getMarkers(), identity, listener);
+    var check = new BucketCheck(store, brokerId, getMarkers(), identity, listener);
     if (isFullCheckDue()) {
       fullCheckStartNanos = checkStartNanos;
       check.startFullCheck();
@@ -244,9 +265,32 @@ public final class BucketGate implements ObjectStore {
         acceptedIdentity = Optional.of(identity);
         refusal = Optional.empty();
         allowsReads = true;
+        electionStartNanos = OptionalLong.empty();
         refreshOffloadMarker(identity.offloadVersion());
       }
-      takeRequests().forEach(request -> request.start().run());
+      for (Request request : takeRequests()) {
+        if (request.isRead() || allowsChanges(identity)) {
+          request.start().run();
+        } else {
+          awaitCheck(request);
+        }
+      }
+    }
+
+    @Override
+    public void handleUndecided(String cause) {
+      if (electionStartNanos.isEmpty()) {
+        electionStartNanos = OptionalLong.of(startNanos);
+      }
+      if (startNanos - electionStartNanos.getAsLong() >= ELECTION_TIMEOUT_NANOS) {
+        handleRefused(cause, /* isReadable= */ false);
+        return;
+      }
+      if (startNanos - verdictNanos >= 0) {
+        verdictNanos = startNanos;
+        acceptedIdentity = Optional.empty();
+      }
+      takeRequests().forEach(BucketGate.this::awaitCheck);
     }
 
     @Override

@@ -1,8 +1,13 @@
 package io.orderbus.broker.archive;
 
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.Comparator;
+import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.jspecify.annotations.Nullable;
@@ -13,9 +18,13 @@ import org.jspecify.annotations.Nullable;
  * @param locations the locations under which owners use it; empty before the first does
  * @param latestStream the stream whose watermark advanced last, or null if none has one
  * @param offloadVersion the metadata version of that advance, or 0 if none is recorded
+ * @param voterIds the brokers that elect the bucket; empty once a stream has offloaded
  */
 record BucketIdentity(
-    NavigableSet<String> locations, @Nullable StreamMetadata latestStream, long offloadVersion) {
+    NavigableSet<String> locations,
+    @Nullable StreamMetadata latestStream,
+    long offloadVersion,
+    List<String> voterIds) {
   static BucketIdentity of(ClusterMetadata metadata) {
     NavigableSet<String> locations = new TreeSet<>();
     StreamMetadata latestStream = null;
@@ -29,12 +38,37 @@ record BucketIdentity(
         latestVersion = version;
       }
     }
-    return new BucketIdentity(locations, latestStream, latestVersion);
+    if (locations.isEmpty()) {
+      metadata.getDeletedStreams().stream()
+          .flatMap(stream -> stream.findAttribute(RecordedBucket.class).stream())
+          .max(Comparator.comparingLong(RecordedBucket::offloadVersion))
+          .ifPresent(bucket -> locations.add(bucket.location()));
+    }
+    return new BucketIdentity(locations, latestStream, latestVersion, listVoterIds(metadata));
   }
 
   /** Returns whether {@code location} needs no proof that it names the cluster's bucket. */
   boolean allowsLocation(String location) {
     return locations.isEmpty() || locations.contains(location);
+  }
+
+  private static List<String> listVoterIds(ClusterMetadata metadata) {
+    if (metadata.getStreams().stream().anyMatch(BucketIdentity::hasOffloaded)) {
+      return List.of();
+    }
+    return metadata.getNodes().stream()
+        .map(NodeMetadata::info)
+        .filter(node -> node.role() == Role.BROKER)
+        .map(NodeInfo::nodeId)
+        .toList();
+  }
+
+  private static boolean hasOffloaded(StreamMetadata stream) {
+    return hasObjectAtWatermark(stream)
+        || stream
+            .findAttribute(RecordedBucket.class)
+            .filter(bucket -> bucket.offloadVersion() > 0)
+            .isPresent();
   }
 
   /** An accepted loss moves the watermark to an origin's end, without an offload. */

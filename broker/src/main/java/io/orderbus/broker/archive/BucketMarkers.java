@@ -18,6 +18,7 @@ public record BucketMarkers(String clusterId, long incarnation) {
 
   private static final String REQUEST_INFIX = ".request-";
   private static final String LOCATION_INFIX = ".location-";
+  private static final String VOTE_INFIX = ".vote-";
   private static final Pattern TOKEN_SYNTAX = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})-.+");
 
   /** Returns the cluster ids in a listing of {@link #CLUSTER_PREFIX}. */
@@ -82,6 +83,11 @@ public record BucketMarkers(String clusterId, long incarnation) {
   /** Returns the key that asks the brokers of this bucket for {@link #formatLocationKey}. */
   String formatRequestKey(String location) {
     return formatClaimKey() + REQUEST_INFIX + computeHash(location);
+  }
+
+  /** Returns the key which states that {@code brokerId} is configured with this bucket. */
+  String formatVoteKey(String brokerId) {
+    return formatClaimKey() + VOTE_INFIX + computeHash(brokerId);
   }
 
   /** Returns the location keys that the requests among {@code keys} ask for. */

@@ -55,6 +55,7 @@ public final class LossAssessment implements StreamRole {
   private final StreamContext stream;
   private final ChainSurvey survey;
   private final ChangeProposer proposer;
+  private final BucketRecorder bucketRecorder;
   private final Permits permits;
   private final Runnable onPermitAcquired = this::readEntries;
 
@@ -74,6 +75,7 @@ public final class LossAssessment implements StreamRole {
     this.stream = stream;
     this.survey = new ChainSurvey(stream);
     this.proposer = new ChangeProposer(stream);
+    this.bucketRecorder = new BucketRecorder(stream, proposer);
     this.permits = stream.broker().uploadPermits();
     StreamMetadata metadata = stream.getMetadata();
     this.end = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
@@ -81,6 +83,7 @@ public final class LossAssessment implements StreamRole {
 
   @Override
   public void update() {
+    bucketRecorder.update();
     if (step == Step.FINISHED && uploads.isEmpty()) {
       proposer.propose(new AssessLoss(new Origin(stream.broker().config().clusterId(), end)));
     } else if (step == Step.SURVEY && survey.update()) {

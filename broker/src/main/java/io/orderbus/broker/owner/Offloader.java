@@ -6,13 +6,10 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.role.Permits;
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.broker.role.TickClock;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
-import io.orderbus.protocol.message.StreamChange;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
-import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import java.util.ArrayDeque;
@@ -99,15 +96,8 @@ final class Offloader {
   void update(long objectEndIndex) {
     dueIndex = Math.max(dueIndex, Math.min(objectEndIndex, stream.log().getCheckpointIndex()));
     requestObject();
-    TickClock clock = stream.broker().clock();
-    if (!isBucketRecorded()) {
-      if (clock.hasElapsed(PROPOSAL_INTERVAL_NANOS, proposalNanos)) {
-        stream.broker().bucket().createRecordChange().ifPresent(this::proposeChange);
-      }
-      return;
-    }
     confirmStoredObjects();
-    if (clock.hasElapsed(PROPOSAL_INTERVAL_NANOS, proposalNanos)) {
+    if (stream.broker().clock().hasElapsed(PROPOSAL_INTERVAL_NANOS, proposalNanos)) {
       proposeWatermark();
     }
   }
@@ -126,19 +116,11 @@ final class Offloader {
     cancelUploads();
   }
 
-  private boolean isBucketRecorded() {
-    return stream
-        .getMetadata()
-        .findAttribute(RecordedBucket.class)
-        .filter(bucket -> bucket.location().equals(stream.broker().bucket().getLocation()))
-        .isPresent();
-  }
-
   private void confirmStoredObjects() {
     LogPosition end = storedEnd;
     if (confirming
         || end.equals(confirmedEnd)
-        || !isBucketRecorded()
+        || !BucketRecorder.isBucketRecorded(stream)
         || !stream.broker().clock().hasElapsed(PROPOSAL_INTERVAL_NANOS, confirmationNanos)) {
       return;
     }
@@ -181,13 +163,9 @@ final class Offloader {
 
   private void proposeWatermark() {
     if (confirmedEnd.index() - 1 > stream.getMetadata().offloadedIndex()) {
-      proposeChange(new AdvanceWatermark(confirmedEnd.index() - 1, confirmedEnd.offset()));
+      proposalNanos = stream.broker().clock().getTimeNanos();
+      proposer.propose(new AdvanceWatermark(confirmedEnd.index() - 1, confirmedEnd.offset()));
     }
-  }
-
-  private void proposeChange(StreamChange change) {
-    proposalNanos = stream.broker().clock().getTimeNanos();
-    proposer.propose(change);
   }
 
   private void cancelUploads() {

@@ -38,6 +38,7 @@ public final class Owner implements StreamRole {
   private final int epoch;
   private final long startNanos;
   private final ChangeProposer proposer;
+  private final BucketRecorder bucketRecorder;
   private final ChainWriter chain;
   private final ArchiveMaintenance maintenance;
   private final Map<Connection, FollowerFeed> feeds = new LinkedHashMap<>();
@@ -57,6 +58,7 @@ public final class Owner implements StreamRole {
     this.epoch = stream.getMetadata().epoch();
     this.startNanos = stream.broker().clock().getTimeNanos();
     this.proposer = new ChangeProposer(stream);
+    this.bucketRecorder = new BucketRecorder(stream, proposer);
     this.chain = new ChainWriter(stream, proposer);
     this.maintenance = new ArchiveMaintenance(stream);
     this.recovery =
@@ -117,6 +119,7 @@ public final class Owner implements StreamRole {
 
   @Override
   public void update() {
+    bucketRecorder.update();
     if (recovery != null) {
       recovery.update();
       return;

@@ -54,6 +54,7 @@ public final class InMemoryObjectStore {
   private final RandomGenerator random;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private final Set<String> archivedKeys = new HashSet<>();
+  private String location = "in-memory";
   private Fault fault = Fault.NONE;
   private Consumer<String> deletionObserver = _ -> {};
   private double faultProbability;
@@ -73,6 +74,11 @@ public final class InMemoryObjectStore {
   /** Returns the view of the process that runs {@code loop}. */
   public Client connect(EventLoop loop) {
     return new Client(loop);
+  }
+
+  /** Gives the bucket an endpoint of its own. By default, all buckets are behind the same one. */
+  public void setLocation(String location) {
+    this.location = location;
   }
 
   /** Applies {@code fault} to each later request with {@code probability}. */
@@ -184,6 +190,11 @@ public final class InMemoryObjectStore {
     /** While set, every new request of this process hangs. */
     public void setPartitioned(boolean isPartitioned) {
       this.isPartitioned = isPartitioned;
+    }
+
+    @Override
+    public String getLocation() {
+      return location;
     }
 
     @Override

@@ -17,6 +17,7 @@ import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Placement;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamAttribute;
 import io.orderbus.protocol.metadata.StreamAttribute.AcceptedLoss;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleting;
@@ -24,8 +25,10 @@ import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamAttribute.OperatorVersion;
 import io.orderbus.protocol.metadata.StreamAttribute.PinnedOwner;
 import io.orderbus.protocol.metadata.StreamAttribute.PreferredZone;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Decides the operators' commands. Once a command has been applied, its decision is {@link
@@ -179,7 +182,10 @@ final class OperatorTransitions {
             List.of(),
             0,
             0,
-            List.of(new Deleted(command.deleteObjects())),
+            Stream.<StreamAttribute>concat(
+                    Stream.of(new Deleted(command.deleteObjects())),
+                    stream.findAttribute(RecordedBucket.class).stream())
+                .toList(),
             version));
   }
 

@@ -1,5 +1,6 @@
 package io.orderbus.simulation.archive;
 
+import io.orderbus.protocol.metadata.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -127,6 +128,32 @@ final class ArchiveCluster {
       long endOffset = waitForResult(client.getEndOffsetAsync(STREAM));
       cluster.waitUntil("offload", TIMEOUT, () -> getMetadata().offloadedOffset() == endOffset);
     }
+  }
+
+  String waitForOwnerId() {
+    cluster.waitUntil("an owner", TIMEOUT, () -> !getMetadata().ownerId().isEmpty());
+    return getMetadata().ownerId();
+  }
+
+  void moveStream(ServerHost broker) {
+    waitForResult(client.getAdmin().moveStreamAsync(STREAM, broker.getName()));
+  }
+
+  void restartBrokers() {
+    cluster.getServers(Role.BROKER).forEach(ServerHost::kill);
+    cluster.getServers(Role.BROKER).forEach(ServerHost::start);
+    cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  void deleteMarkers() {
+    getObjects().keySet().removeIf(key -> key.startsWith("."));
+  }
+
+  List<String> listWrongBucketNodeIds() {
+    return waitForResult(client.getAdmin().getClusterStatusAsync()).problems().stream()
+        .filter(problem -> problem.kind().equals("wrong_bucket"))
+        .flatMap(problem -> problem.subjects().stream())
+        .toList();
   }
 
   void setRetention(Duration maxAge) {

@@ -70,7 +70,7 @@ final class BucketFaultTest {
     archive.getObjects().remove(archive.listKeys().getLast().toString());
     archive.appendObjects(producer, 1);
 
-    restartBrokers();
+    archive.restartBrokers();
     assertThat(archive.readRecords(0)).isEqualTo(listRecords("old", 0, 30));
   }
 
@@ -78,8 +78,8 @@ final class BucketFaultTest {
   void continuesOffloadAfterMarkersHaveExpired() {
     archive.appendObjects(producer, 2);
 
-    archive.getObjects().keySet().removeIf(key -> key.startsWith("."));
-    restartBrokers();
+    archive.deleteMarkers();
+    archive.restartBrokers();
 
     archive.appendObjects(producer, 1);
     assertThat(archive.getObjects().keySet()).anyMatch(key -> key.startsWith(".incarnations/old/"));
@@ -135,7 +135,7 @@ final class BucketFaultTest {
                     return method.invoke(store, arguments);
                   }));
     }
-    restartBrokers();
+    archive.restartBrokers();
     archive.setRetention(ofSeconds(1));
 
     archive.appendObjects(producer, 20);
@@ -146,25 +146,18 @@ final class BucketFaultTest {
 
   private void verifyOtherBucketIsRefused(Map<String, byte[]> objects) {
     var other = new InMemoryObjectStore(archive.clientHost.getEventLoop(), cluster.getRandom());
+    other.setLocation("other");
     other.getObjects().putAll(objects);
     for (ServerHost broker : brokers) {
-      broker.setObjectStoreRouter(
-          _ -> {
-            ObjectStore store = other.connect(broker.getEventLoop());
-            return createStore(
-                (_, method, arguments) ->
-                    method.getName().equals("getLocation")
-                        ? "other"
-                        : method.invoke(store, arguments));
-          });
+      broker.setObjectStoreRouter(_ -> other.connect(broker.getEventLoop()));
     }
-    restartBrokers();
+    archive.restartBrokers();
 
     verifyOffloadStops();
     assertThat(other.getObjects().tailMap("old/").keySet()).allMatch(objects::containsKey);
 
     brokers.forEach(broker -> broker.setObjectStoreRouter(store -> store));
-    restartBrokers();
+    archive.restartBrokers();
     archive.appendObjects(producer, 1);
     assertThat(archive.readRecords(0)).isEqualTo(listRecords("old", 0, 30));
   }
@@ -180,12 +173,6 @@ final class BucketFaultTest {
             problem ->
                 problem.kind().equals("wrong_bucket")
                     && problem.subjects().contains(archive.getMetadata().ownerId()));
-  }
-
-  private void restartBrokers() {
-    brokers.forEach(Host::kill);
-    brokers.forEach(Host::start);
-    cluster.runFor(ofSeconds(5));
   }
 
   private static ObjectStore createStore(InvocationHandler handler) {

@@ -3,10 +3,12 @@ package io.orderbus.simulation.random;
 import io.orderbus.broker.archive.InMemoryObjectStore;
 import io.orderbus.broker.archive.InMemoryObjectStore.Fault;
 import io.orderbus.broker.archive.ObjectStore;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
 import java.util.List;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,39 +39,40 @@ final class BucketFaults {
     return () -> broker.setObjectStorePartitioned(false);
   }
 
-  /** Restarts {@code broker} with an empty bucket, and requires that the bucket stays empty. */
+  /**
+   * Restarts {@code broker} with an empty bucket, at another endpoint or behind the same one, and
+   * requires that the bucket stays empty. A vote is permitted while the metadata cannot tell the
+   * two buckets apart.
+   */
   Cancellable misconfigureBroker(ServerHost broker) {
-    if (!hasOffloaded()) {
-      return Cancellable.NONE;
-    }
-    LOG.info("Restarting {} with another bucket", broker);
+    boolean hasOtherLocation = sampler.drawBoolean(0.5);
+    LOG.info("Restarting {} with another bucket: hasOtherLocation={}", broker, hasOtherLocation);
     InMemoryObjectStore otherStore = cluster.createObjectStore();
+    if (hasOtherLocation) {
+      otherStore.setLocation("other");
+    }
+    boolean mayVote =
+        cluster.getMetadata().getStreams().stream()
+            .noneMatch(
+                stream ->
+                    hasOtherLocation
+                        ? stream.findAttribute(RecordedBucket.class).isPresent()
+                        : stream.offloadedIndex() > 0);
     restartBroker(broker, _ -> otherStore.connect(broker.getEventLoop()));
     return () -> {
+      Set<String> keys = otherStore.getObjects().keySet();
       cluster
           .getViolations()
           .check(
-              otherStore.getObjects().isEmpty(),
-              () ->
-                  "%s stored %s in a wrong bucket"
-                      .formatted(broker, otherStore.getObjects().keySet()));
+              keys.stream().allMatch(key -> mayVote && key.contains(".vote-")),
+              () -> "%s stored %s in a wrong bucket".formatted(broker, keys));
       restartBroker(broker, UnaryOperator.identity());
     };
   }
 
   /** Deletes the objects that identify the bucket, as a lifecycle rule does. */
   void deleteMarkers() {
-    if (hasOffloaded()) {
-      cluster.getObjectStore().getObjects().keySet().removeIf(key -> key.startsWith("."));
-    }
-  }
-
-  /**
-   * Before the first offload, another empty bucket equals the cluster's own without its markers.
-   */
-  private boolean hasOffloaded() {
-    return cluster.getMetadata().getStreams().stream()
-        .anyMatch(stream -> stream.offloadedIndex() > 0);
+    cluster.getObjectStore().getObjects().keySet().removeIf(key -> key.startsWith("."));
   }
 
   private static void restartBroker(ServerHost broker, UnaryOperator<ObjectStore> router) {

@@ -1,0 +1,69 @@
+package io.orderbus.simulation.archive;
+
+import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
+import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
+import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The bucket's identity while the metadata names no offloaded object. */
+final class FirstOffloadTest {
+  private final ArchiveCluster archive = new ArchiveCluster();
+  private final SimulatedCluster cluster = archive.cluster;
+
+  @ParameterizedTest
+  @ValueSource(strings = {"in-memory", "other"})
+  void refusesEmptyBucketOfTheFirstOwner(String location) {
+    InMemoryObjectStore other = cluster.createObjectStore();
+    other.setLocation(location);
+    ServerHost broker = cluster.getServer(archive.waitForOwnerId());
+    broker.kill();
+    broker.setObjectStoreRouter(_ -> other.connect(broker.getEventLoop()));
+    broker.start();
+    cluster.runFor(ofSeconds(1));
+    archive.moveStream(broker);
+
+    archive.appendRecords(archive.openProducer("gateway"), 10);
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(other.getObjects().keySet()).allMatch(key -> key.contains(".vote-"));
+    assertThat(archive.listWrongBucketNodeIds()).isEqualTo(List.of(broker.getName()));
+    broker.kill();
+    broker.setObjectStoreRouter(store -> store);
+    broker.start();
+    cluster.waitUntil("offload", TIMEOUT, () -> archive.getMetadata().offloadedOffset() == 10);
+    archive.restartBrokers();
+    assertThat(archive.readRecords(0)).isEqualTo(listRecords("old", 0, 10));
+  }
+
+  @Test
+  void offloadsAfterMarkersExpireAtTheFirstObject() {
+    cluster.waitUntil("an object", TIMEOUT, () -> !archive.getObjects().tailMap("old/").isEmpty());
+
+    archive.deleteMarkers();
+    archive.restartBrokers();
+
+    archive.appendObjects(archive.openProducer("gateway"), 1);
+  }
+
+  @Test
+  void offloadsAfterMarkersExpireWhileAllStreamsAreDeleted() {
+    archive.appendObjects(archive.openProducer("gateway"), 1);
+    archive.waitForResult(archive.client.getAdmin().deleteStreamAsync(STREAM));
+    cluster.runFor(ofSeconds(5));
+
+    archive.deleteMarkers();
+    archive.restartBrokers();
+
+    archive.createStream(STREAM);
+    archive.appendObjects(archive.openProducer("gateway"), 1);
+  }
+}
