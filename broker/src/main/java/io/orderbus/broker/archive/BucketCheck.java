@@ -68,7 +68,11 @@ final class BucketCheck {
 
   /** Checks all conditions, and stores the markers that an accepted bucket lacks. */
   void startFullCheck() {
-    listMarkers(this::checkHistory);
+    if (identity.latestStream() == null && identity.locations().isEmpty()) {
+      checkUnrecordedBucket();
+    } else {
+      listMarkers(this::checkHistory);
+    }
   }
 
   private void listMarkers(Runnable onNoForeignClaim) {
@@ -88,16 +92,10 @@ final class BucketCheck {
 
   private void checkHistory() {
     StreamMetadata stream = identity.latestStream();
-    if (hasClaim() && identity.offloadVersion() == 0) {
+    if (stream == null || (hasClaim() && identity.offloadVersion() == 0)) {
       checkLocation();
-    } else if (stream != null) {
-      findLatestObject(stream, this::checkLocation, () -> findOffloadMarker(stream));
-    } else if (identity.locations().isEmpty()) {
-      Runnable onPassed = createCountdown(2, this::checkLocation);
-      checkBucketIsShared(onPassed);
-      checkPrefixIsEmpty(onPassed);
     } else {
-      checkLocation();
+      findLatestObject(stream, this::checkLocation, () -> findOffloadMarker(stream));
     }
   }
 
@@ -120,35 +118,53 @@ final class BucketCheck {
                 hasClaim() && isLocationProven()));
   }
 
-  private void checkBucketIsShared(Runnable onPassed) {
-    String prefix = BucketMarkers.CLUSTER_PREFIX;
+  /** A new cluster needs its claim, or an empty prefix in a bucket that admits it. */
+  private void checkUnrecordedBucket() {
+    String prefix = markers.clusterId() + "/";
+    List<String> clusterIds = new ArrayList<>();
+    List<String> objectKeys = new ArrayList<>();
+    Runnable onListed =
+        createCountdown(
+            3,
+            () -> {
+              objectKeys.remove(BucketMarkers.formatProbeKey(markers.clusterId()));
+              if (hasClaim()) {
+                checkLocation();
+              } else if (!clusterIds.isEmpty() && !clusterIds.contains(markers.clusterId())) {
+                refuseBucket("the bucket belongs to cluster_id=" + String.join(",", clusterIds));
+              } else if (objectKeys.isEmpty()) {
+                checkLocation();
+              } else {
+                // Another broker of this cluster may have stored its claim and an object meanwhile.
+                listMarkers(() -> requireClaim(prefix));
+              }
+            });
+    listMarkers(onListed);
     store.list(
-        prefix,
-        prefix,
+        BucketMarkers.CLUSTER_PREFIX,
+        BucketMarkers.CLUSTER_PREFIX,
         MAX_KEY_COUNT,
         page -> {
-          List<String> clusterIds = BucketMarkers.parseClusterIds(page);
-          if (clusterIds.isEmpty() || clusterIds.contains(markers.clusterId())) {
-            onPassed.run();
-          } else {
-            refuseBucket("the bucket belongs to cluster_id=" + String.join(",", clusterIds));
-          }
+          clusterIds.addAll(BucketMarkers.parseClusterIds(page));
+          onListed.run();
         },
         listener::handleFailure);
+    listKeys(
+        prefix,
+        prefix,
+        /* maxKeyCount= */ 2,
+        keys -> {
+          objectKeys.addAll(keys);
+          onListed.run();
+        });
   }
 
-  private void checkPrefixIsEmpty(Runnable onPassed) {
-    String prefix = markers.clusterId() + "/";
-    // Another broker of this cluster may have stored its claim and an object meanwhile.
-    Runnable requireClaim =
-        () -> {
-          if (hasClaim()) {
-            onPassed.run();
-          } else {
-            refuseForeignObject(prefix);
-          }
-        };
-    findKey(prefix, prefix, () -> listMarkers(requireClaim), onPassed);
+  private void requireClaim(String prefix) {
+    if (hasClaim()) {
+      checkLocation();
+    } else {
+      refuseForeignObject(prefix);
+    }
   }
 
   /**
@@ -199,7 +215,8 @@ final class BucketCheck {
 
   /**
    * A claim holds if a listing that starts after it was stored shows no other. Listings are
-   * strongly consistent, so two claims never both hold, and the store needs no conditional write.
+   * strongly consistent, so two claims never both hold, and the store needs no conditional write. A
+   * listed vote has passed that test already.
    */
   private void completeMarkers() {
     if (hasClaim()) {
@@ -207,7 +224,9 @@ final class BucketCheck {
     } else {
       storeMissingMarkers(
           List.of(markers.formatClusterKey(), markers.formatClaimKey()),
-          () -> listMarkers(listener::handleAccepted));
+          markerKeys.contains(markers.formatVoteKey(brokerId))
+              ? listener::handleAccepted
+              : () -> listMarkers(listener::handleAccepted));
     }
   }
 

@@ -7,6 +7,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.RecordBucket;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Incarnation;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.RateLimitedLog;
 import java.util.ArrayList;
@@ -36,6 +37,8 @@ public final class BucketGate implements ObjectStore {
 
   /** Brokers that start together have voted by then. A longer election is a problem. */
   private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long RECORD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Far below one day, which is the lowest age at which a lifecycle rule deletes an object. */
   private static final long MARKER_REFRESH_NANOS = TimeUnit.HOURS.toNanos(1);
@@ -140,12 +143,17 @@ public final class BucketGate implements ObjectStore {
       Supplier<ByteBuf> encoder,
       Runnable onStored,
       Consumer<RuntimeException> onFailure) {
-    submitChange(() -> store.put(key, encoder, onStored, onFailure), onFailure);
+    Runnable start = () -> store.put(key, encoder, onStored, onFailure);
+    if (key.equals(BucketMarkers.formatProbeKey(clusterId))) {
+      submitChange(start, onFailure);
+    } else {
+      submitRecordedChange(start, onFailure);
+    }
   }
 
   @Override
   public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
-    submitChange(() -> store.delete(key, onDeleted, onFailure), onFailure);
+    submitRecordedChange(() -> store.delete(key, onDeleted, onFailure), onFailure);
   }
 
   @Override
@@ -176,8 +184,7 @@ public final class BucketGate implements ObjectStore {
   }
 
   private void submitChange(Runnable start, Consumer<RuntimeException> onFailure) {
-    if (acceptedIdentity.filter(this::allowsChanges).isPresent()
-        && loop.getTimeNanos() - verdictNanos < MAX_CHECK_AGE_NANOS) {
+    if (acceptedIdentity.isPresent() && loop.getTimeNanos() - verdictNanos < MAX_CHECK_AGE_NANOS) {
       start.run();
     } else {
       awaitCheck(new Request(/* isRead= */ false, start, onFailure));
@@ -188,8 +195,25 @@ public final class BucketGate implements ObjectStore {
    * An object that precedes the first {@link RecordBucket} would seem to be another cluster's once
    * the markers have expired. Without a stream, no owner proposes that change.
    */
-  private boolean allowsChanges(BucketIdentity identity) {
-    return !identity.locations().isEmpty() || metadata.getStreams().isEmpty();
+  private void submitRecordedChange(Runnable start, Consumer<RuntimeException> onFailure) {
+    submitChange(
+        () -> {
+          if (isRecorded()) {
+            start.run();
+          } else {
+            loop.schedule(RECORD_POLL_NANOS, () -> submitRecordedChange(start, onFailure));
+          }
+        },
+        onFailure);
+  }
+
+  /** If another location was recorded first, the next check refuses this one. */
+  private boolean isRecorded() {
+    return acceptedIdentity.filter(identity -> !identity.locations().isEmpty()).isPresent()
+        || metadata.getStreams().isEmpty()
+        || metadata.getStreams().stream()
+            .flatMap(stream -> stream.findAttribute(RecordedBucket.class).stream())
+            .anyMatch(bucket -> bucket.location().equals(getLocation()));
   }
 
   private void awaitCheck(Request request) {
@@ -268,13 +292,7 @@ public final class BucketGate implements ObjectStore {
         electionStartNanos = OptionalLong.empty();
         refreshOffloadMarker(identity.offloadVersion());
       }
-      for (Request request : takeRequests()) {
-        if (request.isRead() || allowsChanges(identity)) {
-          request.start().run();
-        } else {
-          awaitCheck(request);
-        }
-      }
+      takeRequests().forEach(request -> request.start().run());
     }
 
     @Override

@@ -57,6 +57,11 @@ public record BucketMarkers(String clusterId, long incarnation) {
         key.substring(key.lastIndexOf('/') + 1) + "\n", StandardCharsets.UTF_8);
   }
 
+  /** Returns the key of the empty object with which a broker tests its uploads. */
+  static String formatProbeKey(String clusterId) {
+    return clusterId + "/probe";
+  }
+
   public String formatClusterKey() {
     return CLUSTER_PREFIX + clusterId;
   }
@@ -70,9 +75,14 @@ public record BucketMarkers(String clusterId, long incarnation) {
     return ".incarnations/" + clusterId + "/";
   }
 
-  /** Returns whether {@code key}, which has the claim prefix, is another incarnation's claim. */
+  /**
+   * Returns whether {@code key}, which has the claim prefix, is another incarnation's claim or
+   * vote.
+   */
   boolean isForeignClaim(String key) {
-    return !key.equals(formatClaimKey()) && key.indexOf('.', formatClaimPrefix().length()) < 0;
+    int infixIndex = key.indexOf('.', formatClaimPrefix().length());
+    return !key.startsWith(formatClaimKey())
+        && (infixIndex < 0 || key.startsWith(VOTE_INFIX, infixIndex));
   }
 
   /** Returns the key which states that {@code location} names the cluster's bucket. */

@@ -88,6 +88,7 @@ final class MonitoredObjectStore implements ObjectStore {
   private final ObjectStore store;
   private final EventLoop loop;
   private final String clusterPrefix;
+  private final String probeKey;
   private final Operation puts;
   private final Operation gets;
   private final Operation lists;
@@ -106,6 +107,7 @@ final class MonitoredObjectStore implements ObjectStore {
     this.store = store;
     this.loop = loop;
     this.clusterPrefix = clusterId + "/";
+    this.probeKey = BucketMarkers.formatProbeKey(clusterId);
     this.puts = new Operation();
     this.gets = new Operation();
     this.lists = new Operation();
@@ -133,7 +135,7 @@ final class MonitoredObjectStore implements ObjectStore {
    */
   void probeUpload() {
     if (puts.isIdleFor(RetryScheduler.MAX_DELAY_NANOS)) {
-      put(clusterPrefix + "probe", () -> Unpooled.EMPTY_BUFFER, () -> {}, _ -> {});
+      put(probeKey, () -> Unpooled.EMPTY_BUFFER, () -> {}, _ -> {});
     }
   }
 

@@ -247,7 +247,7 @@ public final class InMemoryObjectStore {
       boolean isClaimCheck =
           prefix.startsWith(".")
               || maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT
-              || (prefix.matches("[^/]+/|.*-") && maxKeyCount == 1);
+              || (prefix.matches("[^/]+/|.*-") && maxKeyCount <= 2);
       boolean isHistoryCheck = maxKeyCount == RangeCheck.PAGE_KEY_COUNT;
       listCount += isClaimCheck || isHistoryCheck ? 0 : 1;
       scheduleRequest(

@@ -1,6 +1,5 @@
 package io.orderbus.simulation.archive;
 
-import io.orderbus.protocol.metadata.Role;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
@@ -18,6 +17,7 @@ import io.orderbus.client.RecordBatch;
 import io.orderbus.client.StreamReader;
 import io.orderbus.controller.consensus.InitialLog;
 import io.orderbus.protocol.metadata.Incarnation;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;

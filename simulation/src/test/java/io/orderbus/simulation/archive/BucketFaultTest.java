@@ -12,7 +12,6 @@ import io.orderbus.broker.archive.ObjectKey;
 import io.orderbus.broker.archive.ObjectStore;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;
-import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.lang.reflect.InvocationHandler;
