@@ -11,8 +11,7 @@ import java.util.function.Consumer;
 /**
  * One comparison of a bucket with the cluster's {@link BucketIdentity}. The bucket is the cluster's
  * if no other incarnation has claimed the prefix, it has the latest offload, and its location is a
- * recorded one or was proven to name the same bucket. Before the first offload, at least half of
- * the brokers must have voted in it instead. See journal/bucket-identity.md.
+ * recorded one or was proven to name the same bucket. A claim needs the votes of half of the brokers. See journal/bucket-identity.md.
  */
 final class BucketCheck {
   /** The first call is the result. Concurrent requests can add a second refusal or failure. */
@@ -107,15 +106,20 @@ final class BucketCheck {
 
   /** The marker replaces an object that a lifecycle rule deleted, or whose loss was accepted. */
   private void findOffloadMarker(StreamMetadata stream) {
-    findKey(
-        markers.formatOffloadPrefix(),
-        markers.formatOffloadKey(Math.max(0, identity.offloadVersion() - 1)),
-        this::checkLocation,
-        () ->
+    Runnable onMissing = () ->
             listener.handleRefused(
                 "it lacks the cluster's latest object, %s*"
                     .formatted(formatLatestObjectPrefix(stream)),
-                hasClaim() && isLocationProven()));
+                hasClaim() && isLocationProven());
+    if (!hasClaim()) {
+      // The marker alone can be a misrouted put. See MarkerRefresh.
+      onMissing.run();
+      return;
+    }
+    findKey(
+        markers.formatOffloadPrefix(),
+        markers.formatOffloadKey(Math.max(0, identity.offloadVersion() - 1)),
+        this::checkLocation, onMissing);
   }
 
   /** A new cluster needs its claim, or an empty prefix in a bucket that admits it. */
@@ -184,10 +188,13 @@ final class BucketCheck {
                     .formatted(String.join(", ", identity.locations()))));
   }
 
-  /** Only the other brokers can tell a new cluster's bucket from another empty one. */
+  /**
+   * Only the other brokers can tell a new cluster's bucket from another empty one, and a bucket
+   * whose claim has expired from one that took a misrouted upload of the latest object.
+   */
   private void checkVotes() {
     int voterCount = identity.voterIds().size();
-    if (voterCount <= 2 || hasLocationMarker()) {
+    if (voterCount <= 2 || (hasClaim() && (identity.hasOffloaded() || hasLocationMarker()))) {
       completeMarkers();
       return;
     }
@@ -208,7 +215,7 @@ final class BucketCheck {
       completeMarkers();
     } else {
       listener.handleUndecided(
-          "the first offload needs a bucket that half of the brokers use, and %s have not used it"
+          "claiming it needs the votes of half of the brokers, and it has none of %s"
               .formatted(String.join(", ", absentIds)));
     }
   }

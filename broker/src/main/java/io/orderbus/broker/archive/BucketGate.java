@@ -40,15 +40,13 @@ public final class BucketGate implements ObjectStore {
 
   private static final long RECORD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** Far below one day, which is the lowest age at which a lifecycle rule deletes an object. */
-  private static final long MARKER_REFRESH_NANOS = TimeUnit.HOURS.toNanos(1);
-
   private final ObjectStore store;
   private final String clusterId;
   private final String brokerId;
   private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final RateLimitedLog log;
+  private final MarkerRefresh markerRefresh;
 
   /** The requests that wait for the next check. Their callers bound their number. */
   private final List<Request> waitingRequests = new ArrayList<>();
@@ -57,7 +55,6 @@ public final class BucketGate implements ObjectStore {
   private boolean isCheckScheduled;
   private long checkStartNanos;
   private long fullCheckStartNanos;
-  private long markerRefreshNanos;
 
   /** The start of the latest check that gave a verdict, which the fields below hold. */
   private long verdictNanos;
@@ -82,7 +79,7 @@ public final class BucketGate implements ObjectStore {
     long nowNanos = loop.getTimeNanos();
     checkStartNanos = nowNanos - MIN_CHECK_INTERVAL_NANOS;
     fullCheckStartNanos = nowNanos;
-    markerRefreshNanos = nowNanos;
+    markerRefresh = new MarkerRefresh(store, loop, this::scheduleCheck);
     verdictNanos = nowNanos;
   }
 
@@ -258,19 +255,6 @@ public final class BucketGate implements ObjectStore {
     return new BucketMarkers(clusterId, incarnation);
   }
 
-  /** Keeps an idle cluster's bucket recognizable after its latest object has expired by age. */
-  private void refreshOffloadMarker(long offloadVersion) {
-    if (offloadVersion > 0 && loop.getTimeNanos() - markerRefreshNanos >= MARKER_REFRESH_NANOS) {
-      markerRefreshNanos = loop.getTimeNanos();
-      String key = getMarkers().formatOffloadKey(offloadVersion);
-      store.put(
-          key,
-          () -> BucketMarkers.encodeContent(key),
-          () -> {},
-          failure -> log.logWarning("Cannot store key=%s: %s".formatted(key, failure)));
-    }
-  }
-
   /** Checks overlap, so that one request that hangs delays no later ones. */
   private final class CheckListener implements BucketCheck.Listener {
     private final long startNanos = loop.getTimeNanos();
@@ -290,7 +274,7 @@ public final class BucketGate implements ObjectStore {
         refusal = Optional.empty();
         allowsReads = true;
         electionStartNanos = OptionalLong.empty();
-        refreshOffloadMarker(identity.offloadVersion());
+        markerRefresh.handleAccepted(getMarkers(), identity.offloadVersion(), startNanos);
       }
       takeRequests().forEach(request -> request.start().run());
     }
@@ -301,7 +285,7 @@ public final class BucketGate implements ObjectStore {
         electionStartNanos = OptionalLong.of(startNanos);
       }
       if (startNanos - electionStartNanos.getAsLong() >= ELECTION_TIMEOUT_NANOS) {
-        handleRefused(cause, /* isReadable= */ false);
+        handleRefused(cause, /* isReadable= */ identity.hasOffloaded());
         return;
       }
       if (startNanos - verdictNanos >= 0) {

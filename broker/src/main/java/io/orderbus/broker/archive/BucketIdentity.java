@@ -18,13 +18,14 @@ import org.jspecify.annotations.Nullable;
  * @param locations the locations under which owners use it; empty before the first does
  * @param latestStream the stream whose watermark advanced last, or null if none has one
  * @param offloadVersion the metadata version of that advance, or 0 if none is recorded
- * @param voterIds the brokers that elect the bucket; empty once a stream has offloaded
+ * @param voterIds the brokers that elect the bucket
+ * @param hasOffloaded whether a stream has advanced its watermark over an object
  */
 record BucketIdentity(
     NavigableSet<String> locations,
     @Nullable StreamMetadata latestStream,
     long offloadVersion,
-    List<String> voterIds) {
+    List<String> voterIds, boolean hasOffloaded) {
   static BucketIdentity of(ClusterMetadata metadata) {
     NavigableSet<String> locations = new TreeSet<>();
     StreamMetadata latestStream = null;
@@ -44,7 +45,7 @@ record BucketIdentity(
           .max(Comparator.comparingLong(RecordedBucket::offloadVersion))
           .ifPresent(bucket -> locations.add(bucket.location()));
     }
-    return new BucketIdentity(locations, latestStream, latestVersion, listVoterIds(metadata));
+    return new BucketIdentity(locations, latestStream, latestVersion, listVoterIds(metadata), metadata.getStreams().stream().anyMatch(BucketIdentity::hasEverOffloaded));
   }
 
   /** Returns whether {@code location} needs no proof that it names the cluster's bucket. */
@@ -53,9 +54,6 @@ record BucketIdentity(
   }
 
   private static List<String> listVoterIds(ClusterMetadata metadata) {
-    if (metadata.getStreams().stream().anyMatch(BucketIdentity::hasOffloaded)) {
-      return List.of();
-    }
     return metadata.getNodes().stream()
         .map(NodeMetadata::info)
         .filter(node -> node.role() == Role.BROKER)
@@ -63,7 +61,7 @@ record BucketIdentity(
         .toList();
   }
 
-  private static boolean hasOffloaded(StreamMetadata stream) {
+  private static boolean hasEverOffloaded(StreamMetadata stream) {
     return hasObjectAtWatermark(stream)
         || stream
             .findAttribute(RecordedBucket.class)

@@ -36,6 +36,7 @@ final class ArchiveRecovery {
 
   private long lookbackRecords = 1;
   private @Nullable AdvanceWatermark proposal;
+  private boolean isUnconfirmed;
   private Cancellable request = Cancellable.NONE;
 
   ArchiveRecovery(StreamContext stream, ChangeProposer proposer, Runnable onRecovered) {
@@ -62,6 +63,11 @@ final class ArchiveRecovery {
   }
 
   void update() {
+    if (isUnconfirmed) {
+      isUnconfirmed = false;
+      lookbackRecords = 1;
+      searchCheckpoint();
+    }
     if (proposal == null) {
       return;
     }
@@ -126,7 +132,24 @@ final class ArchiveRecovery {
             continuation.start(),
             end,
             continuation.entries(),
-            () -> proposal = new AdvanceWatermark(end.index() - 1, end.offset()));
+            () -> confirmContinuation(continuation.start(), end));
+  }
+
+  private void confirmContinuation(LogPosition start, LogPosition end) {
+    stream
+        .broker()
+        .bucket()
+        .confirmObjects(
+            stream.getStreamId(),
+            start,
+            end,
+            listedEnd -> {
+              isUnconfirmed = !listedEnd.equals(end);
+              if (!isUnconfirmed) {
+                proposal = new AdvanceWatermark(end.index() - 1, end.offset());
+              }
+            },
+            _ -> isUnconfirmed = true);
   }
 
   private void readCheckpoint() {

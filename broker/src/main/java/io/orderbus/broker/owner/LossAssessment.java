@@ -48,7 +48,10 @@ public final class LossAssessment implements StreamRole {
     /** Waits until it may start another upload. */
     WAITING,
     READING,
-    /** {@link #end} is final. */
+    /** Waits for the last uploads. */
+    UPLOADING,
+    CONFIRMING,
+    /** {@link #end} is final, and the cluster's bucket has shown all objects before it. */
     FINISHED
   }
 
@@ -68,6 +71,9 @@ public final class LossAssessment implements StreamRole {
   /** Every entry before this position is in an object or in one of {@link #uploads}. */
   private LogPosition end;
 
+  /** The cluster's bucket has shown the objects before this position. */
+  private LogPosition confirmedEnd;
+
   private Step step = Step.SURVEY;
   private Cancellable request = Cancellable.NONE;
 
@@ -79,12 +85,15 @@ public final class LossAssessment implements StreamRole {
     this.permits = stream.broker().uploadPermits();
     StreamMetadata metadata = stream.getMetadata();
     this.end = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
+    this.confirmedEnd = end;
   }
 
   @Override
   public void update() {
     bucketRecorder.update();
-    if (step == Step.FINISHED && uploads.isEmpty()) {
+    if (step == Step.UPLOADING && uploads.isEmpty()) {
+      confirmObjects();
+    } else if (step == Step.FINISHED) {
       proposer.propose(new AssessLoss(new Origin(stream.broker().config().clusterId(), end)));
     } else if (step == Step.SURVEY && survey.update()) {
       step = Step.LISTING;
@@ -140,9 +149,41 @@ public final class LossAssessment implements StreamRole {
       step = Step.WAITING;
       requestPermit();
     } else {
+      step = Step.UPLOADING;
+    }
+  }
+
+  private void confirmObjects() {
+    if (end.equals(confirmedEnd)) {
+      handleConfirmation(end);
+      return;
+    }
+    step = Step.CONFIRMING;
+    stream
+        .broker()
+        .bucket()
+        .confirmObjects(
+            stream.getStreamId(),
+            confirmedEnd,
+            end,
+            this::handleConfirmation,
+            _ -> handleUnconfirmed());
+  }
+
+  private void handleConfirmation(LogPosition listedEnd) {
+    if (listedEnd.equals(end)) {
       step = Step.FINISHED;
       LOG.warn("Stream {} survives up to {}", stream.getMetadata().name(), end);
+    } else {
+      confirmedEnd = listedEnd;
+      handleUnconfirmed();
     }
+  }
+
+  /** The listing or an upload may have reached another bucket, so both are repeated. */
+  private void handleUnconfirmed() {
+    end = confirmedEnd;
+    step = Step.SURVEY;
   }
 
   private void requestPermit() {

@@ -72,6 +72,9 @@ final class Offloader {
   /** The cluster's bucket has shown the objects before this, so the watermark may advance to it. */
   private LogPosition confirmedEnd;
 
+  /** Another bucket may have an object that ends with an entry up to this index; 0 if none. */
+  private long repeatedIndex;
+
   private boolean confirming;
   private boolean closed;
   private long confirmationNanos;
@@ -89,7 +92,16 @@ final class Offloader {
     proposalNanos = stream.broker().clock().getTimeNanos() - PROPOSAL_INTERVAL_NANOS;
     confirmationNanos = proposalNanos;
     searchEndIndex = stream.log().getCommitIndex();
+    repeatedIndex = searchEndIndex > metadata.offloadedIndex() ? searchEndIndex : 0;
     cursor = stream.reader().openCursor(objectStart, this::addEntry);
+  }
+
+  /**
+   * Returns whether the log must grow, so that the latest object, which identifies the bucket, is
+   * one that was uploaded only once.
+   */
+  boolean needsNewEntry() {
+    return repeatedIndex > 0 && stream.log().getLastIndex() <= repeatedIndex;
   }
 
   /** Offloads up to the checkpoint at {@code objectEndIndex}, or else the last committed one. */
@@ -156,6 +168,7 @@ final class Offloader {
     uploads.clear();
     building = false;
     searchEndIndex = Math.max(searchEndIndex, objectStart.index() - 1);
+    repeatedIndex = Math.max(repeatedIndex, objectStart.index() - 1);
     storedEnd = confirmedEnd;
     objectStart = confirmedEnd;
     cursor = stream.reader().openCursor(objectStart, this::addEntry);

@@ -153,6 +153,9 @@ public final class Owner implements StreamRole {
       serving.repair.update();
       if (canOrderControlEntries()) {
         serving.retentionClock.update();
+        if (offloader != null && offloader.needsNewEntry()) {
+          serving.sequencer.orderBarrier();
+        }
       }
       publishCommit();
       feeds.values().forEach(FollowerFeed::sendCommitIndex);

@@ -215,6 +215,12 @@ final class Sequencer {
     endObject();
   }
 
+  /** Extends the log by an entry without records. The next periodic checkpoint follows it. */
+  void orderBarrier() {
+    sealBatches();
+    appendEntry(EntryType.BARRIER);
+  }
+
   void close() {
     closed = true;
     nextEntry.release();

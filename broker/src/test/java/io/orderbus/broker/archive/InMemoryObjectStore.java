@@ -57,6 +57,7 @@ public final class InMemoryObjectStore {
   private String location = "in-memory";
   private Fault fault = Fault.NONE;
   private Consumer<String> deletionObserver = _ -> {};
+  private Consumer<String> putObserver = _ -> {};
   private double faultProbability;
   private Optional<GeneratedObjects> generatedObjects = Optional.empty();
   private int faultCount;
@@ -96,6 +97,11 @@ public final class InMemoryObjectStore {
     deletionObserver = observer;
   }
 
+  /** Passes the key of each object that a request has stored to {@code observer}. */
+  public void setPutObserver(Consumer<String> observer) {
+    putObserver = observer;
+  }
+
   /** Returns the live contents by key, which a test may inspect, corrupt or delete. */
   public NavigableMap<String, byte[]> getObjects() {
     return objects;
@@ -133,6 +139,7 @@ public final class InMemoryObjectStore {
     if (previous != null && !Arrays.equals(previous, content)) {
       throw new InvariantViolationError("different contents were stored under key=" + key);
     }
+    putObserver.accept(key);
     return key;
   }
 

@@ -1,5 +1,7 @@
 package io.orderbus.simulation.archive;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
@@ -82,6 +84,25 @@ final class BucketFaultTest {
 
     archive.appendObjects(producer, 1);
     assertThat(archive.getObjects().keySet()).anyMatch(key -> key.startsWith(".incarnations/old/"));
+  }
+
+  /** The rule deletes every object, including markers, that was last stored before the cutoff. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 30, 300})
+  void continuesOffloadAfterAllObjectsOfAnIdleClusterHaveExpired(int cutoffSeconds) {
+    archive.appendObjects(producer, 2);
+    cluster.runFor(ofSeconds(cutoffSeconds));
+    var oldObjects = new TreeMap<>(archive.getObjects());
+    cluster.runFor(ofSeconds(20 + 2L * cutoffSeconds));
+
+    // Each put stores a new array.
+    oldObjects.forEach(archive.getObjects()::remove);
+    assertThat(archive.listKeys()).isEmpty();
+    archive.restartBrokers();
+
+    archive.appendObjects(producer, 1);
+    assertThat(archive.readRecords(20)).isEqualTo(listRecords("old", 20, 30));
+    assertThat(archive.listWrongBucketNodeIds()).isEmpty();
   }
 
   @Test

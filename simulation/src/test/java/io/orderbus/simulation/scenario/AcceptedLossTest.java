@@ -1,5 +1,8 @@
 package io.orderbus.simulation.scenario;
 
+import java.util.HashSet;
+import java.util.Set;
+import java.util.Map;
 import static io.orderbus.simulation.cluster.ServerHost.CLUSTER_ID;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -60,6 +63,25 @@ final class AcceptedLossTest {
   void keepsEverythingThatThirdTargetHas() {
     long endOffset = loaded.stream.getKnownEndOffset();
     loseDisks("a", "b");
+
+    assertThat(acceptLoss()).isGreaterThanOrEqualTo(endOffset);
+  }
+
+  /** The first upload of each key is acknowledged, but reaches another bucket. */
+  @Test
+  void repeatsMisroutedUploads() {
+    long endOffset = loaded.stream.getKnownEndOffset();
+    loseDisks("a", "b");
+    Map<String, byte[]> objects = cluster.getObjectStore().getObjects();
+    Set<String> seenKeys = new HashSet<>(objects.keySet());
+    cluster
+        .getObjectStore()
+        .setPutObserver(
+            key -> {
+              if (ObjectKey.parse(key).isPresent() && seenKeys.add(key)) {
+                objects.remove(key);
+              }
+            });
 
     assertThat(acceptLoss()).isGreaterThanOrEqualTo(endOffset);
   }
