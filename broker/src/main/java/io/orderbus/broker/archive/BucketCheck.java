@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 /**
  * One comparison of a bucket with the cluster's {@link BucketIdentity}. The bucket is the cluster's
  * if no other incarnation has claimed the prefix, it has the latest offload, and its location is a
- * recorded one or was proven to name the same bucket. A claim needs the votes of half of the brokers. See journal/bucket-identity.md.
+ * recorded one or was proven to name the same bucket. A claim needs the votes of half of the
+ * brokers. See journal/bucket-identity.md.
  */
 final class BucketCheck {
   /** The first call is the result. Concurrent requests can add a second refusal or failure. */
@@ -106,7 +107,8 @@ final class BucketCheck {
 
   /** The marker replaces an object that a lifecycle rule deleted, or whose loss was accepted. */
   private void findOffloadMarker(StreamMetadata stream) {
-    Runnable onMissing = () ->
+    Runnable onMissing =
+        () ->
             listener.handleRefused(
                 "it lacks the cluster's latest object, %s*"
                     .formatted(formatLatestObjectPrefix(stream)),
@@ -119,7 +121,8 @@ final class BucketCheck {
     findKey(
         markers.formatOffloadPrefix(),
         markers.formatOffloadKey(Math.max(0, identity.offloadVersion() - 1)),
-        this::checkLocation, onMissing);
+        this::checkLocation,
+        onMissing);
   }
 
   /** A new cluster needs its claim, or an empty prefix in a bucket that admits it. */

@@ -25,7 +25,8 @@ record BucketIdentity(
     NavigableSet<String> locations,
     @Nullable StreamMetadata latestStream,
     long offloadVersion,
-    List<String> voterIds, boolean hasOffloaded) {
+    List<String> voterIds,
+    boolean hasOffloaded) {
   static BucketIdentity of(ClusterMetadata metadata) {
     NavigableSet<String> locations = new TreeSet<>();
     StreamMetadata latestStream = null;
@@ -45,7 +46,12 @@ record BucketIdentity(
           .max(Comparator.comparingLong(RecordedBucket::offloadVersion))
           .ifPresent(bucket -> locations.add(bucket.location()));
     }
-    return new BucketIdentity(locations, latestStream, latestVersion, listVoterIds(metadata), metadata.getStreams().stream().anyMatch(BucketIdentity::hasEverOffloaded));
+    return new BucketIdentity(
+        locations,
+        latestStream,
+        latestVersion,
+        listVoterIds(metadata),
+        metadata.getStreams().stream().anyMatch(BucketIdentity::hasEverOffloaded));
   }
 
   /** Returns whether {@code location} needs no proof that it names the cluster's bucket. */

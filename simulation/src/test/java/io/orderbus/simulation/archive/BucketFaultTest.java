@@ -1,7 +1,5 @@
 package io.orderbus.simulation.archive;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
@@ -23,6 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Brokers reach the wrong bucket, or objects appear in the right one and vanish from it. */
 final class BucketFaultTest {

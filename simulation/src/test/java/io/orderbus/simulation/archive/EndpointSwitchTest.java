@@ -1,6 +1,5 @@
 package io.orderbus.simulation.archive;
 
-import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
 import static java.time.Duration.ofSeconds;

@@ -1,8 +1,5 @@
 package io.orderbus.simulation.scenario;
 
-import java.util.HashSet;
-import java.util.Set;
-import java.util.Map;
 import static io.orderbus.simulation.cluster.ServerHost.CLUSTER_ID;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -40,7 +37,10 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
