@@ -31,7 +31,11 @@ the listing counts if it also shows the preceding object.
 ## Not covered
 
 - A complete copy that replaces the bucket behind the same location is accepted. It lacks nothing, and the original is refused afterwards.
-- The uploads of `accept-loss` pass the gate, but no listing confirms them.
+- A bucket at the recorded location that has lost the latest object and all markers is refused until `adopt-bucket`. It equals another
+  server behind the same endpoint, and records that are offloaded there are lost when the endpoint switches back.
+- Before the first offload, a cluster with one registered broker accepts any empty bucket at the recorded location.
+- An endpoint that switches twice for half of the brokers, within the seconds between a repeated upload and the next object, can still
+  make the other bucket look current. So can one that alternates with each request.
 - A restored cluster still reads the old prefix, because a copy would make a restore as slow as the history is long. `restore` names
   the prefix, and the manual no longer says to delete it.
 
@@ -41,5 +45,35 @@ the listing counts if it also shows the preceding object.
   lower indexes. Two cases of `AcceptedLossTest` crashed a broker. The end now only advances.
 - With wrong buckets and deleted markers at any time, 15 of 130 random seeds failed. In 13, a broker claimed another empty bucket, and in two
   of those it uploaded records there. In two more, deleted markers stopped all offload, because a stream's descriptor was stored before its bucket
-  was recorded. The simulation now draws these two faults only after the cluster's first offload. **The time before it is an open fault.** A fix
-  must commit the claim in the metadata before any other put.
+  was recorded. Commit ddfd705 drew these faults only after the first offload, which hid the fault.
+
+## Before the first offload
+
+The simulated wrong bucket had the right one's location, as a server behind a switched endpoint has. The simulation now draws both kinds.
+
+| Option | Verdict |
+|---|---|
+| Commit the location, and then store the claim | The first owner decides, even if it is the one wrong broker. Misses another server behind the same endpoint. |
+| Commit a random id that the claim has | The same race, and an expired claim stops offload. |
+| **Most registered brokers vote in the bucket, and the location is committed before any object** | Chosen. A wrong bucket gets one vote and nothing else. |
+
+The first two were rejected by reasoning. A tombstone keeps its stream's location, so deleting all streams does not make the cluster new.
+
+Half of the votes sufficed at first. Six of about 700 seeds failed, and those that were traced had removed one of three brokers, so the wrong
+broker was half of the rest.
+
+The first version took seven round trips from a broker's start to its first upload instead of four, and `BacklogReadTest` and `FullTargetTest`
+failed. The three listings of a new cluster now run concurrently, and a listed vote replaces the listing after the claim. That version also
+held the upload probe until the location was recorded, so a new cluster never moved a stream off a broker that could not upload.
+
+## Misrouted uploads
+
+An upload within 1 s of a switch reaches the other server. Once it is repeated in the right bucket, both have the latest object.
+`EndpointSwitchTest` reproduced that with one switch of one broker, and with two switches of all. Now a bucket without the claim needs the
+election again, and an owner that repeats an upload extends the log, so the latest object is soon one that was uploaded once.
+`accept-loss` confirms its uploads and its continuation by listing, as offload does.
+
+## Idle clusters
+
+The offload marker was stored hourly, so a deletion by age in the first idle hour stopped offload. It now follows 5 to 10 s without an offload,
+and then doubling intervals. That makes a misrouted marker likelier, so it counts only with the claim, which is stored one check earlier.

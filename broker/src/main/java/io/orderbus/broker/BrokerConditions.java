@@ -19,7 +19,7 @@ final class BrokerConditions {
         NodeCondition.RELEASE,
         WireVersions.CURRENT,
         /* full= */ false,
-        broker.archive().getRecentFailure(),
+        broker.bucket().findUncheckedCause().orElse(broker.archive().getRecentFailure()),
         broker.targets().getUnreachableTargetIds(),
         streams.getServedStreamIds(),
         streams.getUnavailableStreamIds(),

@@ -75,6 +75,18 @@ class SecureClusterIT {
             () ->
                 assertThat(directory.resolve("objects"))
                     .isDirectoryRecursivelyContaining("regex:.*clusters.*"));
+    Path other = initializeCluster("other", Ports.findFreeRange(206));
+    List.of("a", "b", "c").forEach(zone -> servers.add(startNode(other, "controller", zone)));
+    Launcher.Execution refused = startNode(other, "broker", "a");
+    servers.add(refused);
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(
+                        Files.readString(refused.stderrFile())
+                            + Files.readString(refused.stdoutFile()))
+                    .contains("the bucket belongs to cluster_id=venue"));
   }
 
   private Path initializeCluster(String clusterId, int port) throws IOException {

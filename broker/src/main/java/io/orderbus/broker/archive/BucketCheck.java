@@ -11,8 +11,7 @@ import java.util.function.Consumer;
 /**
  * One comparison of a bucket with the cluster's {@link BucketIdentity}. The bucket is the cluster's
  * if no other incarnation has claimed the prefix, it has the latest offload, and its location is a
- * recorded one or was proven to name the same bucket. A claim needs the votes of half of the
- * brokers. See journal/bucket-identity.md.
+ * recorded one or was proven to name the same bucket. A claim needs the votes of most brokers. See journal/bucket-identity.md.
  */
 final class BucketCheck {
   /** The first call is the result. Concurrent requests can add a second refusal or failure. */
@@ -196,8 +195,8 @@ final class BucketCheck {
    * whose claim has expired from one that took a misrouted upload of the latest object.
    */
   private void checkVotes() {
-    int voterCount = identity.voterIds().size();
-    if (voterCount <= 2 || (hasClaim() && (identity.hasOffloaded() || hasLocationMarker()))) {
+    boolean isOnlyBroker = identity.voterIds().stream().allMatch(brokerId::equals);
+    if (isOnlyBroker || (hasClaim() && (identity.hasOffloaded() || hasLocationMarker()))) {
       completeMarkers();
       return;
     }
@@ -214,11 +213,13 @@ final class BucketCheck {
         identity.voterIds().stream()
             .filter(voterId -> !markerKeys.contains(markers.formatVoteKey(voterId)))
             .toList();
-    if (2 * absentIds.size() <= identity.voterIds().size()) {
+    int voteMargin = identity.voterIds().size() - 2 * absentIds.size();
+    // The latest object decides a tie, so that one of two brokers can replace an expired claim.
+    if (voteMargin > 0 || (voteMargin == 0 && identity.latestStream() != null)) {
       completeMarkers();
     } else {
       listener.handleUndecided(
-          "claiming it needs the votes of half of the brokers, and it has none of %s"
+          "claiming it needs the votes of most brokers, and it has none of %s"
               .formatted(String.join(", ", absentIds)));
     }
   }

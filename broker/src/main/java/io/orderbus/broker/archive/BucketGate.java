@@ -61,6 +61,7 @@ public final class BucketGate implements ObjectStore {
 
   private Optional<BucketIdentity> acceptedIdentity = Optional.empty();
   private Optional<ReportedProblem> refusal = Optional.empty();
+  private Optional<String> uncheckedCause = Optional.of("the bucket is not checked yet");
   private boolean allowsReads;
   private OptionalLong electionStartNanos = OptionalLong.empty();
 
@@ -101,6 +102,11 @@ public final class BucketGate implements ObjectStore {
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
     refusal.ifPresent(sink);
+  }
+
+  /** Returns why no check has given a verdict since the start, or empty if one has. */
+  public Optional<String> findUncheckedCause() {
+    return uncheckedCause;
   }
 
   /** Returns the change that records this bucket for a stream, if the bucket is accepted. */
@@ -273,6 +279,7 @@ public final class BucketGate implements ObjectStore {
         acceptedIdentity = Optional.of(identity);
         refusal = Optional.empty();
         allowsReads = true;
+        uncheckedCause = Optional.empty();
         electionStartNanos = OptionalLong.empty();
         markerRefresh.handleAccepted(getMarkers(), identity.offloadVersion(), startNanos);
       }
@@ -312,6 +319,7 @@ public final class BucketGate implements ObjectStore {
       acceptedIdentity = Optional.empty();
       refusal = Optional.of(ReportedProblem.ofNode(Kind.WRONG_BUCKET, description, action));
       allowsReads = isReadable;
+      uncheckedCause = Optional.empty();
       log.logWarning("This broker " + description);
       for (Request request : takeRequests()) {
         if (isReadable && request.isRead()) {
@@ -324,6 +332,9 @@ public final class BucketGate implements ObjectStore {
 
     @Override
     public void handleFailure(RuntimeException failure) {
+      uncheckedCause =
+          uncheckedCause.map(
+              _ -> "cannot check the bucket: " + MonitoredObjectStore.formatFailure(failure));
       takeRequests().forEach(request -> request.onFailure().accept(failure));
     }
 

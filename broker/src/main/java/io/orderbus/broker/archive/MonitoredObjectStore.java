@@ -208,7 +208,7 @@ final class MonitoredObjectStore implements ObjectStore {
     }
   }
 
-  private static String formatFailure(RuntimeException failure) {
+  static String formatFailure(RuntimeException failure) {
     String message = failure.getMessage();
     String text = message == null || message.isEmpty() ? failure.toString() : message;
     return text.substring(0, Math.min(text.length(), MAX_FAILURE_LENGTH));

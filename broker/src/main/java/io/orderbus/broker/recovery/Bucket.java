@@ -22,7 +22,10 @@ public interface Bucket {
 
   Page listPage(String prefix, String startAfter);
 
-  /** Throws {@link ObjectStore.NoSuchObjectException}, or the decoder's exception for bad data. */
+  /**
+   * Throws {@link ObjectStore.NoSuchObjectException}, {@link ObjectStore.ArchiveTierException}, or
+   * the decoder's exception for bad data.
+   */
   <T> T readObject(Summary object, Function<ByteBuf, T> decoder);
 
   /** Stores {@code content}, and does not release it. */

@@ -3,6 +3,7 @@ package io.orderbus.broker.recovery;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.archive.ArchivedObject;
 import io.orderbus.broker.archive.ObjectKey;
+import io.orderbus.broker.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.broker.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.broker.archive.StreamDescriptor;
 import io.orderbus.broker.recovery.StoredStream.StoredObject;
@@ -44,8 +45,7 @@ public final class BucketVerifier {
       List<Problem> problems) {}
 
   /** An object that was read, unless it has been deleted since the listing. */
-  private record ObjectResult(
-      StoredObject object, boolean isPresent, Optional<Problem> corruption) {}
+  private record ObjectResult(StoredObject object, boolean isPresent, Optional<Problem> problem) {}
 
   private final Bucket bucket;
   private final int parallelism;
@@ -107,6 +107,9 @@ public final class BucketVerifier {
     } catch (MalformedDataException e) {
       return new ObjectResult(
           object, /* isPresent= */ true, Optional.of(Problem.createCorruption(object.key(), e)));
+    } catch (ArchiveTierException _) {
+      return new ObjectResult(
+          object, /* isPresent= */ true, Optional.of(Problem.createArchived(object.key())));
     } catch (NoSuchObjectException _) {
       return new ObjectResult(object, /* isPresent= */ false, Optional.empty());
     } finally {
@@ -136,7 +139,7 @@ public final class BucketVerifier {
   /** The verification of one stream. Confined to one thread. */
   private final class StreamCheck {
     private final Coverage coverage;
-    private final SortedMap<String, Problem> corruptionsByKey = new TreeMap<>();
+    private final SortedMap<String, Problem> problemsByKey = new TreeMap<>();
     private StoredStream stream;
     private LogPosition end;
     private long objectCount;
@@ -156,7 +159,7 @@ public final class BucketVerifier {
     /** Returns nothing if the stream was deleted meanwhile. */
     Optional<StreamReport> createReport() {
       verifyObjects(stream.listObjects(bucket).map(this::extendEnd));
-      if (findProblems().size() > corruptionsByKey.size()) {
+      if (findProblems().size() > problemsByKey.size()) {
         LockSupport.parkNanos(recheckDelay.toNanos());
         Optional<StoredStream> reloaded = stream.reload(bucket);
         if (reloaded.isEmpty()) {
@@ -185,7 +188,7 @@ public final class BucketVerifier {
     private boolean canFillGap(StoredObject object) {
       return object.key().start().index() < end.index()
           && !coverage.contains(object.key())
-          && !corruptionsByKey.containsKey(object.summary().key());
+          && !problemsByKey.containsKey(object.summary().key());
     }
 
     private void verifyObjects(Stream<StoredObject> objects) {
@@ -199,13 +202,15 @@ public final class BucketVerifier {
       ObjectKey key = result.object.key();
       objectCount++;
       sizeBytes += result.object.summary().sizeBytes();
-      result.corruption.ifPresentOrElse(
-          problem -> corruptionsByKey.put(key.toString(), problem), () -> coverage.addObject(key));
+      result.problem.ifPresent(problem -> problemsByKey.put(key.toString(), problem));
+      if (result.problem.filter(problem -> problem.kind() == Problem.Kind.CORRUPT).isEmpty()) {
+        coverage.addObject(key);
+      }
     }
 
     private List<Problem> findProblems() {
       List<Problem> problems = new ArrayList<>(stream.problems());
-      problems.addAll(corruptionsByKey.values());
+      problems.addAll(problemsByKey.values());
       problems.addAll(coverage.findProblems(stream.descriptor().start(), end));
       return problems;
     }

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A defect of one stream in the bucket, which affects the records from {@code startOffset} to
  * {@code endOffset}, exclusive.
  *
- * @param key the corrupt object; null for another kind
+ * @param key the corrupt or archived object; null for another kind
  */
 public record Problem(
     Kind kind, long startOffset, long endOffset, @Nullable String key, String message) {
@@ -19,7 +19,9 @@ public record Problem(
     /** Two intact objects give one entry different offsets. */
     CONFLICT,
     /** No intact object has these entries, although one was stored after them. */
-    GAP
+    GAP,
+    /** An object is in an archive tier, so its content is unchecked. */
+    ARCHIVED
   }
 
   static Problem createCorruption(ObjectKey key, RuntimeException cause) {
@@ -29,6 +31,15 @@ public record Problem(
         key.end().offset(),
         key.toString(),
         String.valueOf(cause.getMessage()));
+  }
+
+  static Problem createArchived(ObjectKey key) {
+    return new Problem(
+        Kind.ARCHIVED,
+        key.start().offset(),
+        key.end().offset(),
+        key.toString(),
+        "the object is in an archive tier, and must be restored to be checked");
   }
 
   static Problem createGap(LogPosition start, LogPosition end) {

@@ -2,10 +2,8 @@ package io.orderbus.broker.recovery;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.archive.ObjectStore;
-import io.orderbus.broker.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.broker.archive.ObjectStore.Page;
 import io.orderbus.broker.archive.ObjectStore.Summary;
-import io.orderbus.protocol.MalformedDataException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -58,10 +56,9 @@ public record RetryingBucket(ObjectStore store) implements Bucket {
       try {
         return result.join();
       } catch (CompletionException e) {
-        if (e.getCause() instanceof MalformedDataException malformed) {
-          throw malformed;
-        } else if (e.getCause() instanceof NoSuchObjectException missing) {
-          throw missing;
+        if (e.getCause() instanceof RuntimeException failure
+            && ObjectStore.isObjectFailure(failure)) {
+          throw failure;
         } else if (attemptCount == MAX_ATTEMPT_COUNT) {
           throw new UnavailableException(description, result.exceptionNow());
         }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.netty.buffer.Unpooled;
+import io.orderbus.broker.archive.InMemoryObjectStore.Fault;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
@@ -110,6 +111,76 @@ class BucketGateTest {
         .forEach(key -> store.getObjects().put(key, new byte[0]));
     simulator.runFor(Duration.ofSeconds(5));
     assertThat(listProblems(gate)).isEmpty();
+  }
+
+  @Test
+  void reportsAProblemUntilTheFirstCheckSucceeds() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    BucketGate gate = createGate(new InMemoryObjectStore(loop, simulator.getRandom()), loop);
+
+    gate.startChecks(1);
+    assertThat(gate.findUncheckedCause()).isPresent();
+
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(gate.findUncheckedCause()).isEmpty();
+  }
+
+  @Test
+  void waitsUntilTheClusterIsAdmittedAfterAnOutageAtStart() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    store.getObjects().put(".clusters/other", new byte[0]);
+    store.setFault(Fault.FAIL, 1);
+    BucketGate gate = createGate(store, loop);
+
+    gate.startChecks(1);
+    assertThat(putObject(simulator, gate)).contains("injected fault");
+    assertThat(gate.findUncheckedCause().orElseThrow()).contains("cannot check the bucket");
+
+    store.setFault(Fault.NONE, 0);
+    assertThat(putObject(simulator, gate)).contains("belongs to cluster_id=other");
+    assertThat(store.getObjects()).containsOnlyKeys(".clusters/other");
+
+    store.getObjects().put(".clusters/venue", "venue\n".getBytes(StandardCharsets.UTF_8));
+    assertThat(putObject(simulator, gate)).isEqualTo("stored");
+    assertThat(listProblems(gate)).isEmpty();
+  }
+
+  @Test
+  void reportsAFailedCheckWithoutAnUpload() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    store.setFault(Fault.FAIL, 1);
+    BucketGate gate = createGate(store, loop);
+    Archive archive = new Archive("venue", loop, gate, _ -> List.of());
+
+    gate.startChecks(1);
+    simulator.runFor(Duration.ofSeconds(6));
+    assertThat(archive.getRecentFailure()).contains("injected fault");
+
+    store.setFault(Fault.NONE, 0);
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(archive.getRecentFailure()).isEmpty();
+    assertThat(gate.findUncheckedCause()).isEmpty();
+
+    store.setFault(Fault.FAIL, 1);
+    simulator.runFor(Duration.ofSeconds(6));
+    assertThat(archive.getRecentFailure()).contains("injected fault");
+  }
+
+  /** Returns "stored", or the failure's message. */
+  private static String putObject(Simulator simulator, BucketGate gate) {
+    List<String> outcomes = new ArrayList<>();
+    gate.put(
+        "venue/key",
+        () -> Unpooled.copyInt(1),
+        () -> outcomes.add("stored"),
+        failure -> outcomes.add(String.valueOf(failure.getMessage())));
+    simulator.runFor(Duration.ofSeconds(5));
+    return outcomes.getFirst();
   }
 
   private static BucketGate createGate(

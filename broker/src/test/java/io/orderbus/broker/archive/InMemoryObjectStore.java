@@ -63,6 +63,7 @@ public final class InMemoryObjectStore {
   private int faultCount;
   private int getCount;
   private int listCount;
+  private int fullPageListCount;
   private long downloadingBytes;
   private long maxDownloadingBytes;
 
@@ -121,12 +122,14 @@ public final class InMemoryObjectStore {
     return getCount;
   }
 
-  /**
-   * Returns the number of listings, except those with which a broker checks its bucket or checks
-   * history.
-   */
+  /** Returns the number of listings, except those of 1000 keys and those that check the bucket. */
   public int getListCount() {
     return listCount;
+  }
+
+  /** Returns the number of listings of up to 1000 objects, which {@link #getListCount} omits. */
+  public int getFullPageListCount() {
+    return fullPageListCount;
   }
 
   /** Returns the largest total size of the gets that were in flight at one time. */
@@ -252,11 +255,12 @@ public final class InMemoryObjectStore {
         Consumer<Page> onPage,
         Consumer<RuntimeException> onFailure) {
       boolean isClaimCheck =
-          prefix.startsWith(".")
-              || maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT
-              || (prefix.matches("[^/]+/|.*-") && maxKeyCount <= 2);
-      boolean isHistoryCheck = maxKeyCount == RangeCheck.PAGE_KEY_COUNT;
-      listCount += isClaimCheck || isHistoryCheck ? 0 : 1;
+          prefix.startsWith(".") || (prefix.matches("[^/]+/|.*-") && maxKeyCount <= 2);
+      if (!isClaimCheck && maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT) {
+        fullPageListCount++;
+      } else if (!isClaimCheck) {
+        listCount++;
+      }
       scheduleRequest(
           drawFault(), () -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
     }

@@ -1,6 +1,7 @@
 package io.orderbus.cli.bucket;
 
 import io.orderbus.broker.archive.BucketMarkers;
+import io.orderbus.broker.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.broker.archive.s3.S3Config;
 import io.orderbus.broker.archive.s3.S3ObjectStore;
 import io.orderbus.broker.recovery.Bucket;
@@ -48,6 +49,12 @@ final class BucketSession implements AutoCloseable {
       if (e.getCause() instanceof Bucket.UnavailableException failure) {
         throw new CommandException(
             ExitCode.UNAVAILABLE, "bucket %s: %s".formatted(config.bucket(), failure.getMessage()));
+      }
+      if (e.getCause() instanceof ArchiveTierException failure) {
+        throw new CommandException(
+            ExitCode.UNREADABLE,
+            "bucket %s: %s. Restore it in the object store, and repeat this command"
+                .formatted(config.bucket(), failure.getMessage()));
       }
       throw e.getCause() instanceof RuntimeException cause ? cause : e;
     }

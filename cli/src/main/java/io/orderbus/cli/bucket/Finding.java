@@ -16,6 +16,7 @@ record Finding(
     @Nullable String key,
     String message) {
   private static final String GAP = "gap";
+  private static final String ARCHIVED = "archived";
 
   static Finding of(String streamName, int streamId, Problem problem) {
     return new Finding(
@@ -32,9 +33,22 @@ record Finding(
     if (findings.isEmpty()) {
       return ExitCode.SUCCESS;
     }
-    return findings.stream().allMatch(finding -> finding.kind.equals(GAP))
-        ? ExitCode.GAP
-        : ExitCode.CORRUPT;
+    List<String> defects =
+        findings.stream().map(Finding::kind).filter(kind -> !kind.equals(ARCHIVED)).toList();
+    if (defects.isEmpty()) {
+      return ExitCode.UNREADABLE;
+    }
+    return defects.stream().allMatch(GAP::equals) ? ExitCode.GAP : ExitCode.CORRUPT;
+  }
+
+  /** Returns the state of a stream or bucket that has {@code problems}. */
+  static String formatState(List<Problem> problems) {
+    if (problems.isEmpty()) {
+      return "intact";
+    }
+    return problems.stream().allMatch(problem -> problem.kind() == Problem.Kind.ARCHIVED)
+        ? ARCHIVED
+        : "damaged";
   }
 
   String formatLine() {

@@ -40,7 +40,7 @@ public final class VerifyCommand implements Callable<Integer> {
       return new Row(
           stream.name(),
           stream.streamId(),
-          stream.problems().isEmpty() ? "intact" : "damaged",
+          Finding.formatState(stream.problems()),
           stream.startOffset(),
           stream.endOffset(),
           stream.objectCount(),
@@ -128,7 +128,8 @@ public final class VerifyCommand implements Callable<Integer> {
             .formatted(
                 rows.stream().mapToLong(Row::objectCount).sum(),
                 id,
-                findings.isEmpty() ? "intact" : "damaged");
+                Finding.formatState(
+                    streams.stream().flatMap(stream -> stream.problems().stream()).toList()));
     output.printResult(
         new Report(id, findings.isEmpty(), rows, findings),
         Stream.concat(findings.stream().map(Finding::formatLine), Stream.of(summary))

@@ -123,6 +123,9 @@ final class LongHistoryTest {
     assertThat(history.getObjectCount()).isGreaterThan(400_000_000);
     assertThat(producer.hasAckSince(0)).isTrue();
     assertThat(store.getListCount()).as("listings without a cold reader").isZero();
+    assertThat(store.getFullPageListCount())
+        .as("listings of 1000 keys, at one for each step of the two scans and each new object")
+        .isBetween(1, 15 + 15 / 4 + store.getObjects().tailMap(cluster.getClusterId()).size());
     assertThat(store.getGetCount())
         .as("downloads, at one for each 4 s of the scan")
         .isLessThanOrEqualTo(3);
@@ -191,7 +194,12 @@ final class LongHistoryTest {
       cluster.runFor(ofSeconds(1));
       int startCount = countRequests();
       deliveryRequestCount = null;
-      millis.accept(seek.apply(target).toMillis());
+      int startFullPageCount = store.getFullPageListCount();
+      Duration seekTime = seek.apply(target);
+      millis.accept(seekTime.toMillis());
+      assertThat(store.getFullPageListCount() - startFullPageCount)
+          .as("listings of 1000 keys, at one for each second of the scan")
+          .isLessThanOrEqualTo(1 + (int) seekTime.toSeconds());
       requestCounts.accept(deliveryRequestCount - startCount);
     }
     System.out.printf(
