@@ -11,7 +11,8 @@ import java.util.function.Consumer;
 /**
  * One comparison of a bucket with the cluster's {@link BucketIdentity}. The bucket is the cluster's
  * if no other incarnation has claimed the prefix, it has the latest offload, and its location is a
- * recorded one or was proven to name the same bucket. A claim needs the votes of most brokers. See journal/bucket-identity.md.
+ * recorded one or was proven to name the same bucket. A claim needs the votes of most brokers. See
+ * journal/bucket-identity.md.
  */
 final class BucketCheck {
   /** The first call is the result. Concurrent requests can add a second refusal or failure. */
