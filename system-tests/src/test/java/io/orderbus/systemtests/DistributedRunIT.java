@@ -130,7 +130,8 @@ class DistributedRunIT {
                   role + "-" + zone,
                   role,
                   "--config=" + clusterFile,
-                  "--node=" + role + "-" + zone));
+                  "--node=" + role + "-" + zone,
+                  "--warm-up=false"));
     }
   }
 

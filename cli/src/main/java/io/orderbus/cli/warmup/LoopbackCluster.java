@@ -49,7 +49,10 @@ final class LoopbackCluster implements AutoCloseable {
   static final List<String> ZONES = List.of("a", "b", "c");
 
   private static final String CLIENT_NAME = "client";
-  private static final Duration FAILURE_TIMEOUT = NodeConfig.DEFAULT_FAILURE_TIMEOUT;
+
+  /** Cold code on a busy machine misses the default. A kill is detected without this timeout. */
+  private static final Duration FAILURE_TIMEOUT = Duration.ofMillis(600);
+
   private static final Duration CLIENT_TIMEOUT = Duration.ofSeconds(20);
 
   // These sizes make a few megabytes of traffic reach eviction, offload, trim and file reuse.

@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,7 +37,19 @@ public final class ClientWarmUp {
   /** The values of {@code usesTls} for which a warm-up has run in this process. */
   private static final Set<Boolean> COMPLETED_MODES = new HashSet<>();
 
-  private ClientWarmUp() {}
+  private final LoopbackNetworks networks;
+  private final Identity brokerIdentity;
+  private final Identity clientIdentity;
+
+  /** Fails when a loop fails, or at the timeout. */
+  private final CompletableFuture<?> failure =
+      new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+
+  private ClientWarmUp(LoopbackNetworks networks, Identity brokerIdentity, Identity clientIdentity) {
+    this.networks = networks;
+    this.brokerIdentity = brokerIdentity;
+    this.clientIdentity = clientIdentity;
+  }
 
   /** Runs the warm-up unless this process has. Thread-safe. Its failure is only logged. */
   public static synchronized void runOnce(boolean usesTls) {
@@ -58,39 +71,38 @@ public final class ClientWarmUp {
     String clusterId = "warm-up-" + UUID.randomUUID();
     Identity brokerIdentity = new Identity(clusterId, Role.BROKER, "broker");
     Identity clientIdentity = new Identity(clusterId, Role.CLIENT, "client");
+    try (var networks = LoopbackNetworks.create(List.of(brokerIdentity, clientIdentity), usesTls)) {
+      ClientWarmUp warmUp = new ClientWarmUp(networks, brokerIdentity, clientIdentity);
+      // Closing a client discards compiled code that has seen no close, so a short run comes first.
+      return warmUp.runClient(SyntheticTraffic::runUntilProfiled)
+          + warmUp.runClient(traffic -> traffic.runUntilCompiled(compilation));
+    }
+  }
+
+  /** Starts a broker and a client, and stops them after {@code runTraffic}. */
+  private long runClient(Consumer<SyntheticTraffic> runTraffic) {
     Address address = LoopbackNetworks.findFreeAddress();
     NodeInfo brokerInfo = new NodeInfo(brokerIdentity.nodeId(), Role.BROKER, ZONE, address, 1, 0);
     ClientConfig config =
         new ClientConfig(
-            List.of(address),
-            ZONE,
-            TIMEOUT,
-            ClientConfig.DEFAULT_REQUEST_TIMEOUT,
-            ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES);
-    CompletableFuture<?> failure =
-        new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-    StubBroker broker = null;
-    try (var networks = LoopbackNetworks.create(List.of(brokerIdentity, clientIdentity), usesTls);
-        var brokerRuntime = NettyRuntime.start(THREAD_NAME, failure::completeExceptionally);
+            List.of(address), ZONE, TIMEOUT, TIMEOUT, ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES);
+    NettyRuntime brokerRuntime = NettyRuntime.start(THREAD_NAME, failure::completeExceptionally);
+    StubBroker broker = new StubBroker(brokerRuntime.getEventLoop(), brokerInfo, STREAM_NAMES);
+    try (brokerRuntime;
         var clientRuntime = NettyRuntime.start(THREAD_NAME, failure::completeExceptionally)) {
-      StubBroker handler = new StubBroker(brokerRuntime.getEventLoop(), brokerInfo, STREAM_NAMES);
-      broker = handler;
       Network brokerNetwork = networks.createNetwork(brokerRuntime, brokerIdentity);
-      brokerRuntime.invokeAndWait(() -> brokerNetwork.listen(address, handler));
+      brokerRuntime.invokeAndWait(() -> brokerNetwork.listen(address, broker));
       Network network = networks.createNetwork(clientRuntime, clientIdentity);
       OrderbusClient client =
           clientRuntime.invokeAndWait(
               () -> new DefaultClient(config, clientRuntime.getEventLoop(), network));
       SyntheticTraffic traffic = new SyntheticTraffic(STEP_INTERVAL, failure);
       traffic.openSessions(Collections.nCopies(SESSIONS_PER_STREAM, client), STREAM_NAMES);
-      traffic.runUntilCompiled(compilation);
+      runTraffic.accept(traffic);
       CompletableFuture.anyOf(failure, client.closeAsync()).join();
       return traffic.getReadRecordCount();
     } finally {
-      failure.cancel(false);
-      if (broker != null) {
-        broker.release();
-      }
+      broker.release();
     }
   }
 }

@@ -27,6 +27,10 @@ final class StubBroker implements ConnectionHandler {
   /** Long enough for an entry to collect several batches, and for a send window to fill. */
   private static final long COMMIT_DELAY_NANOS = 400_000;
 
+  /** Spans several ticks of the client, which then finds writes waiting. */
+  private static final long STALL_NANOS = 60_000_000;
+
+  private static final int STALL_INTERVAL_COMMITS = 500;
   private static final long INCARNATION = 1;
 
   private final EventLoop eventLoop;
@@ -38,6 +42,7 @@ final class StubBroker implements ConnectionHandler {
   private final BatchReader batchReader = new BatchReader();
   private final ByteBuf pendingAcks;
   private long lastEpoch;
+  private long commitCount;
 
   StubBroker(EventLoop eventLoop, NodeInfo self, List<String> streamNames) {
     this.eventLoop = eventLoop;
@@ -111,7 +116,8 @@ final class StubBroker implements ConnectionHandler {
 
   private void appendBatches(Connection connection, ByteBuf batches) {
     if (!pendingAcks.isReadable()) {
-      eventLoop.schedule(COMMIT_DELAY_NANOS, () -> commitBatches(connection));
+      long delayNanos = ++commitCount % STALL_INTERVAL_COMMITS == 0 ? STALL_NANOS : COMMIT_DELAY_NANOS;
+ eventLoop.schedule(delayNanos, () -> commitBatches(connection));
     }
     BatchReader batch = batchReader.reset(batches);
     while (batch.nextBatch()) {
