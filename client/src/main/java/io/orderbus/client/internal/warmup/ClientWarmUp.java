@@ -45,7 +45,8 @@ public final class ClientWarmUp {
   private final CompletableFuture<?> failure =
       new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
 
-  private ClientWarmUp(LoopbackNetworks networks, Identity brokerIdentity, Identity clientIdentity) {
+  private ClientWarmUp(
+      LoopbackNetworks networks, Identity brokerIdentity, Identity clientIdentity) {
     this.networks = networks;
     this.brokerIdentity = brokerIdentity;
     this.clientIdentity = clientIdentity;

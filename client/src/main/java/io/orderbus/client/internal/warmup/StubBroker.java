@@ -116,8 +116,9 @@ final class StubBroker implements ConnectionHandler {
 
   private void appendBatches(Connection connection, ByteBuf batches) {
     if (!pendingAcks.isReadable()) {
-      long delayNanos = ++commitCount % STALL_INTERVAL_COMMITS == 0 ? STALL_NANOS : COMMIT_DELAY_NANOS;
- eventLoop.schedule(delayNanos, () -> commitBatches(connection));
+      long delayNanos =
+          ++commitCount % STALL_INTERVAL_COMMITS == 0 ? STALL_NANOS : COMMIT_DELAY_NANOS;
+      eventLoop.schedule(delayNanos, () -> commitBatches(connection));
     }
     BatchReader batch = batchReader.reset(batches);
     while (batch.nextBatch()) {
