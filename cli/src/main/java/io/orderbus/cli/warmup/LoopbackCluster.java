@@ -83,11 +83,6 @@ final class LoopbackCluster implements AutoCloseable {
     for (Role role : List.of(Role.CONTROLLER, Role.STORAGE, Role.BROKER)) {
       for (String nodeId : getNodeIds(role)) {
         identities.put(nodeId, new Identity(clusterId, role, nodeId));
-        Address address;
-        do {
-          address = LoopbackNetworks.findFreeAddress();
-        } while (addresses.containsValue(address));
-        addresses.put(nodeId, address);
       }
     }
     networks = LoopbackNetworks.create(List.copyOf(identities.values()), options.usesTls());
@@ -99,6 +94,11 @@ final class LoopbackCluster implements AutoCloseable {
   }
 
   void startNodes() throws IOException {
+    for (Identity member : identities.values()) {
+      if (member.role() != Role.CLIENT) {
+        addresses.put(member.nodeId(), networks.reserveAddress());
+      }
+    }
     directory = options.role() == Role.STORAGE ? new TemporaryDirectory() : null;
     s3Server = options.role() == Role.BROKER ? new LoopbackS3Server(bucket) : null;
     for (Role role : List.of(Role.CONTROLLER, Role.STORAGE, Role.BROKER)) {
@@ -119,6 +119,7 @@ final class LoopbackCluster implements AutoCloseable {
     try {
       Network network = networks.createNetwork(runtime, identity);
       NodeConfig config = createConfig(nodeId);
+      networks.releaseAddress(config.listen());
       nodes.put(
           nodeId,
           runtime.invokeAndWait(

@@ -82,7 +82,7 @@ public final class ClientWarmUp {
 
   /** Starts a broker and a client, and stops them after {@code runTraffic}. */
   private long runClient(Consumer<SyntheticTraffic> runTraffic) {
-    Address address = LoopbackNetworks.findFreeAddress();
+    Address address = networks.reserveAddress();
     NodeInfo brokerInfo = new NodeInfo(brokerIdentity.nodeId(), Role.BROKER, ZONE, address, 1, 0);
     ClientConfig config =
         new ClientConfig(
@@ -92,6 +92,7 @@ public final class ClientWarmUp {
     try (brokerRuntime;
         var clientRuntime = NettyRuntime.start(THREAD_NAME, failure::completeExceptionally)) {
       Network brokerNetwork = networks.createNetwork(brokerRuntime, brokerIdentity);
+      networks.releaseAddress(address);
       brokerRuntime.invokeAndWait(() -> brokerNetwork.listen(address, broker));
       Network network = networks.createNetwork(clientRuntime, clientIdentity);
       OrderbusClient client =

@@ -33,6 +33,7 @@ public final class LoopbackNetworks implements AutoCloseable {
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(10);
 
   private final Map<Identity, CredentialStore> credentials = new HashMap<>();
+  private final Map<Address, ServerSocket> reservations = new HashMap<>();
   private @Nullable TemporaryDirectory directory;
 
   private LoopbackNetworks() {}
@@ -50,13 +51,28 @@ public final class LoopbackNetworks implements AutoCloseable {
     }
   }
 
-  /** Returns an ephemeral port of the loopback interface that is free now. */
-  public static Address findFreeAddress() {
+  /** Binds an ephemeral port of the loopback interface, until {@link #releaseAddress}. */
+  public Address reserveAddress() {
     InetAddress loopback = InetAddress.getLoopbackAddress();
-    try (ServerSocket socket = new ServerSocket(0, 1, loopback)) {
-      return new Address(loopback.getHostAddress(), socket.getLocalPort());
+    try {
+      ServerSocket socket = new ServerSocket(0, 1, loopback);
+      Address address = new Address(loopback.getHostAddress(), socket.getLocalPort());
+      reservations.put(address, socket);
+      return address;
     } catch (IOException e) {
       throw new UncheckedIOException("cannot bind a port of " + loopback, e);
+    }
+  }
+
+  /** Frees {@code address} if it is reserved. Call it just before a member listens there. */
+  public void releaseAddress(Address address) {
+    ServerSocket socket = reservations.remove(address);
+    try {
+      if (socket != null) {
+        socket.close();
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot release " + address, e);
     }
   }
 
@@ -69,6 +85,7 @@ public final class LoopbackNetworks implements AutoCloseable {
 
   @Override
   public void close() {
+    List.copyOf(reservations.keySet()).forEach(this::releaseAddress);
     credentials.values().forEach(CredentialStore::close);
     try {
       if (directory != null) {
