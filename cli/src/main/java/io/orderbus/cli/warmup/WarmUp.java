@@ -40,7 +40,7 @@ public final class WarmUp {
   private static final Duration STEP_INTERVAL = Duration.ofMillis(1);
 
   /** From the start, the longest wait for the compilers. Only a busy machine reaches it. */
-  private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(25);
+  private static final Duration COMPILATION_TIMEOUT = Duration.ofSeconds(30);
 
   /** From the start, the time after which a step that has not completed is a failure. */
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
