@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
+import io.orderbus.cli.config.HttpServerProperties;
 import io.orderbus.cli.console.CommandException;
 import io.orderbus.cli.security.NodeSecurity;
 import io.orderbus.node.Node;
@@ -30,15 +31,6 @@ import org.slf4j.LoggerFactory;
 /** Listens on {@code http_listen}, checks each request, and passes it to the node's endpoints. */
 public final class MonitoringServer implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MonitoringServer.class);
-
-  /** The JDK's server takes its limits only from system properties. Times are in seconds. */
-  private static final Map<String, String> SERVER_PROPERTIES =
-      Map.of(
-          "jdk.httpserver.maxConnections", "64",
-          "sun.net.httpserver.maxReqHeaderSize", "16384",
-          "sun.net.httpserver.maxReqTime", "10",
-          "sun.net.httpserver.maxRspTime", "30",
-          "sun.net.httpserver.nodelay", "true");
 
   private static final Map<String, String> RESPONSE_HEADERS =
       Map.of(
@@ -78,7 +70,7 @@ public final class MonitoringServer implements AutoCloseable {
    */
   public static MonitoringServer start(Address address, NodeSecurity security) {
     security.checkListenAddress("http_listen", address);
-    SERVER_PROPERTIES.forEach(System.getProperties()::putIfAbsent);
+    HttpServerProperties.applyDefaults();
     InetSocketAddress socketAddress = new InetSocketAddress(address.host(), address.port());
     Optional<SSLContext> context = security.findServerContext();
     try {

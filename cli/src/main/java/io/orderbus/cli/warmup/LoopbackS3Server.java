@@ -7,6 +7,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.orderbus.broker.archive.ObjectStore.Page;
 import io.orderbus.broker.archive.ObjectStore.Summary;
 import io.orderbus.broker.archive.s3.S3Config;
+import io.orderbus.cli.config.HttpServerProperties;
 import io.orderbus.protocol.Address;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -28,8 +29,7 @@ final class LoopbackS3Server implements AutoCloseable {
 
   LoopbackS3Server(MemoryBucket bucket) throws IOException {
     this.bucket = bucket;
-    // Otherwise the body of each response waits for the delayed acknowledgement of its headers.
-    System.getProperties().putIfAbsent("sun.net.httpserver.nodelay", "true");
+    HttpServerProperties.applyDefaults();
     server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
     server.createContext("/" + bucketName, this::handleExchange);
     server.start();
