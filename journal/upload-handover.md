@@ -25,5 +25,7 @@ follows the members' free WAL. A first version of the test passed with any size:
 
 **A third copy that does not fit** was expected to suspend producers until its stall timeout of 5 s. It rejected no write
 (`RepairSpaceTest`): the full member causes a roll, which makes the copy obsolete within 0.2 s.
+That was luck. With a preallocated WAL, both members became full 1 ms apart, so the preferred ensemble was unchanged and the roll was
+abandoned. The copy stayed for 1.6 s, and writes were rejected. `ChainRepair` now cancels a third copy and forces the roll itself.
 
 **Open, from reading.** An idle broker whose puts alone are denied can get a stream until its first upload fails.

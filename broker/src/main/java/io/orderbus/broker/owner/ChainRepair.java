@@ -37,6 +37,7 @@ final class ChainRepair implements ChainAudit.Listener {
   private long offloadedIndex;
   private @Nullable SegmentCopy copy;
   private long replacedSegmentId;
+  private boolean copyRestoresQuorum;
 
   /** Whether the latest audit has found a segment to repair. */
   private boolean repairNeeded;
@@ -66,11 +67,11 @@ final class ChainRepair implements ChainAudit.Listener {
     } else if (!isInChain(replacedSegmentId)) {
       cancelCopy();
       auditChain();
-    } else if (copy.isStalled() || metadata.isObsolete(copy.getSegment().segmentId())) {
-      if (copy.isStalled()) {
-        // Targets delete an abandoned copy only once a later segment is open.
-        proposer.retireSegmentIds();
-      }
+    } else if (metadata.isObsolete(copy.getSegment().segmentId())) {
+      cancelCopy();
+    } else if (copy.isStalled() || (!copy.isComplete() && !mayUseSpace(copyRestoresQuorum))) {
+      // Targets delete an abandoned copy only once a later segment is open.
+      proposer.retireSegmentIds();
       cancelCopy();
     } else if (copy.isComplete()) {
       proposer.propose(new ReplaceSegment(replacedSegmentId, copy.getSegment()));
@@ -87,8 +88,7 @@ final class ChainRepair implements ChainAudit.Listener {
   public void handleBadCopy(Segment segment, long lastIndex, int copyCount, boolean isDamaged) {
     boolean lacksQuorum = copyCount < Segment.QUORUM;
     repairNeeded |= lacksQuorum || isDamaged;
-    // A third copy must not take the last space of the targets.
-    if (lacksQuorum || (isDamaged && stream.broker().targets().getFullTargetCount() == 0)) {
+    if ((lacksQuorum || isDamaged) && mayUseSpace(lacksQuorum)) {
       startCopy(segment, lastIndex, copyCount);
     }
   }
@@ -104,6 +104,11 @@ final class ChainRepair implements ChainAudit.Listener {
     audit.cancel();
     gapMonitor.cancel();
     cancelCopy();
+  }
+
+  /** A third copy must not take the last space of the targets. */
+  private boolean mayUseSpace(boolean restoresQuorum) {
+    return restoresQuorum || stream.broker().targets().getFullTargetCount() == 0;
   }
 
   private void cancelCopy() {
@@ -151,6 +156,7 @@ final class ChainRepair implements ChainAudit.Listener {
         Segment.formatId(segment.segmentId()),
         copyCount);
     replacedSegmentId = segment.segmentId();
+    copyRestoresQuorum = copyCount < Segment.QUORUM;
     long startIndex = Math.max(segment.startIndex(), metadata.offloadedIndex() + 1);
     long startOffset = Math.max(segment.startOffset(), metadata.offloadedOffset());
     copy =
