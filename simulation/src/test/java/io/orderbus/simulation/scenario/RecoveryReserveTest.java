@@ -85,7 +85,7 @@ final class RecoveryReserveTest {
     cluster.verifyHistories();
   }
 
-  /** The limit in guarantees.md: this tail exceeds the files that the full targets have. */
+  /** The limit in guarantees.md: this tail exceeds the free files of the full targets. */
   @Test
   void reportsTailThatDoesNotFitAndResumesWithMoreSpace() {
     failOverWithTailOnOneTarget(/* producerCount= */ 24, /* restartsTargets= */ true);
@@ -120,6 +120,7 @@ final class RecoveryReserveTest {
 
   /** Each producer adds 64 KiB to the tail. */
   private void failOverWithTailOnOneTarget(int producerCount, boolean restartsTargets) {
+    commitBacklog(/* freeFileCount= */ 6);
     List<RecordingProducer> burstProducers =
         IntStream.range(0, producerCount)
             .mapToObj(index -> client.openProducer(stream, "burst-" + index))
@@ -149,6 +150,22 @@ final class RecoveryReserveTest {
     }
     owner.start();
     cluster.runFor(ofSeconds(30));
+  }
+
+  /** Commits records until each target's WAL has {@code freeFileCount} free files. */
+  private void commitBacklog(int freeFileCount) {
+    cluster.waitUntil("the producer opens", ofSeconds(1), producer::isOpen);
+    long freeBytes = (long) freeFileCount * ClusterConfig.DEFAULT.walFileBytes();
+    for (ServerHost target : cluster.getServers(Role.STORAGE)) {
+      while (getFreeWalBytes(target) > freeBytes) {
+        cluster.waitUntil("a commit", ofSeconds(1), producer.append(1, 8 << 10)::isCommitted);
+      }
+    }
+  }
+
+  private static long getFreeWalBytes(ServerHost target) {
+    var statistics = ((StorageNode) target.getNode()).collectStatistics();
+    return statistics.walBytes() - statistics.walUsedBytes();
   }
 
   private static long getWrittenBytes(ServerHost target) {
