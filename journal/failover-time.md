@@ -54,7 +54,7 @@ that was not measured.
 | A cluster on loopback sockets and a temporary directory | Not built. It needs free ports and `O_DIRECT`, which a broker's machine may lack. |
 | **The production nodes on a real event loop, with a network and a disk in memory** | `cli/warmup`. It follows the protocol as that changes. |
 
-The warm-up runs a kill, the loss of a target, and a handover to a broker without a copy. It takes 2.2 to 2.9 s in the
+[warm-up.md](warm-up.md) has since replaced this design. That warm-up runs a kill, the loss of a target, and a handover to a broker without a copy. It takes 2.2 to 2.9 s in the
 background, and cost a broker 3.6 s of CPU time and 32 MiB. That is too much for ten JVMs on a laptop, so a local cluster and a
 machine with at most 4 cores do without. Warming only the brokers gave 109 and 46 ms for a kill and a stop, against 100 and 43 ms, but a cold
 target stalled for 12 ms in its first read, and a cold controller for up to 7 ms in its first failover.

@@ -1,0 +1,90 @@
+# The warm-up
+
+**Problem.** A venue goes from idle to its peak in 100 ms. `venue-peak.yaml` had an ack p99 of 1,000 ms in its first second, and
+`market-open.yaml` with TLS rejected orders while C2 used 2.5 cores. The warm-up of [failover-time.md](failover-time.md) ran 300 records
+in the background, on a network and a disk in memory. So it compiled nothing with C2, and its profiles had the wrong classes.
+
+All runs shared a 32-core machine with a load average of 15 to 150, so CPU times are high and latencies mean little. Each is a single run.
+
+## Design
+
+Before it registers, a broker or target runs nine nodes and three clients on loopback sockets, with TLS if it has TLS itself. The nodes
+of its own role use `LocalDisk`, or `S3ObjectStore` with a server on loopback. The other roles use memory: a broker then needs no
+`O_DIRECT`, and a target does not load the S3 SDK. Two takeovers and a roll come first, so that their branches are in the profiles. Traffic
+continues until the compilers have worked for at most 200 of the last 800 ms. A controller has only C1, so it runs just the
+failovers, in the background.
+
+`ClientBuilder.warmUp` runs the same traffic against a stub broker. The listeners and handlers have three classes each, so their call
+sites are compiled for any class, and the application's do not invalidate them.
+
+## Result
+
+`market-open.yaml` at 0.3, with TLS and emulated syncs. Counts are sums over a role's processes, from the open (5 s) to the end (25 s), from
+`-Xlog:jit+compilation`. A deoptimization is a method that an uncommon trap made not entrant. Cores are averages from 0 to 25 s.
+
+| | Before | After |
+|---|---|---|
+| Deoptimizations: 6 brokers, 6 targets, 3 clients | 515, 329, 275 | 1, 4, 40 |
+| C2 compilations | 2,372, 1,022, 825 | 722, 194, 251 |
+| C2 compilations in the first 3 s | 937, 577, 477 | 170, 80, 123 |
+| C1 compilations | 8,226, 1,459, 1,121 | 3,260, 208, 379 |
+| Compilers' cores | 1.19, 0.46, 0.35 | 0.36, 0.11, 0.12 |
+| Other threads' cores | 4.3, 2.3, 4.5 | 4.9, 3.1, 5.5 |
+| Run-queue wait, cores | 19.6 | 13.7 |
+| Rejected orders | 239,340 | 0 |
+| The rig's setup, s | 23 | 55 |
+
+The builds also differ in other changes, such as the WAL's allocation. The other threads' cores rose in the clients too, which have no
+new flag, so the cause is probably that the run waited less for cores and made smaller batches.
+
+## Each change by itself
+
+**What C2 compiles.** One broker with TLS, alone. The first version had not settled after 25 s, with 17 s of C2 time. Over a third of that was
+for code that a real broker never runs often: the client, the target, the controller, the HTTP server, class loading, and 1.9 s of PBKDF2 with
+which Netty encrypted each key for a key store in memory. Three changes together made it settle in 10.8 s: a compiler directive that leaves such
+code to C1, a JKS key store, and a second C2 thread. They were not measured separately.
+
+**Untaken branches.** C2 replaces a branch that it has never seen taken with a trap. No synthetic traffic takes them all, and the missed
+ones are those of stress: a full socket, a slow probe, a timeout. `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0` compiles them. Three brokers and three
+targets at a rate factor of 0.05, with only about 6 cores for the whole run, and a longer limit on the warm-up:
+
+| Brokers, targets | Old warm-up | New | New, with the flags |
+|---|---|---|---|
+| Deoptimizations | 181, 119 | 133, 37 | 20, 5 |
+| C2 compilations | 623, 328 | 498, 121 | 374, 80 |
+| C2's cores | 0.48, 0.22 | 0.32, 0.10 | 0.15, 0.06 |
+| Changes of owner, all from starvation | 48 | 20 | 7 |
+
+The flags are on. The starvation differed between these runs, and it causes traps itself. [failover-time.md](failover-time.md) rejected the same flags for an
+ack p50 that was 0.1 to 0.3 ms higher. That cost in the steady state was not measured again, and needs a quiet machine. The remaining traps are mostly in
+`switch` statements over message types.
+
+**The client's close.** The first client warm-up left 228 deoptimizations, against 307 without it, in the starved runs. Among the methods compiled again were those of
+the loop's shutdown, and of ticks that find writes waiting. So it now closes a client before the long run, and the stub stalls for 60 ms at times. That was measured only
+in the result above.
+
+**An AOT cache gained nothing.** A broker's warm-up was the training run for `-XX:AOTCacheOutput`, which gave 55 MB. With the cache, the warm-up settled
+in 13.5 s, with 41 s of CPU time for the whole start, against 11.6 s and 40 s without. JDK 25 stores profiles but no code, and C2's time is the limit. The cache instead of a
+warm-up was not measured, nor were lower compile thresholds: they would lengthen C2's queue.
+
+## Cost
+
+The aim was 5 s and 10 s of CPU time. It was missed.
+
+| With TLS | Alone, s | CPU time, s | All 15 servers at once, s |
+|---|---|---|---|
+| Broker | 9 to 12 | about 30 | 21 to 26 |
+| Target | 9 | about 30 | 13 to 21 |
+| Controller, in the background | | | 5 to 7 |
+| Client | 6 | 13 | |
+
+About half is the compilers', and half the traffic's, which runs in profiling code. A broker that has just started has 1.49 GB resident instead of 1.15 GB, which a
+kill has to free. A restarted node returns that much later, also when the cluster is waiting for it.
+
+## Wrong guesses, and what is left
+
+- A limit of 12 s cut every warm-up short when 15 servers started on one machine. It is now 30 s.
+- Finding a free port and binding it later failed once with "Address already in use". The ports now stay bound until the node listens.
+- With the default `failure_timeout`, a starved warm-up did not complete its first takeover in 20 s. It uses 600 ms.
+- The loopback S3 server has no TLS, so the JDK's TLS for an `https` endpoint is still cold at the first upload.
+- The stub is one broker, so the client's choice among brokers still deoptimizes under stress.
