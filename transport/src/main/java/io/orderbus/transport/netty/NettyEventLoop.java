@@ -9,6 +9,8 @@ import io.netty.util.concurrent.Future;
 import io.orderbus.transport.BusyPoll;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Knobs;
+import java.util.concurrent.locks.LockSupport;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -42,6 +44,9 @@ final class NettyEventLoop implements EventLoop {
   private final BusyPoll busyPoll;
   private final IoLoop ioLoop;
   private boolean working;
+  private long workStart;
+  private final int knob;
+  private volatile Thread paused;
   private volatile boolean stopped;
 
   NettyEventLoop(
@@ -52,6 +57,7 @@ final class NettyEventLoop implements EventLoop {
       Consumer<Throwable> fatalErrorHandler) {
     this.busyPoll = new BusyPoll(maxPollNanos);
     this.allocator = allocator;
+    knob = threadName.startsWith("orderbus-client") ? 0 : threadName.startsWith("broker") ? 2 : threadName.startsWith("storage") ? 4 : 30;
     this.readBuffer = new SharedReadBuffer(allocator);
     this.memoryReserve = new MemoryReserve(allocator);
     this.fatalErrorHandler = fatalErrorHandler;
@@ -92,6 +98,8 @@ final class NettyEventLoop implements EventLoop {
     if (!stopped) {
       tasks.add(task);
       ioLoop.wakeUp();
+      Thread t = paused;
+      if (t != null) LockSupport.unpark(t);
     }
   }
 
@@ -164,6 +172,7 @@ final class NettyEventLoop implements EventLoop {
   void markWorking() {
     if (!working) {
       working = true;
+      workStart = System.nanoTime();
       busyPoll.endIdlePeriod();
     }
   }
@@ -204,6 +213,20 @@ final class NettyEventLoop implements EventLoop {
     runAll(flushTasks);
     if (working) {
       working = false;
+      long[] k = Knobs.values;
+      if (k[knob] > 0) {
+        long work = System.nanoTime() - workStart;
+        long pause = Math.min(k[knob + 1] * 1000, work * 100 / k[knob]) - work - 50_000;
+        if (pause > 0) {
+          if (knob == 4 && k[8] > 0) {
+            paused = Thread.currentThread();
+            if (tasks.isEmpty()) LockSupport.parkNanos(pause);
+            paused = null;
+          } else {
+            LockSupport.parkNanos(pause);
+          }
+        }
+      }
       busyPoll.startIdlePeriod();
     }
     busyPoll.yieldIfPolling();
