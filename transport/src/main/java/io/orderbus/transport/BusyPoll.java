@@ -54,7 +54,7 @@ public final class BusyPoll {
   }
 
   public boolean shouldPoll() {
-    return Knobs.values[maxPollNanos == 200_000 ? 9 : 6] == 0 && isLoaded() && !contended && System.nanoTime() - idleStartNanos < maxPollNanos;
+    return isLoaded() && !contended && System.nanoTime() - idleStartNanos < maxPollNanos;
   }
 
   /**

@@ -62,7 +62,7 @@ final class FollowerFeed {
       }
     }
     // While a stream is busy, the relayed entries carry its commit index.
-    if (!relayed || (io.orderbus.transport.Knobs.values[7] == 0 && log.getCommitIndex() == log.getLastIndex())) {
+    if (!relayed || log.getCommitIndex() == log.getLastIndex()) {
       sendCommitIndex();
     }
   }

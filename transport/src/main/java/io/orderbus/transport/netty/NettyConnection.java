@@ -219,7 +219,7 @@ final class NettyConnection implements Connection {
         idleTimeout.recordSilence(peer, ticksSinceRead * TICK_NANOS);
       }
       ticksSinceRead = 0;
-      eventLoop.markWorking();
+      eventLoop.recordInput(input.readableBytes());
       try {
         reader.read(input);
       } catch (MalformedDataException e) {

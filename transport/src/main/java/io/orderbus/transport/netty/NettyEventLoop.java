@@ -9,8 +9,6 @@ import io.netty.util.concurrent.Future;
 import io.orderbus.transport.BusyPoll;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.Knobs;
-import java.util.concurrent.locks.LockSupport;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
@@ -18,6 +16,7 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
@@ -25,10 +24,16 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 /**
  * An {@link EventLoop} on one Netty thread. An iteration reads up to 1 MiB from each ready socket,
  * then runs the due timers, the tasks submitted so far and the deferred tasks, and then writes each
- * socket that has output once.
+ * socket that has output once. Then the loop pauses, polls or sleeps; see {@link LoopPacer}.
  */
 final class NettyEventLoop implements EventLoop {
   private static final Runnable END_OF_TASKS = () -> {};
+
+  /** A loop that may poll gets a whole core from an input of 25 MB/s on. */
+  private static final double POLLING_CPU_NANOS_PER_INPUT_BYTE = 30;
+
+  /** Linux ends a sleep this much late. */
+  private static final long TIMER_SLACK_NANOS = 50_000;
 
   // Netty drains its own queue until it is empty, so a task that resubmitted itself there would
   // starve the sockets. An array queue, so that a thread allocates nothing to wake the loop.
@@ -42,11 +47,10 @@ final class NettyEventLoop implements EventLoop {
   private final MemoryReserve memoryReserve;
   private final Consumer<Throwable> fatalErrorHandler;
   private final BusyPoll busyPoll;
+  private final LoopPacer pacer;
   private final IoLoop ioLoop;
   private boolean working;
-  private long workStart;
-  private final int knob;
-  private volatile Thread paused;
+  private long workStartNanos;
   private volatile boolean stopped;
 
   NettyEventLoop(
@@ -56,8 +60,9 @@ final class NettyEventLoop implements EventLoop {
       long maxPollNanos,
       Consumer<Throwable> fatalErrorHandler) {
     this.busyPoll = new BusyPoll(maxPollNanos);
+    this.pacer =
+        new LoopPacer(maxPollNanos > 0 ? POLLING_CPU_NANOS_PER_INPUT_BYTE : 0, System.nanoTime());
     this.allocator = allocator;
-    knob = threadName.startsWith("orderbus-client") ? 0 : threadName.startsWith("broker") ? 2 : threadName.startsWith("storage") ? 4 : 30;
     this.readBuffer = new SharedReadBuffer(allocator);
     this.memoryReserve = new MemoryReserve(allocator);
     this.fatalErrorHandler = fatalErrorHandler;
@@ -98,8 +103,6 @@ final class NettyEventLoop implements EventLoop {
     if (!stopped) {
       tasks.add(task);
       ioLoop.wakeUp();
-      Thread t = paused;
-      if (t != null) LockSupport.unpark(t);
     }
   }
 
@@ -168,13 +171,10 @@ final class NettyEventLoop implements EventLoop {
     return ioLoop.register(channel);
   }
 
-  /** Notes that this iteration has input or tasks. */
-  void markWorking() {
-    if (!working) {
-      working = true;
-      workStart = System.nanoTime();
-      busyPoll.endIdlePeriod();
-    }
+  /** Notes that this iteration has read {@code byteCount} bytes from a socket. */
+  void recordInput(int byteCount) {
+    markWorking();
+    pacer.recordInput(byteCount);
   }
 
   SharedReadBuffer getReadBuffer() {
@@ -213,23 +213,22 @@ final class NettyEventLoop implements EventLoop {
     runAll(flushTasks);
     if (working) {
       working = false;
-      long[] k = Knobs.values;
-      if (k[knob] > 0) {
-        long work = System.nanoTime() - workStart;
-        long pause = Math.min(k[knob + 1] * 1000, work * 100 / k[knob]) - work - 50_000;
-        if (pause > 0) {
-          if (knob == 4 && k[8] > 0) {
-            paused = Thread.currentThread();
-            if (tasks.isEmpty()) LockSupport.parkNanos(pause);
-            paused = null;
-          } else {
-            LockSupport.parkNanos(pause);
-          }
-        }
-      }
+      long pauseNanos = pacer.finishIteration(workStartNanos, System.nanoTime());
+      // Neither a packet nor a task ends the pause, so their senders pay for no wake-up.
+      LockSupport.parkNanos(pauseNanos - TIMER_SLACK_NANOS);
       busyPoll.startIdlePeriod();
     }
-    busyPoll.yieldIfPolling();
+    if (pacer.hasFullShare()) {
+      busyPoll.yieldIfPolling();
+    }
+  }
+
+  private void markWorking() {
+    if (!working) {
+      working = true;
+      workStartNanos = System.nanoTime();
+      busyPoll.endIdlePeriod();
+    }
   }
 
   private void runAll(Queue<Runnable> queue) {
@@ -253,7 +252,9 @@ final class NettyEventLoop implements EventLoop {
 
     @Override
     protected boolean hasTasks() {
-      return super.hasTasks() || !tasks.isEmpty() || busyPoll.shouldPoll();
+      return super.hasTasks()
+          || !tasks.isEmpty()
+          || (pacer.hasFullShare() && busyPoll.shouldPoll());
     }
 
     @Override

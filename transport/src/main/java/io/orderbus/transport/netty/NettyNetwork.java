@@ -122,10 +122,6 @@ final class NettyNetwork implements Network {
     connection.attach(channel);
     channel.config().setConnectTimeoutMillis(0); // The connection's idle timeout applies.
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    if (System.getenv("BUF") != null) {
-      channel.config().setOption(ChannelOption.SO_RCVBUF, 2 << 20);
-      channel.config().setOption(ChannelOption.SO_SNDBUF, 2 << 20);
-    }
     eventLoop.register(channel).addListener(connection::abortOnFailure);
   }
 
