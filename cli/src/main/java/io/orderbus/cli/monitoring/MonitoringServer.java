@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLParameters;
 import org.jspecify.annotations.Nullable;
@@ -85,9 +86,9 @@ public final class MonitoringServer implements AutoCloseable {
     }
   }
 
-  /** Starts to answer for {@code node}, which runs on {@code loop}. */
-  public void serveNode(NodeConfig config, Role role, EventLoop loop, Node node) {
-    endpoints = new NodeEndpoints(config, role, loop, node, security);
+  /** Starts to answer for {@code node}, which is not ready before {@code warmUp} is done. */
+  public void serveNode(NodeConfig config, Role role, EventLoop loop, Node node, Future<?> warmUp) {
+    endpoints = new NodeEndpoints(config, role, loop, node, security, warmUp);
   }
 
   @Override

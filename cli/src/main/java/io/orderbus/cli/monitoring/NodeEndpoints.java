@@ -24,6 +24,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** The paths that a running node serves. Thread-safe. */
@@ -55,11 +56,23 @@ final class NodeEndpoints {
   private final MetricSource roleMetrics;
   private final @Nullable StatusPage statusPage;
 
-  NodeEndpoints(NodeConfig config, Role role, EventLoop loop, Node node, NodeSecurity security) {
+  NodeEndpoints(
+      NodeConfig config,
+      Role role,
+      EventLoop loop,
+      Node node,
+      NodeSecurity security,
+      Future<?> warmUp) {
     this.config = config;
     this.role = role;
     this.security = security;
-    this.readiness = LoopQuery.of(loop, node::findReadinessProblem);
+    this.readiness =
+        LoopQuery.of(
+            loop,
+            () ->
+                warmUp.isDone()
+                    ? node.findReadinessProblem()
+                    : Optional.of("the node is warming up"));
     this.problems = LoopQuery.of(loop, () -> node.getProblems().collectProblems());
     this.clockSkewMicros = LoopQuery.of(loop, () -> node.getClock().getSkewMicros());
     this.roleMetrics =

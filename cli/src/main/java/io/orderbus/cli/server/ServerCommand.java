@@ -5,11 +5,11 @@ import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Logging;
 import io.orderbus.cli.monitoring.MonitoringServer;
 import io.orderbus.cli.security.NodeSecurity;
+import io.orderbus.cli.warmup.OutageWatch;
 import io.orderbus.cli.warmup.WarmUp;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
-import io.orderbus.protocol.Address;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.Message;
@@ -25,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
@@ -94,13 +95,12 @@ abstract class ServerCommand implements Callable<Void> {
         NettyRuntime.start(config.nodeId(), getMaxPollTime(role), ServerCommand::haltOnFailure);
     EventLoop loop = runtime.getEventLoop();
     Network network = security.createNetwork(runtime, config.getIdleTimeout());
-    Node node =
-        startWithHttpPort(
-            role,
-            config,
-            loop,
-            security,
-            () -> runtime.invokeAndWait(() -> nodeStarter.startNode(loop, network, security)));
+    Supplier<Node> starter =
+        () -> runtime.invokeAndWait(() -> nodeStarter.startNode(loop, network, security));
+    Optional<MonitoringServer> httpPort = startHttpPort(role, security, starter);
+    CompletableFuture<?> warmedUp = warmUp(role, config, runtime, network, security);
+    Node node = starter.get();
+    httpPort.ifPresent(server -> server.serveNode(config, role, loop, node, warmedUp));
     security.reportToStatus(loop, node);
     NodeProblems.Source configProblems =
         sink ->
@@ -133,38 +133,47 @@ abstract class ServerCommand implements Callable<Void> {
    * Opens the HTTP port first, so that the warm-up or a long recovery of the WAL does not look like
    * a hang.
    */
-  private Node startWithHttpPort(
-      Role role, NodeConfig config, EventLoop loop, NodeSecurity security, Supplier<Node> starter) {
-    Optional<Address> address = HttpConfig.findListenAddress(configFile, role, nodeId);
-    if (address.isEmpty()) {
-      warmUp(role, security);
-      return starter.get();
-    }
-    MonitoringServer server;
+  private Optional<MonitoringServer> startHttpPort(
+      Role role, NodeSecurity security, Supplier<Node> starter) {
     try {
-      server = MonitoringServer.start(address.get(), security);
+      return HttpConfig.findListenAddress(configFile, role, nodeId)
+          .map(address -> MonitoringServer.start(address, security));
     } catch (UncheckedIOException e) {
       // If another process of this node has the port, the node's own error names that cause.
       var _ = starter.get();
       throw e;
     }
-    warmUp(role, security);
-    Node node = starter.get();
-    server.serveNode(config, role, loop, node);
-    return node;
   }
 
-  /** A broker or target gets traffic once it registers, so it waits. A controller does not. */
-  private void warmUp(Role role, NodeSecurity security) {
+  /**
+   * Starts the warm-up, and blocks until the node should start. A broker or target gets traffic
+   * once it registers, so it waits for the warm-up, unless the cluster needs it sooner.
+   *
+   * @return a future that completes when the node is warm enough to report ready
+   */
+  private CompletableFuture<?> warmUp(
+      Role role, NodeConfig config, NettyRuntime runtime, Network network, NodeSecurity security) {
     if (!warmUpEnabled) {
-      return;
+      return CompletableFuture.completedFuture(null);
     }
     var options = new WarmUp.Options(role, security.usesTls(), getMaxPollTime(role));
+    CompletableFuture<?> warmedUp =
+        CompletableFuture.runAsync(
+            () -> WarmUp.runAndLog(options), Thread.ofPlatform().name("warm-up").daemon()::start);
     if (role == Role.CONTROLLER) {
-      Thread.ofPlatform().name("warm-up").daemon().start(() -> WarmUp.runAndLog(options));
-    } else {
-      WarmUp.runAndLog(options);
+      return CompletableFuture.completedFuture(null);
     }
+    EventLoop loop = runtime.getEventLoop();
+    CompletableFuture<?> outage = new CompletableFuture<>();
+    OutageWatch watch =
+        runtime.invokeAndWait(
+            () -> new OutageWatch(role, config, loop, network, () -> outage.complete(null)));
+    CompletableFuture.anyOf(warmedUp, outage).join();
+    loop.execute(watch::cancel);
+    if (!warmedUp.isDone()) {
+      LOG.info("joining before the end of the warm-up, because a node of another zone is not up");
+    }
+    return warmedUp;
   }
 
   private static Duration getMaxPollTime(Role role) {

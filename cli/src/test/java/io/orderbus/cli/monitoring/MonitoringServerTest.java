@@ -33,6 +33,7 @@ import java.security.KeyStore;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
@@ -82,7 +83,8 @@ final class MonitoringServerTest {
     Network network = security.createNetwork(runtime, config.node().getIdleTimeout());
     ControllerNode node =
         runtime.invokeAndWait(() -> ControllerNode.start(config, loop, network, new LocalDisk()));
-    server.serveNode(config.node(), Role.CONTROLLER, loop, node);
+    server.serveNode(
+        config.node(), Role.CONTROLLER, loop, node, CompletableFuture.completedFuture(null));
   }
 
   @AfterAll
