@@ -9,27 +9,36 @@ import java.util.concurrent.TimeUnit;
  * journal/loop-pacing.md. Confined to the loop's thread.
  */
 final class LoopPacer {
-  /** The share of a core that a loop may use whatever its input. */
-  static final double BASE_SHARE = 0.25;
+  /**
+   * How much CPU time a loop may use.
+   *
+   * @param baseShare of a core, whatever the input
+   * @param cpuNanosPerInputByte raises the share with the rate of input, up to a whole core
+   * @param maxPeriodNanos bounds an iteration plus its pause, so a saturated loop never pauses
+   */
+  record Budget(double baseShare, double cpuNanosPerInputByte, long maxPeriodNanos) {
+    /** For a loop that shares its cores with an application, and delays an order twice. */
+    static final Budget SHARED = new Budget(0.15, 0, 800_000);
 
-  /** An iteration and its pause take at most this long, so a saturated loop never pauses. */
-  static final long MAX_PERIOD_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+    /** For the loops that an order passes five times. An input of 25 MB/s gets a whole core. */
+    static final Budget DEDICATED = new Budget(0.25, 30, 500_000);
+  }
 
   /** The unused CPU time that a loop saves up, so that a short burst is not delayed. */
-  static final long MAX_CREDIT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
+  private static final long MAX_CREDIT_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 
   private static final long INPUT_RATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  private final double cpuNanosPerInputByte;
-  private double share = BASE_SHARE;
+  private final Budget budget;
+  private double share;
   private long creditNanos = MAX_CREDIT_NANOS;
   private long lastEndNanos;
   private long intervalStartNanos;
   private long inputBytes;
 
-  /** {@code cpuNanosPerInputByte} raises the share with the rate of input, up to a whole core. */
-  LoopPacer(double cpuNanosPerInputByte, long nowNanos) {
-    this.cpuNanosPerInputByte = cpuNanosPerInputByte;
+  LoopPacer(Budget budget, long nowNanos) {
+    this.budget = budget;
+    this.share = budget.baseShare;
     this.lastEndNanos = nowNanos;
     this.intervalStartNanos = nowNanos;
   }
@@ -48,7 +57,7 @@ final class LoopPacer {
     updateShare(endNanos);
     long workNanos = endNanos - startNanos;
     long earnedNanos = (long) ((endNanos - lastEndNanos) * share);
-    long maxPauseNanos = Math.max(0, MAX_PERIOD_NANOS - workNanos);
+    long maxPauseNanos = Math.max(0, budget.maxPeriodNanos - workNanos);
     lastEndNanos = endNanos;
     creditNanos = Math.min(MAX_CREDIT_NANOS, creditNanos + earnedNanos - workNanos);
     // Debt that one pause cannot repay is forgiven, so the pauses end with the load.
@@ -59,7 +68,8 @@ final class LoopPacer {
   private void updateShare(long nowNanos) {
     long intervalNanos = nowNanos - intervalStartNanos;
     if (intervalNanos >= INPUT_RATE_INTERVAL_NANOS) {
-      share = Math.min(1, BASE_SHARE + inputBytes * cpuNanosPerInputByte / intervalNanos);
+      share =
+          Math.min(1, budget.baseShare + inputBytes * budget.cpuNanosPerInputByte / intervalNanos);
       inputBytes = 0;
       intervalStartNanos = nowNanos;
     }

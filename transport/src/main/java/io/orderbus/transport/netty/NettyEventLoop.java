@@ -29,9 +29,6 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 final class NettyEventLoop implements EventLoop {
   private static final Runnable END_OF_TASKS = () -> {};
 
-  /** A loop that may poll gets a whole core from an input of 25 MB/s on. */
-  private static final double POLLING_CPU_NANOS_PER_INPUT_BYTE = 30;
-
   /** Linux ends a sleep this much late. */
   private static final long TIMER_SLACK_NANOS = 50_000;
 
@@ -61,7 +58,9 @@ final class NettyEventLoop implements EventLoop {
       Consumer<Throwable> fatalErrorHandler) {
     this.busyPoll = new BusyPoll(maxPollNanos);
     this.pacer =
-        new LoopPacer(maxPollNanos > 0 ? POLLING_CPU_NANOS_PER_INPUT_BYTE : 0, System.nanoTime());
+        new LoopPacer(
+            maxPollNanos > 0 ? LoopPacer.Budget.DEDICATED : LoopPacer.Budget.SHARED,
+            System.nanoTime());
     this.allocator = allocator;
     this.readBuffer = new SharedReadBuffer(allocator);
     this.memoryReserve = new MemoryReserve(allocator);

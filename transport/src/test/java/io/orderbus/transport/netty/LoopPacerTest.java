@@ -6,9 +6,10 @@ import static org.assertj.core.api.Assertions.within;
 import org.junit.jupiter.api.Test;
 
 final class LoopPacerTest {
+  private static final LoopPacer.Budget BUDGET = LoopPacer.Budget.DEDICATED;
   private static final int ITERATION_COUNT = 10_000;
 
-  private final LoopPacer pacer = new LoopPacer(/* cpuNanosPerInputByte= */ 30, 0);
+  private final LoopPacer pacer = new LoopPacer(BUDGET, 0);
   private long nowNanos;
 
   @Test
@@ -27,19 +28,19 @@ final class LoopPacerTest {
   void holdsBusyLoopToItsShare() {
     runIterations(40_000, 0, 0);
 
-    assertThat(40_000.0 * ITERATION_COUNT / nowNanos).isCloseTo(LoopPacer.BASE_SHARE, within(0.01));
+    assertThat(40_000.0 * ITERATION_COUNT / nowNanos).isCloseTo(BUDGET.baseShare(), within(0.01));
   }
 
   @Test
   void boundsPeriodOfLongIterations() {
     runIterations(300_000, 0, 0);
 
-    assertThat(runIteration(300_000, 0, 0)).isEqualTo(LoopPacer.MAX_PERIOD_NANOS - 300_000);
+    assertThat(runIteration(300_000, 0, 0)).isEqualTo(BUDGET.maxPeriodNanos() - 300_000);
   }
 
   @Test
   void neverPausesSaturatedLoop() {
-    assertThat(runIterations(LoopPacer.MAX_PERIOD_NANOS, 0, 0)).isZero();
+    assertThat(runIterations(BUDGET.maxPeriodNanos(), 0, 0)).isZero();
   }
 
   @Test
