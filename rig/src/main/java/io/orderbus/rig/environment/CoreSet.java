@@ -22,6 +22,10 @@ public record CoreSet(List<Integer> numbers) {
     return new CoreSet(numbers.stream().sorted(Comparator.comparing(counts::get)).toList());
   }
 
+  public CoreSet sortByNumber() {
+    return new CoreSet(numbers.stream().sorted().toList());
+  }
+
   public int getCount() {
     return numbers.size();
   }

@@ -90,9 +90,12 @@ public final class Machine {
     return earlierCpuTime.plus(current.cpuTime);
   }
 
-  /** Sets the cores of the processes that start from now on. */
+  /** Sets the cores of the running process, and of those that start from now on. */
   public void setCores(CoreSet newCores) {
     cores = newCores;
+    if (isRunning()) {
+      newCores.confineProcess(getProcessId());
+    }
   }
 
   /** Starts {@code newCommand}, which must be one process: a launcher script has to exec. */

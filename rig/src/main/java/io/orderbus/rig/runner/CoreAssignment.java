@@ -1,7 +1,10 @@
 package io.orderbus.rig.runner;
 
 import io.orderbus.rig.environment.CoreSet;
+import io.orderbus.rig.system.ServerPlan;
 import io.orderbus.rig.workload.Zone;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +33,46 @@ record CoreAssignment(CoreSet cores, int delayLineCoreCount) {
     return getRange(fromIndex, fromIndex + countPerZone);
   }
 
+  /** Returns the cores that the client processes of {@code zone} share during the traffic. */
+  CoreSet getClientCores(Zone zone) {
+    CoreSet zoneCores = getZoneCores(zone).sortByNumber();
+    return isDivided()
+        ? zoneCores.getRange(getServerCoreCount(zoneCores), zoneCores.getCount())
+        : cores;
+  }
+
+  /**
+   * Returns the cores of {@code server} during the traffic. A zone's servers share the cores that
+   * its clients leave, except that each broker has its first core to itself, if enough remain.
+   */
+  CoreSet getServerCores(ServerPlan server, List<ServerPlan> servers) {
+    if (!isDivided()) {
+      return cores;
+    }
+    CoreSet zoneCores = getZoneCores(server.zone()).sortByNumber();
+    int coreCount = getServerCoreCount(zoneCores);
+    List<ServerPlan> brokers =
+        servers.stream()
+            .filter(
+                other -> other.zone() == server.zone() && other.kind() == ServerPlan.Kind.BROKER)
+            .toList();
+    int reservedCount = brokers.size() <= coreCount - MIN_SHARED_CORE_COUNT ? brokers.size() : 0;
+    return new CoreSet(
+        IntStream.range(0, coreCount)
+            .filter(index -> index >= reservedCount || index == brokers.indexOf(server))
+            .mapToObj(zoneCores.numbers()::get)
+            .toList());
+  }
+
+  private static int getServerCoreCount(CoreSet zoneCores) {
+    return Math.ceilDiv(zoneCores.getCount(), 2);
+  }
+
+  private boolean isDivided() {
+    return cores.getCount() >= MIN_CORE_COUNT;
+  }
+
   private CoreSet getRange(int fromIndex, int toIndex) {
-    return cores.getCount() < MIN_CORE_COUNT ? cores : cores.getRange(fromIndex, toIndex);
+    return isDivided() ? cores.getRange(fromIndex, toIndex) : cores;
   }
 }

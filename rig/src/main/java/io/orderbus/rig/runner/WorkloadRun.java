@@ -267,6 +267,12 @@ final class WorkloadRun {
     List<Machine> machines = servers.stream().map(s -> testbed.getMachine(s.name())).toList();
     MemoryBallast.start(estimateMemoryBytes());
     assignment.getZoneCores(null).confineProcess(ProcessHandle.current().pid());
+    for (ServerPlan server : servers) {
+      testbed.getMachine(server.name()).setCores(assignment.getServerCores(server, servers));
+    }
+    for (WorkerPlan worker : load.getWorkers()) {
+      testbed.getMachine(worker.name()).setCores(assignment.getClientCores(worker.zone()));
+    }
     long timeZeroNanos =
         load.startTraffic(servers.stream().collect(toMap(ServerPlan::name, ServerPlan::zone)));
     log.setTimeZero(timeZeroNanos);

@@ -3,6 +3,7 @@ package io.orderbus.rig.runner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.rig.environment.CoreSet;
+import io.orderbus.rig.system.ServerPlan;
 import io.orderbus.rig.workload.Zone;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,5 +41,21 @@ class CoreAssignmentTest {
 
   private static CoreSet createCores(int count) {
     return new CoreSet(IntStream.range(0, count).map(index -> 2 * index).boxed().toList());
+  }
+
+  @Test
+  void separatesClientsFromServersAndReservesOneCoreForEachBroker() {
+    var assignment = new CoreAssignment(new CoreSet(IntStream.range(0, 32).boxed().toList()), 3);
+    List<ServerPlan> servers =
+        List.of(
+            new ServerPlan("broker-a1", Zone.A, ServerPlan.Kind.BROKER, false),
+            new ServerPlan("broker-a2", Zone.A, ServerPlan.Kind.BROKER, false),
+            new ServerPlan("storage-a1", Zone.A, ServerPlan.Kind.STORAGE, true),
+            new ServerPlan("broker-b1", Zone.B, ServerPlan.Kind.BROKER, true));
+
+    assertThat(servers)
+        .map(server -> assignment.getServerCores(server, servers).toString())
+        .containsExactly("3,5,6,7", "4,5,6,7", "5,6,7", "12,13,14,15,16");
+    assertThat(assignment.getClientCores(Zone.A)).hasToString("8,9,10,11");
   }
 }
