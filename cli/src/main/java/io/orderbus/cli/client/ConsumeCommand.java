@@ -106,7 +106,7 @@ public final class ConsumeCommand implements Callable<Integer> {
         StreamReader reader = client.openReader(streamName, options)) {
       long endOffset =
           count != null || follow || fromEnd ? Long.MAX_VALUE : client.getEndOffset(streamName);
-      printRecords(reader, endOffset);
+      printRecords(client, reader, endOffset);
     }
     return ExitCode.SUCCESS.getValue();
   }
@@ -137,12 +137,16 @@ public final class ConsumeCommand implements Callable<Integer> {
     return Objects.requireNonNullElse(format, json ? RecordFormat.JSON : RecordFormat.LINES);
   }
 
-  private void printRecords(StreamReader reader, long endOffset) {
+  private void printRecords(OrderbusClient client, StreamReader reader, long endOffset) {
     var printer =
         new RecordPrinter(new FileOutputStream(FileDescriptor.out), getFormat(), reader, endOffset);
     var monitor =
         new ReaderMonitor(
-            command.commandLine().getErr(), idleTimeout, disconnectTimeout, System.nanoTime());
+            command.commandLine().getErr(),
+            idleTimeout,
+            disconnectTimeout,
+            () -> AuthenticationProbe.findFailure(client, streamName),
+            System.nanoTime());
     long maxRecordCount = count == null ? Long.MAX_VALUE : count;
     while (printer.getRecordCount() < maxRecordCount && !hasReached(reader, endOffset)) {
       int pollLimit =

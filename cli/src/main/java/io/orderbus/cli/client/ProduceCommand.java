@@ -67,6 +67,12 @@ public final class ProduceCommand implements Callable<Integer> {
       report =
           new RecordPublisher(client.openProducer(streamName, producerName, options), source, tag)
               .publishRecords();
+      if (report.hasFailedWrite()) {
+        report =
+            AuthenticationProbe.findFailure(client, streamName)
+                .map(report::withAuthenticationFailure)
+                .orElse(report);
+      }
     }
     output.printResult(report, "");
     printSummary(report, source.getUnitName(), command.commandLine().getErr());

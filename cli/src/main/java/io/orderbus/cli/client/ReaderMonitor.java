@@ -5,6 +5,8 @@ import io.orderbus.cli.console.ExitCode;
 import io.orderbus.client.StreamReader;
 import java.io.PrintWriter;
 import java.time.Duration;
+import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Reports when a reader loses and regains its connection, and applies the limits on waiting. */
@@ -15,18 +17,24 @@ final class ReaderMonitor {
   private final PrintWriter errors;
   private final @Nullable Duration idleTimeout;
   private final @Nullable Duration disconnectTimeout;
+  private final Supplier<Optional<String>> authenticationProbe;
+  private long probeNanos;
   private long deliveryNanos;
   private long connectedNanos;
   private boolean isDisconnectReported;
 
+  /** {@code authenticationProbe} returns the cause if every broker refuses the client. */
   ReaderMonitor(
       PrintWriter errors,
       @Nullable Duration idleTimeout,
       @Nullable Duration disconnectTimeout,
+      Supplier<Optional<String>> authenticationProbe,
       long nowNanos) {
     this.errors = errors;
     this.idleTimeout = idleTimeout;
     this.disconnectTimeout = disconnectTimeout;
+    this.authenticationProbe = authenticationProbe;
+    this.probeNanos = nowNanos;
     this.deliveryNanos = nowNanos;
     this.connectedNanos = nowNanos;
   }
@@ -34,7 +42,7 @@ final class ReaderMonitor {
   /**
    * Handles the result of one poll.
    *
-   * @throws CommandException if a limit is reached
+   * @throws CommandException if a limit is reached, or authentication fails
    */
   void handlePoll(int polledCount, StreamReader.State state, long nextOffset, long nowNanos) {
     boolean isConnected = state != StreamReader.State.DISCONNECTED;
@@ -48,9 +56,16 @@ final class ReaderMonitor {
       errors.println("orderbus: disconnected at offset %d; retrying".formatted(nextOffset));
     }
     boolean isIdleTimeout = hasElapsed(idleTimeout, nowNanos - deliveryNanos);
-    if (!isConnected
-        && ((isIdleTimeout && isDisconnectReported)
-            || hasElapsed(disconnectTimeout, nowNanos - connectedNanos))) {
+    boolean isOutageTimeout =
+        !isConnected
+            && ((isIdleTimeout && isDisconnectReported)
+                || hasElapsed(disconnectTimeout, nowNanos - connectedNanos));
+    if (isOutageTimeout
+        || (isDisconnectReported && hasElapsed(REPORT_DELAY, nowNanos - probeNanos))) {
+      probeNanos = nowNanos;
+      checkAuthentication(nextOffset);
+    }
+    if (isOutageTimeout) {
       throw new CommandException(
           ExitCode.UNAVAILABLE,
           "no broker could deliver offset %d for %dms; the stream may have more records"
@@ -60,6 +75,15 @@ final class ReaderMonitor {
       throw new CommandException(
           ExitCode.IDLE,
           "the stream is idle at offset %d: --idle-timeout has passed".formatted(nextOffset));
+    }
+  }
+
+  private void checkAuthentication(long nextOffset) {
+    Optional<String> cause = authenticationProbe.get();
+    if (cause.isPresent()) {
+      throw new CommandException(
+          ExitCode.PERMISSION_DENIED,
+          "no broker could deliver offset %d; %s".formatted(nextOffset, cause.get()));
     }
   }
 

@@ -52,7 +52,26 @@ final class RecordPublisher {
       @Nullable Long lastOffset,
       List<UnknownRange> unknown,
       @Nullable String error,
-      int exitCode) {}
+      int exitCode) {
+
+    /** Returns whether a write was rejected or timed out, so a lost connection may be the cause. */
+    boolean hasFailedWrite() {
+      return exitCode == ExitCode.REJECTED.getValue()
+          || exitCode == ExitCode.UNKNOWN_OUTCOME.getValue()
+          || exitCode == ExitCode.UNAVAILABLE.getValue();
+    }
+
+    /** Adds {@code cause} to the error. An unknown outcome keeps its exit code. */
+    Report withAuthenticationFailure(String cause) {
+      return new Report(
+          committedRecordCount,
+          firstOffset,
+          lastOffset,
+          unknown,
+          error + "; " + cause,
+          unknown.isEmpty() ? ExitCode.PERMISSION_DENIED.getValue() : exitCode);
+    }
+  }
 
   private record PendingBatch(
       long firstRecord, int recordCount, int byteCount, CompletableFuture<AppendResult> result) {}

@@ -9,6 +9,7 @@ import io.orderbus.client.StreamReader.State;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class ReaderMonitorTest {
@@ -17,7 +18,8 @@ class ReaderMonitorTest {
   private final StringWriter errors = new StringWriter();
 
   private ReaderMonitor createMonitor(Duration idleTimeout, Duration disconnectTimeout) {
-    return new ReaderMonitor(new PrintWriter(errors, true), idleTimeout, disconnectTimeout, 0);
+    return new ReaderMonitor(
+        new PrintWriter(errors, true), idleTimeout, disconnectTimeout, Optional::empty, 0);
   }
 
   private static void pollNothing(ReaderMonitor monitor, State state, int second) {

@@ -56,6 +56,17 @@ class RecordPublisherTest {
   }
 
   @Test
+  void keepsAnUnknownOutcomeAfterAnAuthenticationFailure() {
+    Report report =
+        publishBatches(new Committed(10), createUnknown(3, null), BEHIND_FAILURE)
+            .withAuthenticationFailure("authentication failed");
+
+    assertThat(report.error()).endsWith("; authentication failed");
+    assertThat(report.unknown()).containsExactly(new UnknownRange(3, 4, 1, 9, 3));
+    assertThat(report.exitCode()).isEqualTo(4);
+  }
+
+  @Test
   void usesOutcomesThatResolvedBeforeTheClose() {
     Unknown rejected = createUnknown(3, new Rejected(RejectReason.EPOCH_ENDED));
     assertThat(publishBatches(createUnknown(1, new Committed(10)), rejected, BEHIND_FAILURE))

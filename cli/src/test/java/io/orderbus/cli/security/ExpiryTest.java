@@ -6,6 +6,7 @@ import static org.awaitility.Awaitility.await;
 
 import io.orderbus.cli.config.ConfigFiles;
 import io.orderbus.cli.monitoring.MonitoringServer;
+import io.orderbus.cli.security.TestDeployment.CommandResult;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
@@ -13,8 +14,11 @@ import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Identity;
 import java.io.BufferedReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.InputStreamReader;
+import java.io.SequenceInputStream;
 import java.nio.file.Path;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -23,6 +27,7 @@ import java.util.List;
 import javax.net.ssl.SSLContext;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Certificates that expire while their connections are open. */
@@ -35,7 +40,7 @@ class ExpiryTest {
   @BeforeEach
   void createDeployment() throws IOException {
     deployment = TestDeployment.create(directory.resolve("venue"), "venue");
-    deployment.runSuccessfully("certificate issue gateway --append orders/gateway");
+    deployment.runSuccessfully("certificate issue gateway --append orders/gateway --read orders");
     deployment.runSuccessfully("certificate issue broker-a2 --role broker --host 127.0.0.1");
   }
 
@@ -81,6 +86,55 @@ class ExpiryTest {
   }
 
   @Test
+  @Timeout(60)
+  void consumeExitsWith8WhenItsCertificateExpires() throws Exception {
+    try (TlsCluster cluster = new TlsCluster(deployment)) {
+      cluster.createStream("orders");
+      shortenValidity("gateway");
+
+      CommandResult result = runClientCommand(cluster, "consume orders --follow");
+
+      assertThat(result.output()).contains("could deliver offset 0", "authentication failed");
+      assertThat(result.output()).containsIgnoringCase("expired");
+      assertThat(result.exitCode()).isEqualTo(8);
+    }
+  }
+
+  @Test
+  void produceExitsWith8AndReportsItsCommittedLinesWhenItsCertificateExpires() throws Exception {
+    InputStream standardInput = System.in;
+    try (TlsCluster cluster = new TlsCluster(deployment)) {
+      cluster.createStream("orders");
+      Instant secondLineTime = shortenValidity("gateway").plusSeconds(2);
+      System.setIn(
+          new SequenceInputStream(
+              new ByteArrayInputStream("first\n".getBytes(US_ASCII)),
+              new ByteArrayInputStream("second\n".getBytes(US_ASCII)) {
+                @Override
+                public synchronized int read(byte[] target, int index, int length) {
+                  await()
+                      .atMost(TlsCluster.TIMEOUT)
+                      .until(() -> Instant.now().isAfter(secondLineTime));
+                  return super.read(target, index, length);
+                }
+              }));
+
+      CommandResult result =
+          runClientCommand(cluster, "produce orders --producer gateway --timeout 4s");
+
+      assertThat(result.output())
+          .contains("authentication failed", "committed: lines 1 to 1", "not committed: line 2 ")
+          .containsIgnoringCase("expired");
+      assertThat(result.exitCode()).isEqualTo(8);
+      try (OrderbusClient client = cluster.createClient("admin")) {
+        assertThat(client.getEndOffset("orders")).isEqualTo(1);
+      }
+    } finally {
+      System.setIn(standardInput);
+    }
+  }
+
+  @Test
   void httpPortClosesTheConnectionOfAnExpiredPeer() throws Exception {
     NodeConfig node =
         ConfigFiles.readController(deployment.getClusterFile(), "controller-a").node();
@@ -109,6 +163,13 @@ class ExpiryTest {
       DeploymentDirectory.open(deployment.directory()).renewCertificate(name, expiry);
     }
     return expiry;
+  }
+
+  private CommandResult runClientCommand(TlsCluster cluster, String arguments) {
+    return TestDeployment.runMain(
+        arguments,
+        "--bootstrap=" + cluster.getAddress("broker-a"),
+        "--credentials=" + deployment.getCredentials("gateway"));
   }
 
   private SSLContext createContext(String name) throws Exception {

@@ -31,13 +31,15 @@ record TestDeployment(Path directory) {
 
   /** Runs {@code orderbus cluster ARGUMENTS --directory DIRECTORY}. */
   CommandResult runCommand(String arguments) {
+    return runMain("cluster " + arguments, "--directory=" + directory);
+  }
+
+  /** Runs {@code orderbus}. Only {@code arguments} is split at spaces. */
+  static CommandResult runMain(String arguments, String... options) {
     StringWriter output = new StringWriter();
     PrintWriter writer = new PrintWriter(output, true);
     String[] words =
-        Stream.concat(
-                Stream.of(("cluster " + arguments).split(" ")),
-                Stream.of("--directory=" + directory))
-            .toArray(String[]::new);
+        Stream.concat(Stream.of(arguments.split(" ")), Stream.of(options)).toArray(String[]::new);
     int exitCode = Main.createCommandLine().setOut(writer).setErr(writer).execute(words);
     return new CommandResult(exitCode, output.toString());
   }

@@ -183,6 +183,14 @@ final class NettyConnection implements Connection {
     String reason = describeError(error);
     if (state == State.OPENING) {
       reason = TlsSession.findRefusal(error).orElse(reason);
+    }
+    abortOnPeerFailure(reason);
+  }
+
+  private void abortOnPeerFailure(String cause) {
+    String reason = cause;
+    if (state == State.OPENING) {
+      reason = tls == null ? cause : tls.findLocalExpiry().orElse(cause);
       logRefusal(reason);
     }
     abort(reason);
@@ -382,7 +390,7 @@ final class NettyConnection implements Connection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      abort("connection closed by the peer");
+      abortOnPeerFailure("connection closed by the peer");
     }
 
     @Override

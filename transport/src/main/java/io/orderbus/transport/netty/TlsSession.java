@@ -123,6 +123,18 @@ final class TlsSession {
   }
 
   /**
+   * Returns the close reason for a failed handshake if this end's certificate has expired. The
+   * peer's refusal can arrive as a close without a cause.
+   */
+  Optional<String> findLocalExpiry() {
+    Instant expiry = localCredentials.getExpiry();
+    return startTime.isAfter(expiry)
+        ? Optional.of(
+            Connection.AUTHENTICATION_FAILED + "the local certificate expired at " + expiry)
+        : Optional.empty();
+  }
+
+  /**
    * Checks that the peer's certificate proves the identity in its {@code HELLO}.
    *
    * @throws MalformedDataException if it does not, or if this end may not connect to such a peer
