@@ -29,7 +29,7 @@ public final class RecordingReader extends PollingReader {
     return stream;
   }
 
-  /** Returns the error that ended this reader after {@link SimulatedCluster#expectEnd}. */
+  /** Returns the error that ended this reader after {@link #expectFailure}. */
   public Optional<OrderbusException> findFailure() {
     return Optional.ofNullable(failure);
   }
@@ -55,7 +55,8 @@ public final class RecordingReader extends PollingReader {
         .formatted(stream.getStreamName(), host, nextOffset, stream.getKnownEndOffset());
   }
 
-  void expectFailure() {
+  /** Makes an error close this reader instead of failing the run. */
+  public void expectFailure() {
     failureExpected = true;
   }
 

@@ -25,11 +25,10 @@ final class BucketFaults {
     this.sampler = sampler;
   }
 
-  Cancellable breakObjectStore() {
+  Cancellable breakObjectStore(double probability) {
     InMemoryObjectStore store = cluster.getObjectStore();
     store.setFault(
-        sampler.drawElement(List.of(Fault.FAIL, Fault.HANG, Fault.LATE_PUT)),
-        sampler.drawElement(List.of(0.3, 1.0)));
+        sampler.drawElement(List.of(Fault.FAIL, Fault.HANG, Fault.LATE_PUT)), probability);
     return () -> store.setFault(Fault.NONE, 0);
   }
 

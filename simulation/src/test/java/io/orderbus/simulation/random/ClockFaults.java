@@ -4,6 +4,8 @@ import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -14,8 +16,8 @@ final class ClockFaults {
 
   private final SimulatedCluster cluster;
   private final Sampler sampler;
+  private final Set<Host> affectedHosts = new HashSet<>();
   private Host wrongHost;
-  private boolean hasShiftedProcessClock;
 
   ClockFaults(SimulatedCluster cluster, Sampler sampler) {
     this.cluster = cluster;
@@ -26,7 +28,7 @@ final class ClockFaults {
    * Shifts the clock of the current process by up to an hour. Any number of hosts can have that.
    */
   void shiftProcessClock(Host host) {
-    hasShiftedProcessClock = true;
+    affectedHosts.add(host);
     host.getEventLoop().shiftWallClock(1_000_000L * sampler.drawInt(-3600, 3600));
   }
 
@@ -35,6 +37,7 @@ final class ClockFaults {
     if (wrongHost == null) {
       wrongHost = candidate;
     }
+    affectedHosts.add(wrongHost);
     Duration magnitude = Duration.ofSeconds(sampler.drawLogUniform(1, MAX_OFFSET_SECONDS));
     Duration offset = sampler.drawBoolean(0.7) ? magnitude : magnitude.negated();
     LOG.info("Setting the clock of {} to offset={}", wrongHost, offset);
@@ -44,7 +47,7 @@ final class ClockFaults {
 
   /** Returns whether at most one host has ever had a wrong clock. */
   boolean isWithinFaultModel() {
-    return !hasShiftedProcessClock;
+    return affectedHosts.size() <= 1;
   }
 
   void correctAllClocks() {

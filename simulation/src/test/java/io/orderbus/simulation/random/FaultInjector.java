@@ -6,6 +6,7 @@ import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.NetworkFaults;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.simulated.SimulatedEventLoop;
 import java.util.ArrayList;
@@ -21,6 +22,7 @@ final class FaultInjector {
   private static final Logger LOG = LoggerFactory.getLogger(FaultInjector.class);
   private static final long MIN_DISK_LATENCY_NANOS = 100_000;
   private static final long MAX_DISK_LATENCY_NANOS = 700_000;
+  private static final int MAX_OWNER_RESTART_COUNT = 80;
 
   private final SimulatedCluster cluster;
   private final NetworkFaults network;
@@ -72,12 +74,13 @@ final class FaultInjector {
       case ROLE_CUT -> cutLinks(host, drawRole());
       case RANDOM_CUT -> cutRandomRoutes();
       case PARTIAL_SEND_AND_KILL -> killAfterPartialSend(host);
+      case KILL_DURING_SYNC -> killOwnerDuringSync(getBroker(host));
       case DELAY -> delayPackets(host);
       case RESET -> {
         network.resetConnections(host::equals, drawRole());
         yield Cancellable.NONE;
       }
-      case SLOW_DISK -> slowDisk(getHostWithDisk(host).getDisk());
+      case SLOW_DISK -> slowDisk(getHostWithDisk(host).getDisk(), sampler.drawNanos(5, 1000));
       case FAILING_DISK -> breakDisk(getHostWithDisk(host), SimulatedDisk::setSyncFailing);
       case FULL_DISK -> fillDisk(getHostWithDisk(host));
       case ALL_DISKS_FULL -> {
@@ -91,7 +94,7 @@ final class FaultInjector {
       case DAMAGED_DISK -> diskDamage.damageDisk();
       case WRONG_DIRECTORY -> directoryFaults.misconfigureHost(getHostWithDisk(host));
       case ROLLING_WRONG_DIRECTORY -> directoryFaults.misconfigureAllTargets();
-      case OBJECT_STORE -> bucketFaults.breakObjectStore();
+      case OBJECT_STORE -> bucketFaults.breakObjectStore(sampler.drawElement(List.of(0.3, 1.0)));
       case OBJECT_STORE_CUT -> bucketFaults.partitionBroker(getBroker(host));
       case WRONG_BUCKET -> bucketFaults.misconfigureBroker(getBroker(host));
       case DELETED_BUCKET_MARKERS -> {
@@ -104,6 +107,30 @@ final class FaultInjector {
       }
       case WRONG_CLOCK -> clockFaults.offsetMachineClock(host);
     };
+  }
+
+  /** Makes every request to the object store fail or time out. */
+  Cancellable stopObjectStore() {
+    LOG.info("Stopping the object store");
+    return bucketFaults.breakObjectStore(/* probability= */ 1);
+  }
+
+  /** Restarts one stream's owner periodically. Each takeover uses some of the targets' reserves. */
+  Cancellable restartOwnerRepeatedly() {
+    StreamHistory stream = sampler.drawElement(cluster.getStreams());
+    long intervalNanos = sampler.drawNanos(300, 1000);
+    List<Cancellable> timers = new ArrayList<>();
+    for (int count = 1; count <= MAX_OWNER_RESTART_COUNT; count++) {
+      timers.add(
+          cluster.schedule(
+              count * intervalNanos,
+              () -> {
+                ServerHost owner = cluster.getOwner(stream);
+                owner.kill();
+                owner.start();
+              }));
+    }
+    return () -> timers.forEach(Cancellable::cancel);
   }
 
   /** Starts each process that has exited, after all faults were healed. */
@@ -189,6 +216,20 @@ final class FaultInjector {
     return () -> faults.forEach(Cancellable::cancel);
   }
 
+  private Cancellable killOwnerDuringSync(ServerHost staleBroker) {
+    List<Cancellable> faults = new ArrayList<>();
+    long maxLatencyNanos = sampler.drawNanos(10, 100);
+    for (ServerHost target : cluster.getServers(Role.STORAGE)) {
+      faults.add(slowDisk(target.getDisk(), maxLatencyNanos));
+    }
+    faults.add(network.cutOneWay(host -> host.getRole() == Role.CONTROLLER, staleBroker::equals));
+    ServerHost owner = cluster.getOwner(sampler.drawElement(cluster.getStreams()));
+    faults.add(
+        cluster.schedule(
+            sampler.drawNanos(10, 200), () -> faults.add(injectFault(FaultKind.KILL, owner))));
+    return () -> faults.forEach(Cancellable::cancel);
+  }
+
   /** Delays all packets a little, or a few of them by a retransmission timeout or more. */
   private Cancellable delayPackets(Host host) {
     double probability = sampler.drawElement(List.of(0.02, 0.2, 1.0));
@@ -201,8 +242,8 @@ final class FaultInjector {
         : network.addDelay(peers, host::equals, delay);
   }
 
-  private Cancellable slowDisk(SimulatedDisk disk) {
-    disk.setLatency(MIN_DISK_LATENCY_NANOS, sampler.drawNanos(5, 1000));
+  private Cancellable slowDisk(SimulatedDisk disk, long maxLatencyNanos) {
+    disk.setLatency(MIN_DISK_LATENCY_NANOS, maxLatencyNanos);
     return () -> disk.setLatency(MIN_DISK_LATENCY_NANOS, MAX_DISK_LATENCY_NANOS);
   }
 

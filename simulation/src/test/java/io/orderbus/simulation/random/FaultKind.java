@@ -21,6 +21,11 @@ enum FaultKind {
    * a takeover finds unequal tails, and cannot ask every member. Sometimes a disk is damaged too.
    */
   PARTIAL_SEND_AND_KILL,
+  /**
+   * An owner is killed while all targets sync slowly, and one broker gets no metadata. So a fence
+   * finds queued entries, which that broker can still commit in the old epoch.
+   */
+  KILL_DURING_SYNC,
   DELAY,
   RESET,
   SLOW_DISK,

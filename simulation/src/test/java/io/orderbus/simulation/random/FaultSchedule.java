@@ -49,6 +49,9 @@ final class FaultSchedule {
     if (sampler.drawBoolean(0.4)) {
       kinds.addAll(Collections.nCopies(kinds.size() / 2, FaultKind.PARTIAL_SEND_AND_KILL));
     }
+    if (sampler.drawBoolean(0.15)) {
+      kinds.addAll(Collections.nCopies(kinds.size() / 2, FaultKind.KILL_DURING_SYNC));
+    }
     maxActiveCount = sampler.drawInt(2, 6);
     maxDurationMillis = sampler.drawLogUniform(500, 4000);
     meanIntervalNanos = sampler.drawNanos(80, 700);

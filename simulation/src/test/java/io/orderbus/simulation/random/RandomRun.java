@@ -57,6 +57,7 @@ final class RandomRun {
               FaultKind.TOTAL_POWER_LOSS,
               FaultKind.RANDOM_CUT,
               FaultKind.PARTIAL_SEND_AND_KILL,
+              FaultKind.KILL_DURING_SYNC,
               FaultKind.RESET,
               FaultKind.ALL_DISKS_FULL,
               FaultKind.ROLLING_WRONG_DIRECTORY,
@@ -135,6 +136,7 @@ final class RandomRun {
     BucketCheck.verifyBucket(cluster);
     injector.getClockFaults().correctAllClocks();
     statusCheck.verifyHealthy(!injector.getClockFaults().isWithinFaultModel());
+    ObjectDamage.damageObject(cluster, sampler).ifPresent(statusCheck::verifyUnreadableHistory);
     return new Summary(
         traceHash,
         cluster.getTimeNanos(),
@@ -193,9 +195,17 @@ final class RandomRun {
    */
   private void verifyLongFaults() {
     List<Cancellable> faults = new ArrayList<>();
-    for (int count = sampler.drawInt(1, 3); count > 0; count--) {
-      faults.add(
-          injector.injectFault(sampler.drawElement(List.of(FaultKind.values())), drawServer()));
+    if (sampler.drawBoolean(hasSpillLimit() ? 0.6 : 0.25)) {
+      // A uniform draw rarely stops offload without another problem, or uses up the reserves.
+      faults.add(injector.stopObjectStore());
+      if (hasSpillLimit()) {
+        faults.add(injector.restartOwnerRepeatedly());
+      }
+    } else {
+      for (int count = sampler.drawInt(1, 3); count > 0; count--) {
+        faults.add(
+            injector.injectFault(sampler.drawElement(List.of(FaultKind.values())), drawServer()));
+      }
     }
     cluster.runFor(LONG_FAULT_DURATION);
     healFaults("after the long faults", faults);

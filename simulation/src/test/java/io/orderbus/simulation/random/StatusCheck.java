@@ -66,13 +66,46 @@ final class StatusCheck {
     lastStatus = null;
     client.start();
     pollStatus();
+    waitUntilHealthy("at the end");
+  }
+
+  /**
+   * Requires that a read of the damaged object succeeds from another copy or is reported, and that
+   * the report ends after the repair. Call it after {@link #verifyHealthy}.
+   */
+  void verifyUnreadableHistory(ObjectDamage damage) {
+    RecordingReader reader = client.openReader(damage.stream(), damage.offset());
+    reader.expectFailure();
+    cluster
+        .getViolations()
+        .check(
+            cluster.runUntil(
+                () -> reader.getNextOffset() > damage.offset() || reportsUnreadableHistory(),
+                MAX_READ_STALL),
+            () ->
+                "the status reported no unreadable history for %d s in which the %s got no record"
+                    .formatted(MAX_READ_STALL.toSeconds(), reader));
+    reader.close();
+    damage.repair().run();
+    waitUntilHealthy("after the repair of an object");
+  }
+
+  private boolean reportsUnreadableHistory() {
+    return lastStatus != null
+        && !isHealthy()
+        && lastStatus.problems().stream()
+            .anyMatch(problem -> problem.kind().equals("history_unreadable"));
+  }
+
+  private void waitUntilHealthy(String description) {
     cluster
         .getViolations()
         .check(
             cluster.runUntil(this::isHealthy, RECOVERY_TIMEOUT),
             () ->
-                "the status is not HEALTHY at the end: "
-                    + (lastStatus == null ? "no answer" : lastStatus.problems()));
+                "the status is not HEALTHY %s: %s"
+                    .formatted(
+                        description, lastStatus == null ? "no answer" : lastStatus.problems()));
     cluster.getViolations().throwFirstFailure();
   }
 

@@ -16,12 +16,23 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.stream.IntStream;
 
 /** The streams and clients of a run: steady producers and tail readers, and random requests. */
 final class Workload {
+  /** A stream's epoch, and when it was first observed. */
+  private record OwnerTerm(int epoch, long startNanos) {}
+
+  private static final Duration SESSION_END_TIMEOUT =
+      Duration.ofMillis(ProducerDriver.MAX_SESSION_TIMEOUT_MILLIS + 500);
+
+  /** The rates fall when the load stops, so balancing can move a stream for several rounds. */
+  private static final Duration BALANCING_TIMEOUT = Duration.ofSeconds(10);
+
   private static final int MAX_EXTRA_READER_COUNT = 4;
   private static final int JOB_NAME_COUNT = 16;
 
@@ -78,36 +89,46 @@ final class Workload {
     clients.forEach(Host::powerOff);
     ClientHost observer = cluster.startClient(SimulatedCluster.ZONES.getFirst());
     cluster.getStreams().forEach(stream -> observer.replayStream(stream, Duration.ofSeconds(60)));
-    waitForSessionTimeouts();
-    for (ProducerDriver driver : drivers) {
-      ProducerEvent last = driver.getInstance().getStream().getLastEvent(driver.getProducerName());
-      cluster
-          .getViolations()
-          .check(
-              driver.hasSessionTimeout()
-                  ? last.isClose()
-                  : last.type() != ProducerEvent.Type.SESSION_TIMEOUT,
-              () -> "the last event of the silent %s is %s".formatted(driver.getInstance(), last));
-    }
+    Map<StreamHistory, OwnerTerm> uncheckedStreams = new LinkedHashMap<>();
+    cluster.getStreams().forEach(stream -> uncheckedStreams.put(stream, observeOwner(stream)));
+    cluster.waitUntil(
+        "each idle stream keeps one owner for a session timeout",
+        BALANCING_TIMEOUT,
+        () -> {
+          uncheckedStreams.entrySet().removeIf(this::checkSessionsIfDue);
+          return uncheckedStreams.isEmpty();
+        });
     cluster.getViolations().throwFirstFailure();
   }
 
-  /** A new owner restarts the session timeouts, and balancing can move a stream at any time. */
-  private void waitForSessionTimeouts() {
-    for (int moveCount = 0; moveCount <= cluster.getStreams().size(); moveCount++) {
-      List<Integer> epochs = getEpochs();
-      Duration timeout =
-          Duration.ofMillis(ProducerDriver.MAX_SESSION_TIMEOUT_MILLIS).plusMillis(500);
-      if (!cluster.runUntil(() -> !getEpochs().equals(epochs), timeout)) {
-        return;
-      }
+  /** A new owner resets the timers of its stream, so each stream has its own deadline. */
+  private boolean checkSessionsIfDue(Map.Entry<StreamHistory, OwnerTerm> entry) {
+    OwnerTerm current = observeOwner(entry.getKey());
+    if (current.epoch() != entry.getValue().epoch()) {
+      entry.setValue(current);
     }
+    if (current.startNanos() - entry.getValue().startNanos() < SESSION_END_TIMEOUT.toNanos()) {
+      return false;
+    }
+    drivers.stream()
+        .filter(driver -> driver.getInstance().getStream().equals(entry.getKey()))
+        .forEach(this::checkLastEvent);
+    return true;
   }
 
-  private List<Integer> getEpochs() {
-    return cluster.getStreams().stream()
-        .map(stream -> cluster.getMetadata(stream).epoch())
-        .toList();
+  private OwnerTerm observeOwner(StreamHistory stream) {
+    return new OwnerTerm(cluster.getMetadata(stream).epoch(), cluster.getTimeNanos());
+  }
+
+  private void checkLastEvent(ProducerDriver driver) {
+    ProducerEvent last = driver.getInstance().getStream().getLastEvent(driver.getProducerName());
+    cluster
+        .getViolations()
+        .check(
+            driver.hasSessionTimeout()
+                ? last.isClose()
+                : last.type() != ProducerEvent.Type.SESSION_TIMEOUT,
+            () -> "the last event of the silent %s is %s".formatted(driver.getInstance(), last));
   }
 
   private void scheduleRequest() {
