@@ -50,7 +50,10 @@ Three old logs agree with each other, so only the other nodes can tell.
 |---|---|
 | Compare the heartbeats' metadata version | A restart of all nodes forgets it. And old controllers that start first pass it, by marking nodes as down. |
 | Compare the epochs of the targets' segments | Misses a roll, which keeps the epoch. |
-| Targets store the version of the last change to a stream | Chosen. No epoch is granted before targets have sent heartbeats. An operator's command to a stream in that interval still advances the version. |
+| Targets store the version of the last change to a stream | Chosen. No epoch is granted before targets have sent heartbeats. |
+
+At first, an operator's command to a stream before any target was heard still advanced the version, and hid the rollback. The leader now
+changes no stream until it has heard a target. A rollback is still missed if the only targets heard have not seen the lost changes either.
 
 The manifest is written for it only when an open segment changes. Watermarks would add a write for each stream every 5 s.
 

@@ -111,11 +111,17 @@ final class AdminRequests {
   void retryRequests() {
     for (Request request : List.copyOf(requests)) {
       if (eventLoop.getTimeNanos() - request.deadlineNanos >= 0) {
-        completeRequest(request, createUnavailable("reaches no leader with a quorum"));
+        completeRequest(request, createUnavailable(describeTimeoutCause()));
       } else {
         attemptRequest(request);
       }
     }
+  }
+
+  private String describeTimeoutCause() {
+    return consensus.findLeaderId().isEmpty() || rollbackDetector.mayChangeStreams()
+        ? "reaches no leader with a quorum"
+        : "has heard no storage target that confirms its metadata";
   }
 
   private void attemptRequest(Request request) {

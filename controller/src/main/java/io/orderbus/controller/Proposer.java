@@ -121,6 +121,11 @@ final class Proposer {
       }
       plannedChanges.addAll(planner.planChanges());
     }
+    if (!rollbackDetector.mayChangeStreams()) {
+      // The senders of proposals repeat them.
+      pendingChanges.removeIf(state::changesStream);
+      plannedChanges.removeIf(state::changesStream);
+    }
     List<Change> changes = new ArrayList<>();
     int reservedCount = Math.min(plannedChanges.size(), MAX_CHANGES_PER_ENTRY / 2);
     pendingChanges.stream().limit(MAX_CHANGES_PER_ENTRY - reservedCount).forEach(changes::add);

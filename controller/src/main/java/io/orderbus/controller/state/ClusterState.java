@@ -48,6 +48,11 @@ public final class ClusterState {
     return computeUpdate(change).isPresent();
   }
 
+  /** Returns whether {@link #applyChange} would modify a stream now. */
+  public boolean changesStream(Change change) {
+    return computeUpdate(change).filter(update -> !update.streams().isEmpty()).isPresent();
+  }
+
   /** Applies a committed change if its condition holds. */
   public void applyChange(Change change) {
     if (incarnation == Incarnation.UNKNOWN) {

@@ -20,6 +20,7 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Future;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -102,6 +103,32 @@ final class RevertedDirectoryTest {
     venue.verifyWritesAreRefused(ofSeconds(5));
     verifyRollbackIsReported();
 
+    restartTogether(cluster.getServers(), CONTROLLER, SECOND_DIRECTORY);
+    verifyRecovery();
+  }
+
+  /** A command to a stream would give it a later version than any that the targets have seen. */
+  @Test
+  void changesNoStreamOnRevertedControllersUntilATargetIsHeard() {
+    runWithSecondDirectories(CONTROLLER, Contents.COPY, /* isObjectStoreDown= */ true);
+    cluster.getServers().forEach(ServerHost::powerOff);
+    restartTogether(cluster.getServers(CONTROLLER), CONTROLLER, DATA_DIRECTORY);
+    for (int count = 0; count < 5; count++) {
+      cluster.getServers(BROKER).forEach(LoadedCluster::restartHost);
+      venue.runFor(ofSeconds(2));
+    }
+    Admin admin = venue.getClient("a").getClient().getAdmin();
+    var commands =
+        List.of(admin.createStreamAsync("new"), admin.setPreferredZoneAsync("orders", "b"));
+    cluster.waitUntil(
+        "the commands end", ofSeconds(60), () -> commands.stream().allMatch(Future::isDone));
+
+    cluster.getServers(STORAGE).forEach(ServerHost::start);
+
+    verifyRollbackIsReported();
+    assertThat(commands)
+        .allSatisfy(
+            command -> assertThat(command.exceptionNow()).hasMessageContaining("storage target"));
     restartTogether(cluster.getServers(), CONTROLLER, SECOND_DIRECTORY);
     verifyRecovery();
   }
