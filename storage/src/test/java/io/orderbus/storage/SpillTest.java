@@ -35,6 +35,8 @@ class SpillTest {
 
     assertThat(target.listFiles("spill-")).isEmpty();
     assertThat(target.getTotalBytes("wal-")).isEqualTo(target.config.walBytes());
+    assertThat(target.node.collectStatistics().writtenBytes())
+        .isGreaterThan(2 * target.config.walBytes());
   }
 
   @Test

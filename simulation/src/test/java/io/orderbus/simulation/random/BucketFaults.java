@@ -40,7 +40,7 @@ final class BucketFaults {
 
   /**
    * Restarts {@code broker} with an empty bucket, at another endpoint or behind the same one, and
-   * requires that the bucket stays empty. A vote is permitted while the metadata cannot tell the
+   * requires that the bucket stays empty. One vote is permitted while the metadata cannot tell the
    * two buckets apart.
    */
   Cancellable misconfigureBroker(ServerHost broker) {
@@ -54,16 +54,17 @@ final class BucketFaults {
         cluster.getMetadata().getStreams().stream()
             .noneMatch(
                 stream ->
-                    hasOtherLocation
-                        ? stream.findAttribute(RecordedBucket.class).isPresent()
-                        : stream.offloadedIndex() > 0);
+                    stream.offloadedIndex() > 0
+                        || (hasOtherLocation
+                            && stream.findAttribute(RecordedBucket.class).isPresent()));
     restartBroker(broker, _ -> otherStore.connect(broker.getEventLoop()));
     return () -> {
       Set<String> keys = otherStore.getObjects().keySet();
       cluster
           .getViolations()
           .check(
-              keys.stream().allMatch(key -> mayVote && key.contains(".vote-")),
+              keys.size() <= (mayVote ? 1 : 0)
+                  && keys.stream().allMatch(key -> key.contains(".vote-")),
               () -> "%s stored %s in a wrong bucket".formatted(broker, keys));
       restartBroker(broker, UnaryOperator.identity());
     };
