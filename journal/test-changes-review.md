@@ -294,3 +294,37 @@ prefix stored a claim of -1, which locks out the cluster. Such requests now wait
 | 0437e42 changes what a logged `AdvanceRetentionClock` does. | After an upgrade, controllers that replay from different snapshots can differ in marks and in the retained start. Each start is valid by age. |
 | A new target fills its disk with WAL files before it reaches a controller. | It cannot store its incarnation, and serves nobody until there is space. |
 | A client's only bootstrap broker reaches no server. | It no longer gets a route to the other brokers. |
+
+## Review of 48de082 to 597815e
+
+By a reviewer who wrote none of these changes. Each was compared with 48de082 and with the release, e377bc5. Nobody else has checked the
+reviewer's own changes, which are in the last column.
+
+| Less strict | Lost check | Now |
+|---|---|---|
+| `RecoveryReserveTest`, both tail tests, through 0586379 | The full targets had 15 WAL files instead of those that they had grown to, so a tail of 1.5 MiB fitted. One test failed, and the other passed too easily. | A backlog leaves six files free. The tails and assertions are the same. |
+| `LoadIsolationTest`, through 4c375c4 | By reading: its WAL holds all 5 MiB, so the cold readers need no object, and the history scan satisfies the count of downloads. | It runs without trimmed reads. |
+| `Workload` (edb99ce) waits again after a move | The reasoning is right; see below. But a move of one stream extended the wait of all. | Each stream has its own deadline, 2.5 s after its last move. |
+| `BucketFaults` permits a vote | A vote is the design: before the first offload, nothing tells two empty buckets apart. Those runs were skipped before. But any number of votes passed, and at another location even after an offload, if no bucket was recorded. | At most one, and none after an offload. |
+| `SpillTest`: the WAL has its full size | A WAL below its limit had proven that files are recycled. | It asserts that over twice the WAL was written without spill. |
+| `WarmUpTest`: the ensemble contains two targets, and no leak detection | The killed target now restarts, so the final ensemble no longer proves the roll. The warm-up still fails without one. | Not restored. Only the removal of that step would pass. |
+| `LongHistoryTest`, `InMemoryObjectStore` | Stricter than 48de082, which did not count listings of 1,000 keys. Less strict than e377bc5, which allowed one request, because the scans are new. No bound depends on the history's length. Listings of two keys by a bucket check are not counted. | Not restored. |
+| Scenarios that end with `verifyHistories` | Offloaded entries can now come from a target, so fewer are read back from the bucket. | Not restored. `ArchiveCluster` forces such reads, and every random run checks the bucket. |
+
+| Other change | Verdict |
+|---|---|
+| `RecoveryReserveTest.rejectsTransmittedWritesWithNoSpace` | Stricter. It requires a write that was unknown, as before, and checks the reason of every rejection, from two zones. It no longer has records of 32 KiB, which the takeover test has. |
+| `ResourceCheck` counts spill files in the whole data directory | Stricter than 48de082. Unlike e377bc5, it omits `/mount-N`, which only `DirectoryFaults` creates. |
+| `SpillTest` expects `NO_SPACE` instead of `DISK_FAILED` | As strict. Missing files no longer count as free, and the recovery is still asserted. |
+| `SegmentProtocolTest` locates a trimmed entry instead of reading it | As strict. It is readable by design, and `TrimmedReadTest` checks when that ends. |
+| `StatusCheck` resets timestamps | As strict. It does so only in runs with shifted process clocks, and only for a problem that is new. |
+| `ArchiveCluster`, `ProducerRetryTest`, `Sampler`: without trimmed reads | They keep the precondition. In random runs, a quarter do. |
+| `FullTargetTest`, `CrashPropertyTest`, `MissingDataTest`, `PageDirectoryTest`, `RecoveryIT`, `SecureClusterIT`, jobs in `Workload` | Stricter. |
+| `BucketFaultTest`, `RetentionRaceTest`, `TlsCluster`, `TargetFixture`, `LogSearchTest`, `DistributedRunIT` | The same assertions, with moved helpers or new parameters. |
+
+**Seed 793 at a34686c was the checker's fault.** The clients ended at 36.401 s, balancing moved the stream at 37.376 s, and the check ran at
+38.923 s. A new owner resets the timers, as client.md states, and these last up to 2 s. With only edb99ce added, the seed passes.
+
+**Two failing tests were right, and are unchanged.** `RepairSpaceTest` found a third copy that kept its space
+([upload-handover.md](upload-handover.md)). `MonitoringServerTest` found that the JDK reads the HTTP limits once, so they were lost if the
+warm-up's server came first. A real server starts them in the other order.

@@ -10,6 +10,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.RejectReason;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.RecordingProducer;
@@ -25,7 +26,11 @@ import java.util.LongSummaryStatistics;
 import org.junit.jupiter.api.Test;
 
 final class LoadIsolationTest {
-  private final LoadedCluster venue = new LoadedCluster(LoadedCluster.FULL_SIZE_WAL);
+  /** The WAL holds all records, so with trimmed reads no reader would reach the object store. */
+  private final LoadedCluster venue =
+      new LoadedCluster(
+          LoadedCluster.FULL_SIZE_WAL.withTuning(BrokerTuning.DEFAULT.withoutTrimmedReads()));
+
   private final SimulatedCluster cluster = venue.cluster;
 
   @Test
