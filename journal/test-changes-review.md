@@ -304,7 +304,7 @@ reviewer's own changes, which are in the last column.
 |---|---|---|
 | `RecoveryReserveTest`, both tail tests, through 0586379 | The full targets had 15 WAL files instead of those that they had grown to, so a tail of 1.5 MiB fitted. One test failed, and the other passed too easily. | A backlog leaves six files free. The tails and assertions are the same. |
 | `LoadIsolationTest`, through 4c375c4 | By reading: its WAL holds all 5 MiB, so the cold readers need no object, and the history scan satisfies the count of downloads. | It runs without trimmed reads. |
-| `Workload` (edb99ce) waits again after a move | The reasoning is right; see below. But a move of one stream extended the wait of all. | Each stream has its own deadline, 2.5 s after its last move. |
+| `Workload` (edb99ce) waits again after a move | The reasoning is right; see below. But a move of one stream extended the wait of all. | 2aac97d, by another author, times each stream separately. |
 | `BucketFaults` permits a vote | A vote is the design: before the first offload, nothing tells two empty buckets apart. Those runs were skipped before. But any number of votes passed, and at another location even after an offload, if no bucket was recorded. | At most one, and none after an offload. |
 | `SpillTest`: the WAL has its full size | A WAL below its limit had proven that files are recycled. | It asserts that over twice the WAL was written without spill. |
 | `WarmUpTest`: the ensemble contains two targets, and no leak detection | The killed target now restarts, so the final ensemble no longer proves the roll. The warm-up still fails without one. | Not restored. Only the removal of that step would pass. |
