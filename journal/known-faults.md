@@ -48,7 +48,7 @@ A link is the evidence of the fix's author.
 ## Found by drawing evictions
 
 With a small producer table, seed 101 crashed a broker. Before retention passed a page, it marked the watermark as a checkpoint. But during a takeover on
-full targets, an object can end at a segment header, where the log has a data entry. It now marks the log's last checkpoint. Only that seed covers this.
+full targets, an object can end at a segment header, where the log has a data entry. It now marks the log's last checkpoint. `HeaderWatermarkTest` crashes a broker without the fix.
 
 ## Leak reports
 

@@ -200,3 +200,24 @@ The first suspects were the connections' incarnation check, the confirmed lookup
   follow the open segment's last committed checkpoint, neither a takeover nor offload can proceed until a target gets space.
 
 Those two were the only failures among seeds 1 to 24,000 at `164e098`. After both fixes, seeds 24,001 to 26,000 passed at `9a491de`.
+
+## Planted bugs after bucket identity and the recovery reserve
+
+A run of the script with time limits missed six patches. Three of them had lost their power, and one had little. The last column is
+for `7a74eed`, whose seeds 1 to 300 pass without a patch.
+
+| Patch | Before the change in the next column | Cause and change | First failing seed |
+|---|---|---|---|
+| `watermark-skips-upload` | 0 of 200 | Masked: the watermark now passes only listed objects. The patch also skips that confirmation. | 11 |
+| `fence-before-sync` | None in about 600; earlier at 26, 209 and 609 | It needs entries that are queued on two targets during a fence, and a broker that still commits in the old epoch. `KILL_DURING_SYNC` creates both: 3 of 232 as one kind among all. It now has extra weight in 15% of the runs. | 59 |
+| `offload-waits-for-takeover` | None in 200 s on 5 threads; the original bug stalled 6 of 240 | Probably the reserve: `FullTargetTest` needs eight takeovers on full targets to block one. Long faults now restart an owner repeatedly during an outage of the object store: 4 of 246. | 39 |
+| `status-ignores-offload` | 1 of 400 | Only a long and total outage without another problem shows it. Long faults now draw that directly. | 171 |
+| `status-ignores-history` | New | No fault damaged an object, so nothing checked that report. Each run now ends with such a fault. | 14 |
+| `retention-wall-clock` | 2 of 95 | Not masked, and unchanged. | 253; the search was interrupted, so perhaps earlier |
+
+Two failures came from the check that a wrong bucket stays empty. Neither is a defect of the product.
+
+| Seed | Cause | Change |
+|---|---|---|
+| 592 at `54ad04c`, with `fence-before-sync` | Before the first offload, the operator removed two of three brokers. The third restarted with a wrong bucket and, as the only voter, claimed it. That is the documented rule. The script would have counted this unrelated failure as a find, so read the cause that it prints. | The operator leaves two brokers registered until the first offload. |
+| 700724 at `7a74eed` | The only stream with an offload was deleted during the fault. The metadata could then no longer tell the buckets apart, and the broker stored a vote. The check had decided at the fault's start that it must not. | A deleted stream's objects do not count. |

@@ -328,3 +328,13 @@ reviewer's own changes, which are in the last column.
 **Two failing tests were right, and are unchanged.** `RepairSpaceTest` found a third copy that kept its space
 ([upload-handover.md](upload-handover.md)). `MonitoringServerTest` found that the JDK reads the HTTP limits once, so they were lost if the
 warm-up's server came first. A real server starts them in the other order.
+
+## Review of three checkers of the simulation
+
+| Change | Checked by | Verdict | Now |
+|---|---|---|---|
+| edb99ce: the wait for session timeouts restarts at a move, once more than there are streams | Seed 438 at cf7ecd4; at b4e8c56 and 54ad04c its trace differs, and it passes. | **The checker was wrong.** The clients stop at 38.04 s. Balancing moves `stream-0` at 39.26 and 40.26 s, and a pin moves `stream-1` at 39.53 s. The checker then gave up waiting, and judged 2 ms after a move. The manual says that a new owner resets the timer. It was also **too lax**: one stream's move extended every stream's deadline. | Each stream is judged 2.5 s after its own last change of epoch, and one that keeps moving for 10 s fails the run. Seed 438 passes at cf7ecd4 with the same three moves. |
+| The run resets timestamps at its end after a `CLOCK_JUMP` | Reading | It cannot hide C1 for `WRONG_CLOCK`: those runs never reset, and `TimestampCheck` judges each entry when it is sent. But it was **too wide**: a single jump on one host, which is C1 itself, switched off that check and permitted the reset. | Both need wrong clocks on two hosts. |
+| `withoutTrimmedReads` in `ArchiveCluster` and `ProducerRetryTest` | The 107 tests, with trimmed reads on | As strict. No assertion changed, and the tests reach the object store as before. With trimmed reads, 101 pass. The other 6 expect an error or a delayed acknowledgement, which a read from the targets avoids. | Unchanged. Three quarters of the random runs have the production setting. |
+
+These changes still need a reviewer: the per-stream deadline, and `OperatorDriver.isRequiredVoter`; see [simulation.md](simulation.md#planted-bugs-after-bucket-identity-and-the-recovery-reserve).

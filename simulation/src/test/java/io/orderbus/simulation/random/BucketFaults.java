@@ -4,6 +4,7 @@ import io.orderbus.broker.archive.InMemoryObjectStore;
 import io.orderbus.broker.archive.InMemoryObjectStore.Fault;
 import io.orderbus.broker.archive.ObjectStore;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
@@ -50,15 +51,23 @@ final class BucketFaults {
     if (hasOtherLocation) {
       otherStore.setLocation("other");
     }
-    boolean mayVote =
+    List<Integer> identifyingStreamIds =
         cluster.getMetadata().getStreams().stream()
-            .noneMatch(
+            .filter(
                 stream ->
                     stream.offloadedIndex() > 0
                         || (hasOtherLocation
-                            && stream.findAttribute(RecordedBucket.class).isPresent()));
+                            && stream.findAttribute(RecordedBucket.class).isPresent()))
+            .map(StreamMetadata::streamId)
+            .toList();
     restartBroker(broker, _ -> otherStore.connect(broker.getEventLoop()));
     return () -> {
+      // A deleted stream still records the bucket's location, but its objects are deleted too.
+      boolean mayVote =
+          identifyingStreamIds.stream()
+              .noneMatch(
+                  streamId ->
+                      hasOtherLocation || cluster.getMetadata().findStream(streamId).isPresent());
       Set<String> keys = otherStore.getObjects().keySet();
       cluster
           .getViolations()
