@@ -34,3 +34,27 @@ tail ends once a process is warm.
 Against Aeron Cluster at `5d29aa0`, alternating, for 15 s each: orderbus had a p99 of (8.91), 5.51 and 4.70 ms, with 99, 15 and 10 s of steal
 time, and Aeron 11.22, 4.93 and 4.97 ms. The two quieter runs are at or below every unchanged run above, but they did not alternate with
 those. So the gain of the yield by itself is likely, and not shown.
+
+## Placement
+
+At venue peak, with paced clients, and the method of [loop-pacing.md](loop-pacing.md#method). Each cell is ack p99 in ms, and each column one run, with its range of steal time.
+This kernel's command line packs threads onto few virtual cores, which fits the trace above. A zone has 9 cores.
+
+| Variant | 0.1–0.2 | 0.2–0.4, no bursts | 0.4–1.9 | 1.8–2.1 | 2.8–4.5 |
+|---|---|---|---|---|---|
+| All threads share the zone's cores | 12.6 | 11.6 | 22.1 | 21.7 | 22.7 |
+| Background in `SCHED_IDLE` | | 10.9 | 15.6 | 17.2 | 17.8 |
+| Background at nice 19 | 10.7 | | 14.7 | | |
+| Slices of 100 µs for the loops | | | 14.7 | | |
+| `SCHED_IDLE`; clients on 4 cores, servers on 5 | | | | 15.0 | |
+| The same, and each broker's loop alone on a core | | | | 13.2 | |
+| `SCHED_IDLE`; each server's loop on its own core | | 7.9 | | 12.4 | 14.9 |
+| Cores by process only: brokers 3, targets 2, clients 4 | 13.9 | | | | |
+| Each server's loop on its own core, clients on 4, all background on one | **7.0** | | | | 12.4 |
+
+Cores by process gain nothing while a transfer can take its own broker's core. The last row is the best, and is not sustainable: in a run
+that kept all background threads on one core throughout, offload fell behind and the targets spilled.
+
+**Kept.** A server gives its compilers, collectors and transfers nice 10, and keeps them off the first core of its affinity mask. That needs no
+agreement between processes, and costs a machine that they share nothing. The rig gives each broker one core that no other process may use, so a
+busy loop ends up alone there. Pinning the loop itself by default would put all servers of a shared machine on one core.

@@ -88,3 +88,9 @@ kill has to free. A restarted node returns that much later, also when the cluste
 - With the default `failure_timeout`, a starved warm-up did not complete its first takeover in 20 s. It uses 600 ms.
 - The loopback S3 server has no TLS, so the JDK's TLS for an `https` endpoint is still cold at the first upload.
 - The stub is one broker, so the client's choice among brokers still deoptimizes under stress.
+
+## The warm-up must not prolong an outage
+
+With the warm-up before the registration, `controller-old-disk.yaml` once stalled for 7 s: a restarted broker was still warming up when the
+other two were killed. Joining at once in every case would give a cold broker its zone's clients. So `OutageWatch` reads the metadata during the
+warm-up, and the node joins early only if a node of another zone is not up. `/ready` still waits for the warm-up.
