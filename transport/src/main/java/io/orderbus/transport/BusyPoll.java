@@ -26,14 +26,11 @@ public final class BusyPoll {
   private long meanIdleNanos;
   private long intervalStartNanos = System.nanoTime();
   private long totalWaitNanos;
-  private boolean contended;
+  private boolean contended = hasFewCores();
 
   /** Polls for at most {@code maxPollNanos} at a time; 0 disables polling. */
   public BusyPoll(long maxPollNanos) {
-    boolean isSupported =
-        Runtime.getRuntime().availableProcessors() >= MIN_CORE_COUNT
-            && Files.exists(SCHEDULER_STATISTICS);
-    this.maxPollNanos = isSupported ? maxPollNanos : 0;
+    this.maxPollNanos = Files.exists(SCHEDULER_STATISTICS) ? maxPollNanos : 0;
     this.meanIdleNanos = maxPollNanos;
   }
 
@@ -42,7 +39,7 @@ public final class BusyPoll {
     long intervalNanos = idleStartNanos - intervalStartNanos;
     if (isLoaded() && intervalNanos >= CONTENTION_INTERVAL_NANOS) {
       long waitNanos = readWaitNanos() - totalWaitNanos;
-      contended = waitNanos > intervalNanos / 100 * MAX_WAIT_PERCENT;
+      contended = hasFewCores() || waitNanos > intervalNanos / 100 * MAX_WAIT_PERCENT;
       totalWaitNanos += waitNanos;
       intervalStartNanos = idleStartNanos;
     }
@@ -72,6 +69,11 @@ public final class BusyPoll {
 
   private boolean isLoaded() {
     return meanIdleNanos < maxPollNanos / 2;
+  }
+
+  /** The affinity of a running process can change. */
+  private static boolean hasFewCores() {
+    return Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT;
   }
 
   private long readWaitNanos() {

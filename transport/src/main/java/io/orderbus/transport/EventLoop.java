@@ -34,8 +34,8 @@ public interface EventLoop {
 
   /**
    * Runs {@code task} when the loop has handled the input that is ready now, and before it writes
-   * to the sockets. This is how work is batched without a linger timer. A task that a deferred task
-   * defers runs in the same pass.
+   * to the sockets. This is how work is batched. A task that a deferred task defers runs in the
+   * same pass.
    */
   void defer(Runnable task);
 

@@ -101,7 +101,7 @@ abstract class ServerCommand implements Callable<Void> {
     CompletableFuture<?> warmedUp = warmUp(role, config, runtime, network, security);
     Node node = starter.get();
     httpPort.ifPresent(server -> server.serveNode(config, role, loop, node, warmedUp));
-    var _ = warmedUp.thenRun(BackgroundThreads::startUpdating);
+    var _ = warmedUp.thenRun(ThreadScheduling::startUpdating);
     security.reportToStatus(loop, node);
     NodeProblems.Source configProblems =
         sink ->

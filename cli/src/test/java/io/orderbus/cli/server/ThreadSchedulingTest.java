@@ -11,7 +11,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 
 @EnabledOnOs(OS.LINUX)
-class BackgroundThreadsTest {
+class ThreadSchedulingTest {
   private record Scheduling(int niceValue, int coreCount) {}
 
   @Test
@@ -19,11 +19,14 @@ class BackgroundThreadsTest {
     int coreCount = readScheduling().coreCount();
 
     assertThat(getSchedulingAfterUpdate("scrub"))
-        .isEqualTo(new Scheduling(10, coreCount > 2 ? coreCount - 1 : coreCount));
+        .isEqualTo(
+            new Scheduling(
+                Math.max(5, readScheduling().niceValue()),
+                coreCount > 2 ? coreCount - 1 : coreCount));
   }
 
   @Test
-  void leavesWalWriterUnchanged() throws Exception {
+  void keepsPriorityAndCoresOfWalWriter() throws Exception {
     assertThat(getSchedulingAfterUpdate("wal-writer")).isEqualTo(readScheduling());
   }
 
@@ -33,7 +36,7 @@ class BackgroundThreadsTest {
       return thread
           .submit(
               () -> {
-                new BackgroundThreads().updateThreads();
+                new ThreadScheduling(SchedulerCalls.find().orElseThrow()).updateThreads();
                 return readScheduling();
               })
           .get();
