@@ -19,9 +19,6 @@ server_flags+=(-XX:-CrashOnOutOfMemoryError -XX:+ExitOnOutOfMemoryError -XX:-Sup
 resident_heap_flags=(-XX:+AlwaysPreTouch -XX:-ZUncommit)
 # The warm-up waits for C2, so it gets a second thread, which exists only while the queue is long.
 compiler_flags=(-XX:CICompilerCount=3)
-# C2 also compiles the branches that the warm-up never took. Otherwise the first timeout or full
-# socket of a peak sends the append path back to the interpreter; see journal/warm-up.md.
-compiler_flags+=(-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0)
 case ${1:-} in
   storage) jvm_flags+=("${server_flags[@]}" "${compiler_flags[@]}" "${resident_heap_flags[@]}" -Xms256m -XX:SoftMaxHeapSize=256m -Xmx2g -XX:MaxDirectMemorySize=4g) ;;
   broker)

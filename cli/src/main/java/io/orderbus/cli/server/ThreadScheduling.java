@@ -19,15 +19,15 @@ import java.util.regex.Pattern;
  * journal/background-threads.md.
  */
 final class ThreadScheduling {
-  /**
-   * The compilers, the carriers of the object transfers, and long disk reads. Not the collector,
-   * whose threads take part in its pauses.
-   */
+  /** The compilers, the carriers of the object transfers, and long disk reads. */
   private static final Pattern BACKGROUND_NAMES =
       Pattern.compile("C[12] Compiler.*|ForkJoinPool-.*|scrub|read-background");
 
+  /** Background threads that keep their priority, because they take part in pauses. */
+  private static final String COLLECTOR_NAME_PREFIX = "ZWorker";
+
   /** A safepoint or a lock can make the loop wait for such a thread, so it must not starve. */
-  private static final int BACKGROUND_NICE_VALUE = 5;
+  private static final int BACKGROUND_NICE_VALUE = 10;
 
   private static final int MIN_NICE_VALUE = -20;
   private static final long SHORT_SLICE_NANOS = 200_000;
@@ -69,24 +69,30 @@ final class ThreadScheduling {
 
   private void updateThread(String threadId) {
     int id = Integer.parseInt(threadId);
-    if (!isBackgroundThread(threadId)) {
+    String name = readThreadName(threadId);
+    if (BACKGROUND_NAMES.matcher(name).matches()) {
+      scheduler.setPriority(id, BACKGROUND_NICE_VALUE, 0);
+      excludeFirstCore(id);
+    } else if (name.startsWith(COLLECTOR_NAME_PREFIX)) {
+      excludeFirstCore(id);
+    } else {
       scheduler.setPriority(id, MIN_NICE_VALUE, SHORT_SLICE_NANOS);
-      return;
-    }
-    scheduler.setPriority(id, BACKGROUND_NICE_VALUE, 0);
-    if (processCores.cardinality() > 2) {
-      BitSet cores = (BitSet) processCores.clone();
-      cores.clear(cores.nextSetBit(0));
-      scheduler.setCores(id, cores);
     }
   }
 
-  private static boolean isBackgroundThread(String threadId) {
+  private void excludeFirstCore(int threadId) {
+    if (processCores.cardinality() > 2) {
+      BitSet cores = (BitSet) processCores.clone();
+      cores.clear(cores.nextSetBit(0));
+      scheduler.setCores(threadId, cores);
+    }
+  }
+
+  private static String readThreadName(String threadId) {
     try {
-      Path nameFile = THREAD_DIRECTORY.resolve(threadId, "comm");
-      return BACKGROUND_NAMES.matcher(Files.readString(nameFile).strip()).matches();
+      return Files.readString(THREAD_DIRECTORY.resolve(threadId, "comm")).strip();
     } catch (IOException _) {
-      return false; // The thread has exited.
+      return ""; // The thread has exited.
     }
   }
 }

@@ -21,7 +21,7 @@ class ThreadSchedulingTest {
     assertThat(getSchedulingAfterUpdate("scrub"))
         .isEqualTo(
             new Scheduling(
-                Math.max(5, readScheduling().niceValue()),
+                Math.max(10, readScheduling().niceValue()),
                 coreCount > 2 ? coreCount - 1 : coreCount));
   }
 

@@ -17,8 +17,8 @@ final class LoopPacer {
    * @param maxPeriodNanos bounds an iteration plus its pause, so a saturated loop never pauses
    */
   record Budget(double baseShare, double cpuNanosPerInputByte, long maxPeriodNanos) {
-    /** For a loop that shares its cores with an application, and delays an order twice. */
-    static final Budget SHARED = new Budget(0.15, 0, 800_000);
+    /** For a loop that shares its cores with an application. A reader of 85 MB/s never pauses. */
+    static final Budget SHARED = new Budget(0.15, 10, 800_000);
 
     /** For the loops that an order passes five times. An input of 25 MB/s gets a whole core. */
     static final Budget DEDICATED = new Budget(0.25, 30, 500_000);
