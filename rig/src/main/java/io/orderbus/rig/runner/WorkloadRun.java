@@ -58,6 +58,7 @@ final class WorkloadRun {
           "-XX:+AlwaysPreTouch",
           "-XX:-ZUncommit",
           "-XX:CICompilerCount=2",
+          "-XX:ConcGCThreads=1",
           "-XX:MaxDirectMemorySize=16g",
           "-XX:+ExitOnOutOfMemoryError",
           "-Dio.netty.leakDetection.level=disabled");
