@@ -77,3 +77,23 @@ election again, and an owner that repeats an upload extends the log, so the late
 
 The offload marker was stored hourly, so a deletion by age in the first idle hour stopped offload. It now follows 5 to 10 s without an offload,
 and then doubling intervals. That makes a misrouted marker likelier, so it counts only with the claim, which is stored one check earlier.
+
+## Votes on stale metadata
+
+In seed 701401, a restarted broker reached only an isolated controller, whose metadata preceded the first offload, and voted in a wrong bucket.
+Such votes do add up: in `FirstOffloadTest`, two of three brokers with that controller claimed an empty bucket after the cluster had offloaded.
+By reading, one broker sufficed if the stale metadata listed no other. Also by reading, the watermark was safe, because an owner's
+metadata is as new as its epoch, and each advance needs a new check. But a put within 1 s of the stale check could reach that bucket, and a
+claim beside a misrouted latest object skips the election.
+
+| Option | Verdict |
+|---|---|
+| Check no bucket before the metadata is confirmed | A broker that restarts without a controller quorum could not read history. |
+| Confirm once in each run | Misses an endpoint that switches while the broker is cut off. |
+| **While the metadata names no object, read it linearizably before each vote or claim** | Chosen. If the read fails or changes the identity, the check starts again. A bucket that needs no marker costs nothing. |
+
+The first two were rejected by reasoning. The checker is unchanged. Seeds 701,301 to 701,500 pass, but the added requests change each trace,
+so the directed test is the evidence.
+
+Not covered: metadata that names an older object is not confirmed. It admits a copy that has that object, at the recorded location, until the
+broker's metadata advances.

@@ -337,4 +337,14 @@ warm-up's server came first. A real server starts them in the other order.
 | The run resets timestamps at its end after a `CLOCK_JUMP` | Reading | It cannot hide C1 for `WRONG_CLOCK`: those runs never reset, and `TimestampCheck` judges each entry when it is sent. But it was **too wide**: a single jump on one host, which is C1 itself, switched off that check and permitted the reset. | Both need wrong clocks on two hosts. |
 | `withoutTrimmedReads` in `ArchiveCluster` and `ProducerRetryTest` | The 107 tests, with trimmed reads on | As strict. No assertion changed, and the tests reach the object store as before. With trimmed reads, 101 pass. The other 6 expect an error or a delayed acknowledgement, which a read from the targets avoids. | Unchanged. Three quarters of the random runs have the production setting. |
 
-These changes still need a reviewer: the per-stream deadline, and `OperatorDriver.isRequiredVoter`; see [simulation.md](simulation.md#planted-bugs-after-bucket-identity-and-the-recovery-reserve).
+## Review of 105d879 to 97193e6
+
+By a reviewer who wrote none of these changes. The verdicts are from reading, and no test was changed for them. The failed seeds are in
+[simulation.md](simulation.md#planted-bugs-after-bucket-identity-and-the-recovery-reserve).
+
+| Change | Verdict |
+|---|---|
+| `Workload`: a deadline for each stream's sessions | Stricter. The assertion and the 2.5 s are the same, a move extends only its own stream, and a stream that keeps moving fails the run. As before, all sessions get the longest timeout, so one of 1 s can end 1.5 s late unnoticed. |
+| `BucketFaults`, seed 700724: a deleted stream's objects do not count | The checker was wrong: those objects are deleted, so only the location remains, and that still counts. Slightly wider than necessary: it also permits the one vote before the deletion, or if another stream first offloaded during the fault. A claim or a record still fails. |
+| `OperatorDriver.isRequiredVoter`, seed 592 | A change of the workload after a failure, but the expectation cannot be met. Without an offloaded object or a second voter, a wrong empty bucket equals the right one whose markers have expired, and `FirstOffloadTest` requires offload to that. Only the journal stated this limit; object-store.md now does. **Coverage is lost:** no random run removes either of the first two brokers before the first offload, even without a wrong bucket. |
+| `RecoveryReserveTest`: a backlog leaves six files free | As strict. The tails and assertions are the same. Six files are 1.5 MiB, so the tail of 1.5 MiB cannot fit beside the headers and the last file, and that test requires both problems. The tail of 512 KiB must fit. No test locates the limit between the two. |
