@@ -31,13 +31,11 @@ import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.health.NodeCondition;
-import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.NodeReport;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.ControllerMessage.StreamReport;
-import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -87,26 +85,12 @@ public final class BrokerNode implements Node {
       BrokerConfig config,
       EventLoop eventLoop,
       Network network,
-      ObjectStore objectStore,
+      ClusterMetadata metadata,
+      BucketGate bucket,
       AccessPolicy policy) {
     NodeConfig node = config.node();
-    var metadata = new ClusterMetadata();
-    var bucket =
-        new BucketGate(
-            objectStore,
-            node.clusterId(),
-            node.nodeId(),
-            eventLoop,
-            metadata,
-            this::refreshMetadata);
-    var peers =
-        new IncarnationCheckingNetwork(
-            new RoleCheckingNetwork(network, Role.BROKER),
-            eventLoop,
-            Role.BROKER,
-            bucket::startChecks);
     Events events = new Events();
-    var controllers = new ControllerClient(node, eventLoop, peers, metadata, events);
+    var controllers = new ControllerClient(node, eventLoop, network, metadata, events);
     var archive =
         new Archive(
             node.clusterId(),
@@ -123,7 +107,7 @@ public final class BrokerNode implements Node {
             eventLoop,
             metadata,
             controllers,
-            new TargetPool(node, eventLoop, peers, metadata, events),
+            new TargetPool(node, eventLoop, network, metadata, events),
             bucket,
             archive,
             unreadableHistory,
@@ -135,7 +119,7 @@ public final class BrokerNode implements Node {
             new WorkPacer(),
             new BrokerCounters(),
             new NodeProblems());
-    streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, peers));
+    streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, network));
     connections = new InboundConnections(context, streams, policy);
     loadReporter = new LoadReporter(context, streams);
     deletionFences = new DeletionFences(context);
@@ -143,7 +127,7 @@ public final class BrokerNode implements Node {
     deletedStreamCleaner = new DeletedStreamCleaner(context);
     context.problems().addSource(unreadableHistory::reportProblems);
     HistoryScan.startScans(eventLoop, metadata, context.self(), unreadableHistory);
-    listener = peers.listen(node.listen(), connections);
+    listener = network.listen(node.listen(), connections);
     eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);
     eventLoop.scheduleRepeating(StallDetector.SAMPLE_INTERVAL.toNanos(), streams::sampleProgress);
     context.problems().addSource(streams::reportStalls);
@@ -166,7 +150,17 @@ public final class BrokerNode implements Node {
       Network network,
       ObjectStore objectStore,
       AccessPolicy policy) {
-    return new BrokerNode(config, eventLoop, network, objectStore, policy);
+    var metadata = new ClusterMetadata();
+    var bucket =
+        new BucketGate(
+            objectStore, config.node().clusterId(), config.node().nodeId(), eventLoop, metadata);
+    var peers =
+        new IncarnationCheckingNetwork(
+            new RoleCheckingNetwork(network, Role.BROKER),
+            eventLoop,
+            Role.BROKER,
+            bucket::startChecks);
+    return new BrokerNode(config, eventLoop, peers, metadata, bucket, policy);
   }
 
   /** Replaces the clients' rights, and ends the sessions and subscriptions that lose theirs. */
@@ -231,14 +225,6 @@ public final class BrokerNode implements Node {
   @Override
   public void setControllerAddresses(Map<String, Address> addressesById) {
     context.controllers().setAddresses(addressesById);
-  }
-
-  private void refreshMetadata(Consumer<Boolean> callback) {
-    context
-        .controllers()
-        .call(
-            new DescribeCluster(context.metadata().getVersion()),
-            result -> callback.accept(result instanceof ClusterDescribed));
   }
 
   private UploadState getUploadState() {

@@ -187,13 +187,7 @@ class BucketGateTest {
       InMemoryObjectStore store, EventLoop loop, StreamMetadata... streams) {
     ClusterMetadata metadata = new ClusterMetadata();
     metadata.apply(new MetadataUpdate(0, 1, List.of(), List.of(streams)));
-    return new BucketGate(
-        store.connect(loop),
-        "venue",
-        "broker-a",
-        loop,
-        metadata,
-        callback -> callback.accept(true));
+    return new BucketGate(store.connect(loop), "venue", "broker-a", loop, metadata);
   }
 
   private static List<String> listProblems(BucketGate gate) {
