@@ -80,8 +80,8 @@ and then doubling intervals. That makes a misrouted marker likelier, so it count
 
 ## Votes on stale metadata
 
-In seed 701401, a restarted broker reached only an isolated controller, whose metadata preceded the first offload, and voted in a wrong bucket.
-Such votes do add up: in `FirstOffloadTest`, two of three brokers with that controller claimed an empty bucket after the cluster had offloaded.
+**Open.** In seed 701401, a restarted broker reached only an isolated controller, whose metadata preceded the first offload, and voted in a wrong bucket.
+Such votes do add up: in a directed test, two of three brokers with that controller claimed an empty bucket after the cluster had offloaded.
 By reading, one broker sufficed if the stale metadata listed no other. Also by reading, the watermark was safe, because an owner's
 metadata is as new as its epoch, and each advance needs a new check. But a put within 1 s of the stale check could reach that bucket, and a
 claim beside a misrouted latest object skips the election.
@@ -90,10 +90,15 @@ claim beside a misrouted latest object skips the election.
 |---|---|
 | Check no bucket before the metadata is confirmed | A broker that restarts without a controller quorum could not read history. |
 | Confirm once in each run | Misses an endpoint that switches while the broker is cut off. |
-| **While the metadata names no object, read it linearizably before each vote or claim** | Chosen. If the read fails or changes the identity, the check starts again. A bucket that needs no marker costs nothing. |
+| While the metadata names no object, read it linearizably before each vote or claim | Built and reverted. If the read fails or changes the identity, the check starts again. A bucket that needs no marker costs nothing. |
 
-The first two were rejected by reasoning. The checker is unchanged. Seeds 701,301 to 701,500 pass, but the added requests change each trace,
-so the directed test is the evidence.
+The first two were rejected by reasoning. The third, with the directed test, is the commit "Vote in or claim an empty bucket only on metadata
+that the controllers' leader confirms". That test fails without it and passes with it, as do seeds 701,301 to 701,500, whose traces change.
+But 2 of the simulation's 470 tests fail with it and pass without, and their causes were not found in the time left:
 
-Not covered: metadata that names an older object is not confirmed. It admits a copy that has that object, at the recorded location, until the
+- `StorageCapacityTest.offloadsClosedSegmentsDuringTakeoverWhileTargetIsFull` offloads nothing in time. A guess: the first broker used to
+  claim on an incomplete list of voters, and now the outage starts before the election ends.
+- `ManyStreamsTest.keepsSessionsAndRollsOnceWhenZoneFailsAndReturns` sees producers attach again. A guess: the changed trace exposes another fault.
+
+The third option also leaves a gap: metadata that names an older object is not confirmed. It admits a copy that has that object, at the recorded location, until the
 broker's metadata advances.
