@@ -92,8 +92,8 @@ claim beside a misrouted latest object skips the election.
 | Confirm once in each run | Misses an endpoint that switches while the broker is cut off. |
 | While the metadata names no object, read it linearizably before each vote or claim | Built and reverted. If the read fails or changes the identity, the check starts again. A bucket that needs no marker costs nothing. |
 
-The first two were rejected by reasoning. The third, with the directed test, is the commit "Vote in or claim an empty bucket only on metadata
-that the controllers' leader confirms". That test fails without it and passes with it, as do seeds 701,301 to 701,500, whose traces change.
+The first two were rejected by reasoning. The third, with the directed test, is commit 9a67b0c, which
+5bdc086 reverts. That test fails without it and passes with it, as do seeds 701,301 to 701,500, whose traces change.
 But 2 of the simulation's 470 tests fail with it and pass without, and their causes were not found in the time left:
 
 - `StorageCapacityTest.offloadsClosedSegmentsDuringTakeoverWhileTargetIsFull` offloads nothing in time. A guess: the first broker used to
