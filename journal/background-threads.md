@@ -55,6 +55,26 @@ This kernel's command line packs threads onto few virtual cores, which fits the 
 Cores by process gain nothing while a transfer can take its own broker's core. The last row is the best, and is not sustainable: in a run
 that kept all background threads on one core throughout, offload fell behind and the targets spilled.
 
-**Kept.** A server gives its compilers, collectors and transfers nice 10, and keeps them off the first core of its affinity mask. That needs no
+**Kept.** A server gives its compilers and transfers nice 10, and keeps them and its collector off the first core of its affinity mask. That needs no
 agreement between processes, and costs a machine that they share nothing. The rig gives each broker one core that no other process may use, so a
 busy loop ends up alone there. Pinning the loop itself by default would put all servers of a shared machine on one core.
+
+Then, in the product, with whole runs of 12 or 15 s. Each row is one run, so these are hints.
+
+| Variant | Ack p50, p99, p99.99, ms | Steal |
+|---|---|---|
+| Nice 10, the collector too (`f3aecb9`) | 4.9, 13.4, 36 | 0.6 |
+| The same, and no polling | 4.7, 10.0, 25 | 0.0 |
+| Nice 5, slices of 200 µs, the collector on any core, no polling on 3 cores (`28b07f7`) | 5.1, 16.0, 42 | 0.7 |
+| The same, with the compiler's default traps | 4.4, 12.8, 36 | 0.1 |
+| Nice 10, the collector off the first core (`72403cb`) | 6.3, 15.0, 31 | 2.8 |
+| The same, without short slices | 7.5, 27.2, 67 | 2.6 |
+| With short slices, and one collector thread in the rig's clients (kept) | 4.4, 9.8, 38 | 0.0 |
+| The same, without short slices | 4.5, 10.0, 33 | 0.0 |
+
+- **The feared inversion is real.** In the second row, two brokers had collector pauses of 34 and 45 ms. With the collector at its normal priority, the
+  longest in two runs were 8 and 16 ms. That may also explain the stalls of the separate cores above.
+- Two polling targets took the cores that their WAL writers and the uploads needed, and the test for contention did not stop them. The existing
+  rule against polling on fewer than 4 cores now follows a change of the affinity.
+- Short slices showed a gain only under steal time. The client library runs on Java 17, which cannot set them.
+- **Not explained:** in quiet runs, up to half of the seconds have one quarter with a p99 of 15 to 35 ms. No order has been traced through its stages yet.

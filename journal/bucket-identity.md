@@ -102,3 +102,6 @@ But 2 of the simulation's 470 tests fail with it and pass without, and their cau
 
 The third option also leaves a gap: metadata that names an older object is not confirmed. It admits a copy that has that object, at the recorded location, until the
 broker's metadata advances.
+
+A second look at the two tests that fail with `9a67b0c` suggests two separate causes, neither confirmed by a trace. The confirmation delays the first election, so an outage
+of the store directly after startup finds it unfinished. And `ManyStreamsTest` failed the same way on an earlier, unrelated trace, where two controllers with slow disks split their votes.

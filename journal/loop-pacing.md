@@ -36,7 +36,9 @@ iterations. Only the first row polls.
 
 A fixed period would delay an idle link, and the hot stream's servers. So a loop has a share of a core, as a token bucket, and pauses
 only when it has used that up. Its period is then its iteration's cost divided by the share, up to a limit: a gateway with one stream
-pauses less than one with 48. A server's share grows with its input, and it polls only with a whole core.
+pauses less than one with 48. The share grows with the input, and a server polls only with a whole core.
+
+A client's share did not grow at first. The hot stream's matcher was then paced, and output latency rose from 4.0 to 4.8 ms at the median.
 
 The pause is a plain sleep, not a wait on the sockets. A packet or an append then wakes nobody, which is most of the saving. The
 alternative, to hold only the output, would keep those wake-ups; it was not built.

@@ -50,3 +50,9 @@ hypervisor backs a page at its first write, and takes free pages back. Venue pea
 ## The account's own cost
 
 Reading every thread's `schedstat` each second took 0.2 cores, so it is read every 5 s.
+
+## Clients apart from servers
+
+A zone's clients now have 4 of its cores during the traffic, and each broker one of the other 5; see
+[background-threads.md](background-threads.md#placement). The hot stream does not notice: its ack p50 and p99 were 2.2 and 5.5 ms with this layout and the
+product's thread priorities, and 2.1 and 5.8 without both. The rig still charges its routing to the sender: about a quarter of a broker's loop at venue peak.

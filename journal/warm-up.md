@@ -55,9 +55,16 @@ targets at a rate factor of 0.05, with only about 6 cores for the whole run, and
 | C2's cores | 0.48, 0.22 | 0.32, 0.10 | 0.15, 0.06 |
 | Changes of owner, all from starvation | 48 | 20 | 7 |
 
-The flags are on. The starvation differed between these runs, and it causes traps itself. [failover-time.md](failover-time.md) rejected the same flags for an
-ack p50 that was 0.1 to 0.3 ms higher. That cost in the steady state was not measured again, and needs a quiet machine. The remaining traps are mostly in
-`switch` statements over message types.
+The starvation differed between these runs, and it causes traps itself. **The flags were removed again** (added in `02d983b`, removed in `72403cb`), as in
+[failover-time.md](failover-time.md). On an idle machine, one run each of 12 s, they slowed the steady state and did not help the open:
+
+| Ack p50, p99, ms (steal) | With the flags | Without |
+|---|---|---|
+| `hot-stream.yaml` | 2.2, 5.5 (0.1) | 2.0, 5.1 (0.0) |
+| `market-open.yaml` | 4.9, 20.7 (0.0) | 4.3, 18.8 (0.0) |
+| `venue-peak.yaml` | 5.1, 16.0 (0.7) | 4.4, 12.8 (0.1) |
+
+They do shorten a start at the full rate: in its second second, venue peak had a p99 of 15 ms with them, and 305 without.
 
 **The client's close.** The first client warm-up left 228 deoptimizations, against 307 without it, in the starved runs. Among the methods compiled again were those of
 the loop's shutdown, and of ticks that find writes waiting. So it now closes a client before the long run, and the stub stalls for 60 ms at times. That was measured only
@@ -79,7 +86,7 @@ The aim was 5 s and 10 s of CPU time. It was missed.
 | Client | 6 | 13 | |
 
 About half is the compilers', and half the traffic's, which runs in profiling code. A broker that has just started has 1.49 GB resident instead of 1.15 GB, which a
-kill has to free. A restarted node returns that much later, also when the cluster is waiting for it.
+kill has to free. A restarted node returns that much later, unless [the cluster needs it](#the-warm-up-must-not-prolong-an-outage).
 
 ## Wrong guesses, and what is left
 
@@ -87,6 +94,7 @@ kill has to free. A restarted node returns that much later, also when the cluste
 - Finding a free port and binding it later failed once with "Address already in use". The ports now stay bound until the node listens.
 - With the default `failure_timeout`, a starved warm-up did not complete its first takeover in 20 s. It uses 600 ms.
 - The loopback S3 server has no TLS, so the JDK's TLS for an `https` endpoint is still cold at the first upload.
+- Brokers still compile for 0.5 cores in all, 10 to 22 s into venue peak. My guess is the S3 SDK, whose methods run a few times for each upload.
 - The stub is one broker, so the client's choice among brokers still deoptimizes under stress.
 
 ## The warm-up must not prolong an outage
