@@ -1,6 +1,6 @@
 # Every run of the comparison
 
-[docs/performance.md](../docs/performance.md) has the method, the commands and the medians. These are all the runs, in
+[performance-of-0.1.0.md](performance-of-0.1.0.md) has the method, the commands and the medians. These are all the runs, in
 the order in which they ran; none was repeated or left out. Each section had its own fresh virtual machine.
 
 Latencies are p50, p99 and p99.99 in µs. CPU wait is the total time for which the 32 virtual CPUs waited for the host's
@@ -104,3 +104,18 @@ With TLS, at the full rate: 2.99, 33.09, 66.62 (25 s of CPU wait) and 2.70, 13.6
 
 The comparison at `5d29aa0`, on Linux 6.18 for 15 s each, had medians of 2.38, 5.51 and 12.8 ms for orderbus, and 3.54, 4.97 and 18.3 ms for Aeron.
 Two runs with TLS had 3.07, 7.37, 14.7 and 3.08, 7.18, 12.9 there.
+
+## At a272ec4
+
+The runs behind [docs/performance.md](../docs/performance.md), in order, on the rig with separate cores for clients. Each is ack p50/p99/p99.99 in ms, and cores of steal time.
+
+| | First | Second | Third |
+|---|---|---|---|
+| Venue peak | 5.1/11.6/50.9 (1.2) | 4.1/8.2/32.6 (0.0), passed | 4.3/8.9/55.6 (0.0) |
+| Venue peak, e377bc5 | 4.7/33.0/177 (0.0) | 4.6/24.9/100 (0.0) | 4.8/26.8/72 (0.0) |
+| Hot stream | 2.1/5.6/23.8 (0.0) | 2.2/5.3/8.8 (0.0) | 2.1/5.2/8.6 (0.0) |
+| Hot stream, e377bc5 | 2.0/5.3/8.9 (0.0) | 2.2/5.8/10.1 (0.4) | 2.1/5.7/8.6 (0.0) |
+| Hot stream, Aeron Cluster | 3.4/4.7/11.3 (0.0) | 3.5/5.3/16.2 (0.2) | 3.3/5.6/18.2 (0.0) |
+
+The hot stream's p99 equals the floor's, but the floor's is 3.1 ms beside Aeron. So orderbus's own load probably raises it, through the shared disk or the cores, and
+that floor is no excuse. Before the clients had only 4 cores, three runs of e377bc5 had a p99 of 4.6 to 5.5 ms on another host.

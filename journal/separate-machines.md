@@ -121,7 +121,7 @@ twice as much as usual. Uploads then rose to 1.1 GB/s. When the traffic ended, 9
 ## After placement by load
 
 [placement.md](placement.md) and [many-streams.md](many-streams.md) have the changes, and
-[docs/performance.md](../docs/performance.md#separate-machines) the figures. This section has what that leaves out. The runs took 394 core-hours.
+[performance-of-0.1.0.md](performance-of-0.1.0.md#separate-machines) the figures. This section has what that leaves out. The runs took 394 core-hours.
 Up to three clusters ran at once, on machines that may share hosts. The long runs got the machines with the least steal time in an earlier run.
 
 - **The heal.** With adaptive timeouts, 16 groups at the full rate had 2 changes of owner after a heal, against 107 before.
