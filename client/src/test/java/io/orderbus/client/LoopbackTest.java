@@ -2,6 +2,7 @@ package io.orderbus.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.sun.management.ThreadMXBean;
 import io.netty.util.ResourceLeakDetector;
@@ -24,11 +25,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -200,6 +203,54 @@ class LoopbackTest {
         .hasMessageContaining("internal error");
     assertThatThrownBy(() -> producer.appendRecordAsync(new byte[1]))
         .hasMessageContaining("closed");
+  }
+
+  @Test
+  void refusesToWaitForAnIncompleteFutureInAListener() {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    CompletableFuture<AppendResult> completed = producer.appendRecordAsync(new byte[1]);
+    completed.join();
+    List<ThrowingCallable> waits =
+        List.of(
+            () -> producer.appendRecordAsync(new byte[1]).join(),
+            () -> producer.appendRecordAsync(new byte[1]).get(),
+            () -> producer.appendRecordAsync(new byte[1]).get(1, TimeUnit.HOURS),
+            () -> producer.appendRecordAsync(new byte[1]).thenApply(String::valueOf).join(),
+            () -> client.getEndOffsetAsync(ScriptedStream.NAME).join(),
+            () -> client.getAdmin().listStreamsAsync().join(),
+            () -> producer.closeAsync().join(),
+            () -> client.closeAsync().join());
+    CompletableFuture<Void> assertions =
+        CompletableFuture.runAsync(
+            () -> {
+              assertThat(completed.join()).isEqualTo(new Committed(0));
+              for (ThrowingCallable wait : waits) {
+                assertThatThrownBy(wait)
+                    .isInstanceOf(IllegalStateException.class)
+                    .hasMessageContaining("on the event loop");
+              }
+            },
+            listener.nextCommitTask::set);
+
+    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+
+    assertThat(assertions).succeedsWithin(Duration.ofSeconds(30));
+  }
+
+  @Test
+  void reportsTheBlockedCallbackInsteadOfHangingInClose() {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    Semaphore semaphore = new Semaphore(0);
+    listener.nextCommitTask.set(semaphore::acquireUninterruptibly);
+    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+    Awaitility.await().until(semaphore::hasQueuedThreads);
+
+    Throwable error = catchThrowable(client::close);
+    semaphore.release();
+
+    assertThat(error)
+        .hasMessageContaining("a callback has blocked the client's event loop")
+        .hasStackTraceContaining("CountingListener.handleCommitted");
   }
 
   @Test

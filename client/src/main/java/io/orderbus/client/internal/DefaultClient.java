@@ -18,6 +18,7 @@ import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.EventLoopFuture;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.netty.NettyRuntime;
@@ -51,7 +52,7 @@ public final class DefaultClient implements OrderbusClient {
   private final Admin admin;
   private final Runnable stopEventLoop;
   private final Cancellable tickTimer;
-  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final CompletableFuture<Void> termination = new EventLoopFuture<>(Thread.currentThread());
   private boolean closing;
 
   /** Starts a client on an event loop that the caller owns. Call it on that loop's thread. */
@@ -195,7 +196,7 @@ public final class DefaultClient implements OrderbusClient {
   public void close() {
     CompletableFuture<Void> closed = closeAsync();
     if (!operations.isEventLoopThread()) {
-      closed.join();
+      operations.awaitClose(closed);
       stopEventLoop.run();
     }
   }

@@ -18,12 +18,17 @@ final class Operation<T> {
   private final EventLoop eventLoop;
   private final long deadlineNanos;
   private final Consumer<Operation<?>> completionHandler;
-  private final CompletableFuture<T> future = new CompletableFuture<>();
+  private final CompletableFuture<T> future;
   private Cancellable request = Cancellable.NONE;
   private @Nullable Runnable deletionHandler;
 
-  Operation(EventLoop eventLoop, long deadlineNanos, Consumer<Operation<?>> completionHandler) {
+  Operation(
+      EventLoop eventLoop,
+      CompletableFuture<T> future,
+      long deadlineNanos,
+      Consumer<Operation<?>> completionHandler) {
     this.eventLoop = eventLoop;
+    this.future = future;
     this.deadlineNanos = deadlineNanos;
     this.completionHandler = completionHandler;
   }

@@ -3,6 +3,7 @@ package io.orderbus.client.internal;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.EventLoopFuture;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -10,12 +11,15 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Starts operations on the event loop for any thread, and waits for them. Thread-safe. */
 final class OperationRunner {
+  private static final long BLOCKED_LOOP_TIMEOUT_SECONDS = 10;
+
   private final EventLoop eventLoop;
   private final Thread eventLoopThread = Thread.currentThread();
   private final long timeoutNanos;
@@ -29,10 +33,16 @@ final class OperationRunner {
     this.timeoutNanos = timeoutNanos;
   }
 
+  /** Returns a future that the event loop will complete. */
+  <T> CompletableFuture<T> createFuture() {
+    return new EventLoopFuture<>(eventLoopThread);
+  }
+
   /** Runs {@code action} on the event loop, and returns the future of its operation. */
   <T> CompletableFuture<T> submit(Consumer<Operation<T>> action) {
     Operation<T> operation =
-        new Operation<>(eventLoop, eventLoop.getTimeNanos() + timeoutNanos, running::remove);
+        new Operation<>(
+            eventLoop, createFuture(), eventLoop.getTimeNanos() + timeoutNanos, running::remove);
     submitted.add(() -> startOperation(operation, action));
     // A stopped loop drops tasks. Either close() sees the queued operation, or this sees the
     // message.
@@ -60,6 +70,29 @@ final class OperationRunner {
       Thread.currentThread().interrupt();
       future.cancel(false);
       throw new OrderbusException(Code.INTERRUPTED, "interrupted while waiting for a request");
+    }
+  }
+
+  /**
+   * Waits for {@code termination} for as long as the event loop runs tasks.
+   *
+   * @throws IllegalStateException if a callback blocks the loop. Its cause has the loop's stack.
+   */
+  void awaitClose(CompletableFuture<Void> termination) {
+    while (!termination.isDone()) {
+      CompletableFuture<Void> probe = CompletableFuture.runAsync(() -> {}, eventLoop::execute);
+      termination
+          .copy()
+          .completeOnTimeout(null, BLOCKED_LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join();
+      if (!termination.isDone() && !probe.isDone()) {
+        Throwable loopStack = new Throwable("stack of thread " + eventLoopThread.getName());
+        loopStack.setStackTrace(eventLoopThread.getStackTrace());
+        throw new IllegalStateException(
+            "cannot close: a callback has blocked the client's event loop for %d s"
+                .formatted(BLOCKED_LOOP_TIMEOUT_SECONDS),
+            loopStack);
+      }
     }
   }
 

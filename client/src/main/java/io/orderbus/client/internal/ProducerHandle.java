@@ -104,7 +104,7 @@ final class ProducerHandle implements Producer {
   public void close() {
     CompletableFuture<Void> closed = closeAsync();
     if (!operations.isEventLoopThread()) {
-      closed.join();
+      operations.awaitClose(closed);
     }
   }
 
@@ -116,7 +116,7 @@ final class ProducerHandle implements Producer {
   }
 
   private CompletableFuture<AppendResult> appendAsync(LongFunction<AppendStatus> offer) {
-    CompletableFuture<AppendResult> future = new CompletableFuture<>();
+    CompletableFuture<AppendResult> future = operations.createFuture();
     long futureId = reporter.addFuture(future);
     try {
       long startNanos = eventLoop.getTimeNanos();

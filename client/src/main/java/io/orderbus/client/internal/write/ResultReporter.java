@@ -6,6 +6,7 @@ import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.RejectReason;
 import io.orderbus.client.WriteId;
+import io.orderbus.transport.EventLoopFuture;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -31,9 +32,10 @@ public final class ResultReporter {
   private final Map<Long, CompletableFuture<AppendResult>> futures = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<AppendResult.Outcome>> unknownOutcomes =
       new LinkedHashMap<>();
-  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final CompletableFuture<Void> termination = new EventLoopFuture<>(Thread.currentThread());
   private long listenerErrorCount;
 
+  /** Call this on the event loop's thread. */
   public ResultReporter(
       String streamName, int streamId, String producerName, @Nullable AppendListener listener) {
     this.streamName = streamName;
@@ -105,7 +107,8 @@ public final class ResultReporter {
   public void reportUnknown(long correlationId, int flags, long producerEpoch, long sequence) {
     WriteId writeId = new WriteId(streamName, streamId, producerName, producerEpoch, sequence);
     if (hasFuture(flags)) {
-      CompletableFuture<AppendResult.Outcome> outcome = new CompletableFuture<>();
+      CompletableFuture<AppendResult.Outcome> outcome =
+          new EventLoopFuture<>(Thread.currentThread());
       unknownOutcomes.put(correlationId, outcome);
       takeFuture(correlationId).complete(new AppendResult.Unknown(writeId, outcome));
       return;
