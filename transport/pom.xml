@@ -60,6 +60,12 @@
 
   <build>
     <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <argLine>${argLine} "-Djdk.net.hosts.file=${project.basedir}/src/test/resources/hosts"</argLine>
+        </configuration>
+      </plugin>
       <!-- The test jar holds the simulated event loop and network, and the logging configuration. -->
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

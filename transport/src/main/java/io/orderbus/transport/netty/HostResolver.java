@@ -4,19 +4,34 @@ import io.netty.util.NetUtil;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.orderbus.protocol.Address;
 import io.orderbus.transport.EventLoop;
+import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.UnknownHostException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
-/** Resolves host names outside the event loop, on daemon threads that exit when they are idle. */
+/**
+ * Resolves host names outside the event loop, on daemon threads that exit when they are idle. Of a
+ * name's IP addresses, it selects the first that has not failed, or else the one that failed
+ * earliest. So repeated dials try all of them, in whatever order DNS lists them.
+ */
 final class HostResolver {
   private static final int THREAD_COUNT = 4;
   private static final int MAX_QUEUED_LOOKUPS = 1024;
+  private static final int MAX_FAILED_ADDRESSES = 1024;
 
   private final EventLoop eventLoop;
   private final ThreadPoolExecutor executor;
+
+  /** In the order of their latest failure. Only the event loop uses it. */
+  private final List<InetSocketAddress> failedAddresses = new ArrayList<>();
 
   HostResolver(String threadName, EventLoop eventLoop) {
     this.eventLoop = eventLoop;
@@ -39,13 +54,35 @@ final class HostResolver {
   void resolve(Address address, Consumer<InetSocketAddress> callback) {
     Runnable lookup =
         () -> {
-          InetSocketAddress result = new InetSocketAddress(address.host(), address.port());
-          eventLoop.execute(() -> callback.accept(result));
+          List<InetSocketAddress> candidates = lookUpAddresses(address);
+          eventLoop.execute(() -> callback.accept(selectAddress(candidates)));
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       lookup.run();
     } else {
       executor.execute(lookup);
+    }
+  }
+
+  /** Records that a connection to {@code address} closed before its handshake was complete. */
+  void recordFailure(InetSocketAddress address) {
+    if (!failedAddresses.remove(address) && failedAddresses.size() == MAX_FAILED_ADDRESSES) {
+      failedAddresses.remove(0);
+    }
+    failedAddresses.add(address);
+  }
+
+  private InetSocketAddress selectAddress(List<InetSocketAddress> candidates) {
+    return Collections.min(candidates, Comparator.comparingInt(failedAddresses::indexOf));
+  }
+
+  private static List<InetSocketAddress> lookUpAddresses(Address address) {
+    try {
+      return Stream.of(InetAddress.getAllByName(address.host()))
+          .map(host -> new InetSocketAddress(host, address.port()))
+          .toList();
+    } catch (UnknownHostException e) {
+      return List.of(InetSocketAddress.createUnresolved(address.host(), address.port()));
     }
   }
 }

@@ -163,6 +163,10 @@ final class NettyConnection implements Connection {
     socket.pipeline().addLast(new SocketHandler());
   }
 
+  boolean hasOpened() {
+    return peer != null;
+  }
+
   boolean isAborted() {
     return state == State.ABORTED;
   }

@@ -107,6 +107,23 @@ class HandshakeTest extends LoopbackTestBase {
     }
   }
 
+  /** The hosts file gives the name 127.0.0.2, which refuses, 127.0.0.3 and 127.0.0.1. */
+  @Test
+  void triesEachAddressOfAHostNameAndKeepsTheOneThatAnswers() throws Exception {
+    int port = server.listen(LONG_TIMEOUT, serverHandler).port();
+    Address address = new Address("brokers.test", port);
+    try (ServerSocket silentListener =
+        new ServerSocket(port, 1, InetAddress.getByName("127.0.0.3"))) {
+      client.connect(CLIENT, LONG_TIMEOUT, address, clientHandler);
+      assertThat(clientHandler.takeClosed().reason()).containsIgnoringCase("connection refused");
+      client.connect(CLIENT, Duration.ofMillis(100), address, clientHandler);
+      assertThat(clientHandler.takeClosed().timedOut()).isTrue();
+
+      assertThat(openConnection(address).getPeer()).isEqualTo(BROKER);
+      assertThat(openConnection(address).getPeer()).isEqualTo(BROKER);
+    }
+  }
+
   @Test
   void refusesConnectionsAfterListenerIsCancelled() throws Exception {
     Address address = TestRuntime.findFreeAddress();
