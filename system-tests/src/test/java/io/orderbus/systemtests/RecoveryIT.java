@@ -35,7 +35,10 @@ class RecoveryIT {
 
   @Test
   void restoresALostClusterFromItsVerifiedBucket() throws IOException {
-    assumeTrue(SeaweedFs.isInstalled(), "weed is not on PATH; see scripts/install-test-packages");
+    // In CI, a missing weed fails the test when it starts the server.
+    assumeTrue(
+        System.getenv("CI") != null || SeaweedFs.isInstalled(),
+        "weed is not on PATH; see scripts/install-test-packages");
     try (SeaweedFs started = SeaweedFs.start(directory.resolve("seaweedfs"))) {
       server = started;
       Path oldConfig = createCluster("old");
