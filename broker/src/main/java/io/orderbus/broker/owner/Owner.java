@@ -1,5 +1,18 @@
 package io.orderbus.broker.owner;
 
+import io.orderbus.broker.owner.command.CommandExecutor;
+import io.orderbus.broker.owner.offload.ArchiveMaintenance;
+import io.orderbus.broker.owner.offload.BucketRecorder;
+import io.orderbus.broker.owner.offload.Offloader;
+import io.orderbus.broker.owner.offload.RetentionClock;
+import io.orderbus.broker.owner.ordering.Sequencer;
+import io.orderbus.broker.owner.ordering.SessionTimeouts;
+import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.owner.repair.ChainRepair;
+import io.orderbus.broker.owner.replication.ChainWriter;
+import io.orderbus.broker.owner.replication.FollowerFeed;
+import io.orderbus.broker.owner.takeover.ArchiveRecovery;
+import io.orderbus.broker.owner.takeover.TailRecovery;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;

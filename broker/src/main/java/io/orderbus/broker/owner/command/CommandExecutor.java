@@ -1,0 +1,185 @@
+package io.orderbus.broker.owner.command;
+
+import io.orderbus.broker.log.Producer;
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.owner.ordering.Sequencer;
+import io.orderbus.broker.owner.ordering.SessionTimeouts;
+import io.orderbus.broker.read.ProducerSearch.Row;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.log.CloseReason;
+import io.orderbus.protocol.log.PagingChange.LoadRow;
+import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.TimestampResets;
+import io.orderbus.protocol.message.Command.CheckEpoch;
+import io.orderbus.protocol.message.Command.CloseProducer;
+import io.orderbus.protocol.message.Command.DescribeProducer;
+import io.orderbus.protocol.message.Command.FindOffset;
+import io.orderbus.protocol.message.Command.GetEndOffset;
+import io.orderbus.protocol.message.Command.OpenProducer;
+import io.orderbus.protocol.message.Command.QueryOutcome;
+import io.orderbus.protocol.message.Command.ResetTimestamps;
+import io.orderbus.protocol.message.Command.StreamCommand;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.EndOffset;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.Result.ProducerInfo;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes stream commands on the owner. Each one first orders its effect, if it has one, and then
+ * waits for a barrier and answers from the committed state. So a deposed owner answers nothing.
+ */
+public final class CommandExecutor {
+  private static final ProducerInfo UNKNOWN_PRODUCER = new ProducerInfo(0, false, 0, false, 0);
+
+  private final StreamLog log;
+  private final int generation;
+  private final Sequencer sequencer;
+  private final ProducerResolver producers;
+  private final ProducerEvictor evictor;
+  private final OutcomeResolver outcomes;
+  private final TimeResolver times;
+  private final EpochResolver epochs;
+  private final SessionTimeouts timeouts;
+
+  public CommandExecutor(StreamContext stream, Sequencer sequencer, SessionTimeouts timeouts) {
+    this.timeouts = timeouts;
+    this.log = stream.log();
+    this.generation = stream.getMetadata().getGeneration();
+    this.sequencer = sequencer;
+    this.producers = new ProducerResolver(stream);
+    this.evictor = new ProducerEvictor(sequencer, stream.broker().tuning().maxProducerCount());
+    this.outcomes = new OutcomeResolver(stream, producers);
+    this.times = new TimeResolver(stream);
+    this.epochs = new EpochResolver(stream, producers);
+  }
+
+  public void execute(StreamCommand command, Consumer<Result> callback) {
+    if (!sequencer.hasBarrierCapacity()) {
+      callback.accept(Failure.createUnavailable("the owner has too many pending requests"));
+      return;
+    }
+    switch (command) {
+      case OpenProducer open -> {
+        producers.findRow(
+            open.producerName(),
+            sequencer::getProducers,
+            row -> {
+              orderOpen(open, row);
+              sequencer.awaitBarrier(() -> answer(open, callback));
+            },
+            callback::accept);
+        return;
+      }
+      case CloseProducer close ->
+          orderClose(
+              close.producerName(),
+              close.producerEpoch(),
+              Long.MAX_VALUE,
+              close.writeTimedOut() ? CloseReason.WRITE_TIMEOUT : CloseReason.CLOSED);
+      case QueryOutcome query ->
+          orderClose(
+              query.producerName(),
+              query.producerEpoch(),
+              query.sequence(),
+              CloseReason.OUTCOME_QUERY);
+      case ResetTimestamps _ -> {
+        if (!sequencer.resetTimestamps()) {
+          callback.accept(
+              new Failure(
+                  ErrorCode.LIMIT_EXCEEDED,
+                  "the stream's timestamps have already been reset %d times"
+                      .formatted(TimestampResets.MAX_COUNT)));
+          return;
+        }
+      }
+      case DescribeProducer _, GetEndOffset _, FindOffset _, CheckEpoch _ -> {}
+    }
+    sequencer.awaitBarrier(() -> answer(command, callback));
+  }
+
+  public void close() {
+    producers.close();
+    outcomes.close();
+    times.close();
+    epochs.close();
+  }
+
+  private void answer(StreamCommand command, Consumer<Result> callback) {
+    switch (command) {
+      case OpenProducer open ->
+          answerFromRow(open.producerName(), producer -> getOpenResult(open, producer), callback);
+      case CloseProducer close ->
+          answerFromRow(close.producerName(), CommandExecutor::describeProducer, callback);
+      case QueryOutcome query -> outcomes.resolve(query, callback);
+      case DescribeProducer describe ->
+          answerFromRow(describe.producerName(), CommandExecutor::describeProducer, callback);
+      case GetEndOffset _ ->
+          callback.accept(
+              new EndOffset(log.getCommitOffset(), log.getCommitIndex() + 1, generation));
+      case CheckEpoch check -> epochs.checkEpoch(check, callback);
+      case ResetTimestamps _ -> callback.accept(new Result.Done());
+      case FindOffset find -> times.findOffset(find, callback);
+    }
+  }
+
+  private void answerFromRow(
+      String producerName,
+      Function<@Nullable Producer, Result> toResult,
+      Consumer<Result> callback) {
+    producers.findRow(
+        producerName, row -> callback.accept(toResult.apply(row.producer())), callback::accept);
+  }
+
+  private void orderOpen(OpenProducer open, Row row) {
+    Producer previous = row.producer();
+    if (open.expectedEpoch() == describeProducer(previous).producerEpoch()) {
+      if (previous == null) {
+        evictor.ensureCapacity();
+      } else if (row.page() != null) {
+        evictor.ensureCapacity();
+        sequencer.appendPagingChange(new LoadRow(row.page().pageId(), previous.toState()));
+      }
+      ProducerState state =
+          Producer.createOpenedState(
+              open.producerName(),
+              open.nonce(),
+              open.sessionTimeoutMillis(),
+              sequencer.getNextPosition(),
+              previous);
+      sequencer.appendProducerState(state);
+      timeouts.addProducer(state);
+    }
+  }
+
+  /** Ends {@code producerEpoch} if it is open and has not ordered {@code sequence}. */
+  private void orderClose(
+      String producerName, long producerEpoch, long sequence, CloseReason reason) {
+    Producer producer = sequencer.getProducers().findByName(producerName);
+    if (producer != null
+        && producer.isOpen(producerEpoch)
+        && producer.getLastSequence() < sequence) {
+      sequencer.appendProducerState(producer.createClosedState(reason));
+    }
+  }
+
+  private static Result getOpenResult(OpenProducer open, @Nullable Producer producer) {
+    if (producer != null && producer.getNonce() == open.nonce()) {
+      return producer.toInfo();
+    }
+    return new Failure(
+        ErrorCode.PRODUCER_FENCED,
+        "producer %s is at producerEpoch=%d, not %d"
+            .formatted(
+                open.producerName(),
+                describeProducer(producer).producerEpoch(),
+                open.expectedEpoch()));
+  }
+
+  private static ProducerInfo describeProducer(@Nullable Producer producer) {
+    return producer == null ? UNKNOWN_PRODUCER : producer.toInfo();
+  }
+}

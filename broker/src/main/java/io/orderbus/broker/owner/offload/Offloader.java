@@ -1,0 +1,279 @@
+package io.orderbus.broker.owner.offload;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.Unpooled;
+import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.read.LogCursor;
+import io.orderbus.broker.role.Permits;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Cancellable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Uploads the committed entries as objects that end at checkpoints, and advances the watermark over
+ * the objects that are stored. It holds one of the broker's upload permits for each object in
+ * memory, so a backlog stays on the targets.
+ */
+public final class Offloader {
+  private static final class Upload {
+    final LogPosition end;
+    Cancellable operation = Cancellable.NONE;
+    boolean stored;
+
+    Upload(LogPosition end) {
+      this.end = end;
+    }
+  }
+
+  private static final int MAX_UPLOAD_COUNT = 16;
+  private static final int CHUNK_BYTES = 128 << 10;
+  private static final long PROPOSAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  private final StreamContext stream;
+  private final ChangeProposer proposer;
+  private final Permits permits;
+  private final ByteBufAllocator allocator;
+  private final Runnable onPermitAcquired = this::startObject;
+
+  /** The objects after {@code storedEnd} in log order, without the one being built. */
+  private final Deque<Upload> uploads = new ArrayDeque<>();
+
+  /** The object being built, in pooled chunks: one large buffer would stall on page faults. */
+  private final List<ByteBuf> chunks = new ArrayList<>();
+
+  /**
+   * A log that started at a checkpoint or a header does not know the checkpoints before it. So the
+   * entries up to this index are searched for one, even if the log names none.
+   */
+  private long searchEndIndex;
+
+  /** The index of a segment header at which an object ends, as at a checkpoint; 0 if none. */
+  private long headerIndex;
+
+  /** The last committed checkpoint that is due. Earlier ones end only a large enough object. */
+  private long dueIndex;
+
+  private LogCursor cursor;
+  private int objectBytes;
+  private long uploadedBytes;
+  private boolean building;
+  private LogPosition objectStart;
+  private LogPosition storedEnd;
+
+  /** The cluster's bucket has shown the objects before this, so the watermark may advance to it. */
+  private LogPosition confirmedEnd;
+
+  /** Another bucket may have an object that ends with an entry up to this index; 0 if none. */
+  private long repeatedIndex;
+
+  private boolean confirming;
+  private boolean closed;
+  private long confirmationNanos;
+  private long proposalNanos;
+
+  public Offloader(StreamContext stream, ChangeProposer proposer) {
+    this.stream = stream;
+    this.proposer = proposer;
+    this.permits = stream.broker().uploadPermits();
+    this.allocator = stream.broker().eventLoop().getAllocator();
+    StreamMetadata metadata = stream.getMetadata();
+    storedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
+    confirmedEnd = storedEnd;
+    objectStart = storedEnd;
+    proposalNanos = stream.broker().clock().getTimeNanos() - PROPOSAL_INTERVAL_NANOS;
+    confirmationNanos = proposalNanos;
+    searchEndIndex = stream.log().getCommitIndex();
+    repeatedIndex = searchEndIndex > metadata.offloadedIndex() ? searchEndIndex : 0;
+    cursor = stream.reader().openCursor(objectStart, this::addEntry);
+  }
+
+  /**
+   * Returns whether the log must grow, so that the latest object, which identifies the bucket, is
+   * one that was uploaded only once.
+   */
+  public boolean needsNewEntry() {
+    return repeatedIndex > 0 && stream.log().getLastIndex() <= repeatedIndex;
+  }
+
+  /** Offloads up to the checkpoint at {@code objectEndIndex}, or else the last committed one. */
+  public void update(long objectEndIndex) {
+    dueIndex = Math.max(dueIndex, Math.min(objectEndIndex, stream.log().getCheckpointIndex()));
+    requestObject();
+    confirmStoredObjects();
+    if (stream.broker().clock().hasElapsed(PROPOSAL_INTERVAL_NANOS, proposalNanos)) {
+      proposeWatermark();
+    }
+  }
+
+  /**
+   * Offloads all closed segments, although no checkpoint in the log may follow them, and none may
+   * fit on the targets. The open segment's header is the checkpoint that a takeover starts from.
+   */
+  public void includeClosedSegments() {
+    headerIndex =
+        stream.getMetadata().findOpenSegment().map(open -> open.startIndex() - 1).orElse(0L);
+  }
+
+  public void close() {
+    closed = true;
+    cancelUploads();
+  }
+
+  private void confirmStoredObjects() {
+    LogPosition end = storedEnd;
+    if (confirming
+        || end.equals(confirmedEnd)
+        || !BucketRecorder.isBucketRecorded(stream)
+        || !stream.broker().clock().hasElapsed(PROPOSAL_INTERVAL_NANOS, confirmationNanos)) {
+      return;
+    }
+    confirming = true;
+    confirmationNanos = stream.broker().clock().getTimeNanos();
+    stream
+        .broker()
+        .bucket()
+        .confirmObjects(
+            stream.getStreamId(),
+            confirmedEnd,
+            end,
+            listedEnd -> handleConfirmation(end, listedEnd),
+            _ -> confirming = false);
+  }
+
+  private void handleConfirmation(LogPosition expectedEnd, LogPosition listedEnd) {
+    confirming = false;
+    if (closed) {
+      return;
+    }
+    confirmedEnd = listedEnd;
+    proposeWatermark();
+    if (!listedEnd.equals(expectedEnd)) {
+      repeatUnconfirmedUploads();
+    }
+  }
+
+  /** The endpoint led to another bucket for a while, which has acknowledged an upload. */
+  private void repeatUnconfirmedUploads() {
+    cancelUploads();
+    chunks.clear();
+    uploads.clear();
+    building = false;
+    searchEndIndex = Math.max(searchEndIndex, objectStart.index() - 1);
+    repeatedIndex = Math.max(repeatedIndex, objectStart.index() - 1);
+    storedEnd = confirmedEnd;
+    objectStart = confirmedEnd;
+    cursor = stream.reader().openCursor(objectStart, this::addEntry);
+  }
+
+  private void proposeWatermark() {
+    if (confirmedEnd.index() - 1 > stream.getMetadata().offloadedIndex()) {
+      proposalNanos = stream.broker().clock().getTimeNanos();
+      proposer.propose(new AdvanceWatermark(confirmedEnd.index() - 1, confirmedEnd.offset()));
+    }
+  }
+
+  private void cancelUploads() {
+    permits.cancel(onPermitAcquired);
+    cursor.cancel();
+    chunks.forEach(ByteBuf::release);
+    uploads.forEach(upload -> upload.operation.cancel());
+    long runningCount = uploads.stream().filter(upload -> !upload.stored).count();
+    permits.release((int) runningCount + (building ? 1 : 0));
+  }
+
+  private void requestObject() {
+    if (!building
+        && uploads.size() < MAX_UPLOAD_COUNT
+        && getLastCandidateIndex() >= objectStart.index()) {
+      permits.acquire(onPermitAcquired);
+    }
+  }
+
+  /** Returns the index of the last committed entry that can end an object. */
+  private long getLastCandidateIndex() {
+    return Math.max(dueIndex, Math.max(searchEndIndex, headerIndex));
+  }
+
+  private void startObject() {
+    building = true;
+    objectBytes = 0;
+    cursor.resumeLater();
+  }
+
+  private boolean addEntry(Entry entry) {
+    int length = entry.getLength();
+    if (chunks.isEmpty() || chunks.getLast().writableBytes() < length) {
+      chunks.add(allocator.buffer(Math.max(length, CHUNK_BYTES)));
+    }
+    chunks.getLast().writeBytes(entry.bytes(), entry.bytes().readerIndex(), length);
+    objectBytes += length;
+    boolean isDue = entry.getIndex() >= dueIndex || objectBytes >= getMinObjectBytes();
+    if ((isDue && entry.getType() == EntryType.CHECKPOINT) || entry.getIndex() == headerIndex) {
+      uploadObject(entry.getNextPosition());
+    } else if (entry.getIndex() >= getLastCandidateIndex()) {
+      discardObject();
+    } else {
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * Returns the size from which any checkpoint ends an object. During a takeover, objects start
+   * small and double: an owner that cannot commit is replaced within seconds, and its successor
+   * reads an unfinished object again.
+   */
+  private long getMinObjectBytes() {
+    int fullBytes = stream.broker().tuning().checkpointBytes();
+    return stream.getMetadata().isTakeoverComplete()
+        ? fullBytes
+        : Math.min(uploadedBytes, fullBytes);
+  }
+
+  /** Gives up an object that no committed checkpoint ends yet, so that it holds no permit. */
+  private void discardObject() {
+    chunks.forEach(ByteBuf::release);
+    chunks.clear();
+    building = false;
+    searchEndIndex = 0;
+    cursor.cancel();
+    cursor = stream.reader().openCursor(objectStart, this::addEntry);
+    permits.release(1);
+  }
+
+  private void uploadObject(LogPosition end) {
+    ByteBuf entries = Unpooled.wrappedBuffer(chunks.toArray(ByteBuf[]::new));
+    chunks.clear();
+    building = false;
+    uploadedBytes += objectBytes;
+    Upload upload = new Upload(end);
+    uploads.add(upload);
+    upload.operation =
+        stream
+            .broker()
+            .archive()
+            .upload(stream.getStreamId(), objectStart, end, entries, () -> handleStored(upload));
+    objectStart = end;
+    requestObject();
+  }
+
+  private void handleStored(Upload upload) {
+    upload.stored = true;
+    while (!uploads.isEmpty() && uploads.getFirst().stored) {
+      storedEnd = uploads.removeFirst().end;
+    }
+    permits.release(1);
+    confirmStoredObjects();
+    requestObject();
+  }
+}

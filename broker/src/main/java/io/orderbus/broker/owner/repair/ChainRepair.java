@@ -1,0 +1,175 @@
+package io.orderbus.broker.owner.repair;
+
+import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.owner.replication.ReplacedDisks;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.TickClock;
+import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.message.StreamChange.ReplaceSegment;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamAttribute.Gap;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Cancellable;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Restores the redundancy of a stream's segments. Offload normally removes a closed segment within
+ * seconds. If the watermark is stuck, this audits the chain, and replaces a closed segment with a
+ * copy if a member is damaged or fewer than two hold it. A damaged open segment is closed first.
+ */
+public final class ChainRepair implements ChainAudit.Listener {
+  private static final Logger LOG = LoggerFactory.getLogger(ChainRepair.class);
+
+  private final StreamContext stream;
+  private final ChangeProposer proposer;
+  private final TickClock clock;
+  private final ChainAudit audit;
+  private final GapMonitor gapMonitor;
+  private final ReplacedDisks replacedDisks = new ReplacedDisks();
+  private final Cancellable problemSource;
+  private long auditNanos;
+  private long offloadedIndex;
+  private @Nullable SegmentCopy copy;
+  private long replacedSegmentId;
+  private boolean copyRestoresQuorum;
+
+  /** Whether the latest audit has found a segment to repair. */
+  private boolean repairNeeded;
+
+  public ChainRepair(StreamContext stream, ChangeProposer proposer) {
+    this.audit = new ChainAudit(stream, this);
+    this.gapMonitor = new GapMonitor(stream, proposer);
+    this.problemSource = stream.broker().problems().addSource(this::reportProblems);
+    this.stream = stream;
+    this.proposer = proposer;
+    this.clock = stream.broker().clock();
+    this.auditNanos = clock.getTimeNanos();
+  }
+
+  public void update() {
+    gapMonitor.update();
+    StreamMetadata metadata = stream.getMetadata();
+    if (metadata.offloadedIndex() != offloadedIndex) {
+      offloadedIndex = metadata.offloadedIndex();
+      repairNeeded = false;
+      auditNanos = clock.getTimeNanos();
+    }
+    if (copy == null) {
+      if (clock.hasElapsed(stream.broker().tuning().auditInterval().toNanos(), auditNanos)) {
+        auditChain();
+      }
+    } else if (!isInChain(replacedSegmentId)) {
+      cancelCopy();
+      auditChain();
+    } else if (metadata.isObsolete(copy.getSegment().segmentId())) {
+      cancelCopy();
+    } else if (copy.isStalled() || (!copy.isComplete() && !mayUseSpace(copyRestoresQuorum))) {
+      // Targets delete an abandoned copy only once a later segment is open.
+      proposer.retireSegmentIds();
+      cancelCopy();
+    } else if (copy.isComplete()) {
+      proposer.propose(new ReplaceSegment(replacedSegmentId, copy.getSegment()));
+    }
+  }
+
+  public void handleSynced(Target target, Synced synced) {
+    if (copy != null && copy.getSegment().segmentId() == synced.segmentId()) {
+      copy.handleSynced(target, synced.syncedIndex());
+    }
+  }
+
+  @Override
+  public void handleBadCopy(Segment segment, long lastIndex, int copyCount, boolean isDamaged) {
+    boolean lacksQuorum = copyCount < Segment.QUORUM;
+    repairNeeded |= lacksQuorum || isDamaged;
+    if ((lacksQuorum || isDamaged) && mayUseSpace(lacksQuorum)) {
+      startCopy(segment, lastIndex, copyCount);
+    }
+  }
+
+  @Override
+  public void handleDamagedOpenSegment() {
+    repairNeeded = true;
+    proposer.retireSegmentIds();
+  }
+
+  public void cancel() {
+    problemSource.cancel();
+    audit.cancel();
+    gapMonitor.cancel();
+    cancelCopy();
+  }
+
+  /** A third copy must not take the last space of the targets. */
+  private boolean mayUseSpace(boolean restoresQuorum) {
+    return restoresQuorum || stream.broker().targets().getFullTargetCount() == 0;
+  }
+
+  private void cancelCopy() {
+    if (copy != null) {
+      copy.cancel();
+      copy = null;
+    }
+  }
+
+  private void auditChain() {
+    auditNanos = clock.getTimeNanos();
+    repairNeeded = false;
+    audit.start();
+  }
+
+  private void reportProblems(Consumer<ReportedProblem> sink) {
+    if (repairNeeded) {
+      sink.accept(
+          ReportedProblem.ofStream(
+              Problem.Kind.REPLICA_DAMAGED,
+              stream.getStreamId(),
+              "a copy of records that are not offloaded is corrupt or missing.",
+              "Stop no target until the owner has copied or offloaded them."));
+    }
+  }
+
+  private void startCopy(Segment segment, long lastIndex, int copyCount) {
+    StreamMetadata metadata = stream.getMetadata();
+    List<Member> ensemble =
+        replacedDisks.restrictEnsemble(
+            stream.broker().targets().getPreferredEnsemble(), metadata.chain());
+    boolean hasGap =
+        metadata
+            .findAttribute(Gap.class)
+            .filter(
+                gap ->
+                    segment.startIndex() < gap.end().index() && gap.end().index() <= lastIndex + 1)
+            .isPresent();
+    if (copy != null || hasGap || ensemble.size() <= copyCount || !isInChain(segment.segmentId())) {
+      return;
+    }
+    LOG.warn(
+        "Stream {} copies segment {}, which has at most {} good copies",
+        metadata.name(),
+        Segment.formatId(segment.segmentId()),
+        copyCount);
+    replacedSegmentId = segment.segmentId();
+    copyRestoresQuorum = copyCount < Segment.QUORUM;
+    long startIndex = Math.max(segment.startIndex(), metadata.offloadedIndex() + 1);
+    long startOffset = Math.max(segment.startOffset(), metadata.offloadedOffset());
+    copy =
+        new SegmentCopy(
+            stream,
+            new Segment(proposer.allocateSegmentId(), startIndex, startOffset, ensemble),
+            lastIndex);
+  }
+
+  private boolean isInChain(long segmentId) {
+    return stream.getMetadata().chain().stream()
+        .anyMatch(segment -> segment.segmentId() == segmentId);
+  }
+}

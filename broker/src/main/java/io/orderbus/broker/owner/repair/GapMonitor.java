@@ -1,0 +1,69 @@
+package io.orderbus.broker.owner.repair;
+
+import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.read.GapFinder;
+import io.orderbus.broker.read.GapFinder.Finding;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.TickClock;
+import io.orderbus.protocol.message.StreamChange.ClearGap;
+import io.orderbus.protocol.message.StreamChange.RecordGap;
+import io.orderbus.protocol.metadata.StreamAttribute.Gap;
+import io.orderbus.transport.Cancellable;
+import java.util.Comparator;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+
+/**
+ * Records in the metadata the earliest gap that the owner's offload, repair or readers have met,
+ * and clears it when its first entry is back.
+ */
+final class GapMonitor {
+  private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private final StreamContext stream;
+  private final ChangeProposer proposer;
+  private Cancellable search = Cancellable.NONE;
+  private boolean searching;
+  private long checkNanos;
+
+  GapMonitor(StreamContext stream, ChangeProposer proposer) {
+    this.stream = stream;
+    this.proposer = proposer;
+    this.checkNanos = stream.broker().clock().getTimeNanos();
+  }
+
+  void update() {
+    TickClock clock = stream.broker().clock();
+    if (searching || !clock.hasElapsed(INTERVAL_NANOS, checkNanos)) {
+      return;
+    }
+    checkNanos = clock.getTimeNanos();
+    GapFinder finder = stream.reader().getGapFinder();
+    Optional<Gap> earliest =
+        Stream.concat(findRecordedGap().stream(), finder.takeFoundGap().stream())
+            .min(Comparator.comparingLong(gap -> gap.start().offset()));
+    if (earliest.isPresent()) {
+      searching = true;
+      search = finder.startSearch(earliest.get().start(), this::handleFinding);
+    }
+  }
+
+  void cancel() {
+    search.cancel();
+  }
+
+  private void handleFinding(Finding finding) {
+    searching = false;
+    Optional<Gap> recorded = findRecordedGap();
+    if (finding instanceof Finding.Missing(Gap gap) && !recorded.equals(Optional.of(gap))) {
+      proposer.propose(new RecordGap(gap));
+    } else if (finding instanceof Finding.Present && recorded.isPresent()) {
+      proposer.propose(new ClearGap());
+    }
+  }
+
+  private Optional<Gap> findRecordedGap() {
+    return stream.getMetadata().findAttribute(Gap.class);
+  }
+}

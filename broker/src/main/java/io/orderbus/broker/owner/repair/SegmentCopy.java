@@ -1,0 +1,96 @@
+package io.orderbus.broker.owner.repair;
+
+import io.orderbus.broker.read.LogCursor;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.Segment;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+
+/** Writes the entries of a closed segment to a new segment, on every member of its ensemble. */
+final class SegmentCopy {
+  private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  private final StreamContext stream;
+  private final Segment segment;
+  private final long lastIndex;
+  private final LogCursor cursor;
+  private final Map<String, Long> syncedIndexes = new HashMap<>();
+
+  private long sentIndex;
+  private long unsyncedBytes;
+  private long progressNanos;
+
+  /** Starts to copy the committed entries from {@code segment}'s start to {@code lastIndex}. */
+  SegmentCopy(StreamContext stream, Segment segment, long lastIndex) {
+    this.stream = stream;
+    this.segment = segment;
+    this.lastIndex = lastIndex;
+    sentIndex = segment.startIndex() - 1;
+    progressNanos = stream.broker().clock().getTimeNanos();
+    segment.ensemble().forEach(member -> syncedIndexes.put(member.targetId(), sentIndex));
+    cursor =
+        stream
+            .reader()
+            .openCursor(
+                new LogPosition(segment.startIndex(), segment.startOffset()), this::sendEntry);
+    cursor.resumeLater();
+  }
+
+  Segment getSegment() {
+    return segment;
+  }
+
+  boolean isComplete() {
+    return getSyncedIndex() == lastIndex;
+  }
+
+  /** Returns whether a source or a member has stopped answering, or has rejected an entry. */
+  boolean isStalled() {
+    return stream.broker().clock().hasElapsed(STALL_TIMEOUT_NANOS, progressNanos);
+  }
+
+  void handleSynced(Target target, long syncedIndex) {
+    syncedIndexes.replace(target.getId(), syncedIndex);
+    progressNanos = stream.broker().clock().getTimeNanos();
+    if (getSyncedIndex() == sentIndex && sentIndex < lastIndex) {
+      unsyncedBytes = 0;
+      cursor.resumeLater();
+    }
+  }
+
+  void cancel() {
+    cursor.cancel();
+  }
+
+  private boolean sendEntry(Entry entry) {
+    for (Member member : segment.ensemble()) {
+      // A copy is closed from the start, so no takeover reads its commit and checkpoint indexes.
+      var store =
+          new StoreEntry(
+              stream.getStreamId(),
+              segment.segmentId(),
+              member.bootId(),
+              segment.startIndex(),
+              0,
+              0,
+              /* soleSegment= */ false,
+              entry);
+      stream.broker().targets().getTarget(member.targetId()).getLink().send(store);
+    }
+    sentIndex = entry.getIndex();
+    unsyncedBytes += entry.getLength();
+    // Few bytes are sent and not yet synced, so that a copy yields to appends.
+    return sentIndex < lastIndex && unsyncedBytes < stream.broker().tuning().fetchBytes();
+  }
+
+  private long getSyncedIndex() {
+    return Collections.min(syncedIndexes.values());
+  }
+}

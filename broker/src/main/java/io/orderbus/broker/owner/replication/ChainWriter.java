@@ -1,0 +1,251 @@
+package io.orderbus.broker.owner.replication;
+
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.role.Availability;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.TickClock;
+import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.message.SpaceLevel;
+import io.orderbus.protocol.message.StreamChange.OpenSegment;
+import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.StoreRejected;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.Segment;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Writes the log to the chain's open segment, decides which entries are committed, and rolls to a
+ * new segment when the preferred ensemble changes. The second half of a takeover is a roll without
+ * a current segment.
+ *
+ * <p>Once a new segment is proposed, the next owner may fence either it or the current one. So from
+ * then on, every committed entry must be on two members of each.
+ */
+public final class ChainWriter {
+  /** The phases of a roll, in order. It can be abandoned in all but the last. */
+  private enum Phase {
+    /** The current segment alone commits, so a bad choice of ensemble causes no stall. */
+    COPYING,
+    /** An entry commits when both segments have it, so that the new one can catch up. */
+    JOINT,
+    /** The same, until the metadata shows the new segment. */
+    PROPOSED
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(ChainWriter.class);
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  /** Each roll that a member rejects for lack of space uses the space of the other members. */
+  private static final long MAX_ROLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
+
+  private final StreamContext stream;
+  private final StreamLog log;
+  private final ChangeProposer proposer;
+  private final TickClock clock;
+
+  private final ReplacedDisks replacedDisks = new ReplacedDisks();
+  private @Nullable SegmentWriter current;
+  private @Nullable SegmentWriter next;
+  private Phase phase = Phase.COPYING;
+
+  /**
+   * The log's last index when the roll started. Safety requires the new segment to reach it before
+   * it is proposed: an earlier owner or a follower may have acknowledged entries above this one's
+   * commit index.
+   */
+  private long copyEndIndex;
+
+  private long rollStartNanos;
+  private long rollIntervalNanos = RETRY_INTERVAL_NANOS;
+  private boolean rollLackedSpace;
+  private long proposalNanos;
+
+  /**
+   * Whether a target knows a newer epoch. A roll would then only resend the tail to be rejected.
+   */
+  private boolean deposed;
+
+  public ChainWriter(StreamContext stream, ChangeProposer proposer) {
+    this.stream = stream;
+    this.log = stream.log();
+    this.proposer = proposer;
+    this.clock = stream.broker().clock();
+    this.rollStartNanos = clock.getTimeNanos() - RETRY_INTERVAL_NANOS;
+  }
+
+  /** Returns whether the chain has a segment of this owner. */
+  public boolean isTakeoverComplete() {
+    return current != null;
+  }
+
+  public Availability getAvailability() {
+    if (current == null) {
+      return Availability.UNAVAILABLE;
+    }
+    SegmentWriter newest = getNewestCommittingSegment(current);
+    return Availability.of(
+        current.hasQuorum() && newest.hasQuorum(), newest.hasSpace(SpaceLevel.AVAILABLE));
+  }
+
+  /** Returns whether a control entry can commit without the targets' recovery reserve. */
+  public boolean hasSpaceForControlEntries() {
+    return current != null && getNewestCommittingSegment(current).hasSpace(SpaceLevel.LOW);
+  }
+
+  /** Returns how many members of the current segment have no space for new records. */
+  public long countFullMembers() {
+    return current == null ? 0 : current.countFullMembers();
+  }
+
+  /** Sends the log's new entries to the targets. */
+  public void sendEntries() {
+    if (current != null) {
+      current.sendEntries(/* soleSegment= */ next == null);
+    }
+    if (next != null) {
+      next.sendEntries(/* soleSegment= */ false);
+    }
+  }
+
+  public void handleSynced(Target target, Synced synced) {
+    MemberWriter member = findMember(target, synced.segmentId());
+    if (member != null) {
+      member.handleSynced(synced.syncedIndex());
+      advanceCommitIndex();
+    }
+  }
+
+  public void handleRejected(Target target, StoreRejected rejected) {
+    MemberWriter member = findMember(target, rejected.segmentId());
+    if (member != null) {
+      member.handleRejected(rejected.reason());
+      // During a roll, this owner's next segment can also be what fences the current one.
+      boolean isNewestSegment = next == null || next.getSegmentId() == rejected.segmentId();
+      rollLackedSpace |=
+          next != null && isNewestSegment && rejected.reason() == RejectReason.NO_SPACE;
+      deposed |= isNewestSegment && rejected.reason() == RejectReason.FENCED;
+    }
+  }
+
+  /** Completes, repeats, abandons or starts a roll, as the metadata and target health require. */
+  public void update() {
+    Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::checkProgress);
+    if (next != null && phase == Phase.PROPOSED) {
+      if (stream.getMetadata().getOpenSegmentId() == next.getSegmentId()) {
+        completeRoll(next);
+      } else {
+        if (clock.hasElapsed(RETRY_INTERVAL_NANOS, proposalNanos)
+            && stream.broker().controllers().tryAcquireRepetition()) {
+          propose(next);
+        }
+        return;
+      }
+    }
+    List<Member> ensemble =
+        replacedDisks.restrictEnsemble(
+            stream.broker().targets().getPreferredEnsemble(), stream.getMetadata().chain());
+    if (next != null && shouldAbandonRoll(next, ensemble)) {
+      next.close();
+      next = null;
+      advanceCommitIndex();
+    }
+    if (next == null && !rollLackedSpace) {
+      rollIntervalNanos = RETRY_INTERVAL_NANOS;
+    }
+    if (next == null
+        && !deposed
+        && !ensemble.isEmpty()
+        && (current == null
+            || proposer.isRetired(current.getSegmentId())
+            || !current.isHealthyOn(ensemble))
+        && clock.hasElapsed(rollIntervalNanos, rollStartNanos)
+        && (isRollUrgent() || stream.broker().pacer().tryAcquire())) {
+      rollIntervalNanos = Math.min(2 * rollIntervalNanos, MAX_ROLL_INTERVAL_NANOS);
+      startRoll(ensemble);
+    }
+  }
+
+  public void close() {
+    Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::close);
+  }
+
+  /**
+   * A stream that cannot commit keeps a roll that two preferred members can complete. A full third
+   * member would reject every new attempt before they sync it, and each one uses up their space.
+   */
+  private boolean shouldAbandonRoll(SegmentWriter writer, List<Member> ensemble) {
+    boolean canCommit = current != null && current.hasQuorum();
+    return canCommit ? !writer.isHealthyOn(ensemble) : !writer.hasQuorumOn(ensemble);
+  }
+
+  private boolean isRollUrgent() {
+    return current == null || !current.hasQuorum();
+  }
+
+  private SegmentWriter getNewestCommittingSegment(SegmentWriter currentWriter) {
+    return next != null && phase != Phase.COPYING ? next : currentWriter;
+  }
+
+  private void startRoll(List<Member> ensemble) {
+    next = new SegmentWriter(stream, proposer.allocateSegmentId(), ensemble);
+    phase = Phase.COPYING;
+    rollLackedSpace = false;
+    copyEndIndex = log.getLastIndex();
+    rollStartNanos = clock.getTimeNanos();
+    next.sendEntries(/* soleSegment= */ false);
+  }
+
+  private void advanceCommitIndex() {
+    long quorumIndex = current == null ? log.getCommitIndex() : current.getQuorumIndex();
+    if (next != null) {
+      long nextQuorumIndex = next.getQuorumIndex();
+      if (phase == Phase.COPYING && nextQuorumIndex >= copyEndIndex) {
+        phase = Phase.JOINT;
+      }
+      if (phase == Phase.JOINT && nextQuorumIndex >= log.getCommitIndex()) {
+        phase = Phase.PROPOSED;
+        propose(next);
+      }
+      if (phase != Phase.COPYING) {
+        quorumIndex = Math.min(quorumIndex, nextQuorumIndex);
+      }
+    }
+    log.commit(quorumIndex);
+  }
+
+  private void propose(SegmentWriter writer) {
+    proposalNanos = clock.getTimeNanos();
+    proposer.propose(new OpenSegment(stream.getMetadata().getOpenSegmentId(), writer.getSegment()));
+  }
+
+  private void completeRoll(SegmentWriter writer) {
+    if (current != null) {
+      current.close();
+    }
+    current = writer;
+    next = null;
+    Segment segment = writer.getSegment();
+    LOG.info(
+        "Stream {} continues in segment {}: startIndex={}, ensemble={}",
+        stream.getMetadata().name(),
+        Segment.formatId(segment.segmentId()),
+        segment.startIndex(),
+        segment.ensemble().stream().map(Member::targetId).toList());
+    advanceCommitIndex();
+  }
+
+  private @Nullable MemberWriter findMember(Target target, long segmentId) {
+    if (current != null && current.getSegmentId() == segmentId) {
+      return current.findMember(target);
+    }
+    return next != null && next.getSegmentId() == segmentId ? next.findMember(target) : null;
+  }
+}

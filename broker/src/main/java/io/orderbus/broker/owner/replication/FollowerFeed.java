@@ -1,0 +1,86 @@
+package io.orderbus.broker.owner.replication;
+
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.role.Availability;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.message.ReplicationMessage.Commit;
+import io.orderbus.protocol.message.ReplicationMessage.Follow;
+import io.orderbus.protocol.message.ReplicationMessage.InstallCheckpoint;
+import io.orderbus.protocol.message.ReplicationMessage.OwnerStatus;
+import io.orderbus.protocol.message.ReplicationMessage.Replicate;
+import io.orderbus.transport.Connection;
+
+/** Sends a stream's entries, commit index and availability to one follower. */
+public final class FollowerFeed {
+  /** A new follower with a larger lag gets the entries only if the pacer permits it. */
+  private static final int MAX_UNPACED_ENTRIES = 64;
+
+  private final Connection connection;
+  private final StreamLog log;
+  private final int epoch;
+  private final int maxLagEntries;
+
+  private final boolean relayed;
+  private boolean checkpointDue;
+  private long nextIndex;
+  private long sentCommitIndex;
+
+  /** {@code isNewFollower} is false if {@code follow} only changes the source of the entries. */
+  public FollowerFeed(
+      Connection connection, StreamContext stream, Follow follow, boolean isNewFollower) {
+    this.connection = connection;
+    this.log = stream.log();
+    this.maxLagEntries = stream.broker().tuning().maxLagEntries();
+    this.epoch = follow.epoch();
+    this.relayed = follow.relayed();
+    this.nextIndex = follow.nextIndex();
+    // When a zone returns, the backlogs of all its streams would delay the others' commits.
+    this.checkpointDue =
+        isNewFollower
+            && log.getCommitIndex() - nextIndex > MAX_UNPACED_ENTRIES
+            && !stream.broker().pacer().tryAcquire();
+  }
+
+  public void sendAvailability(Availability availability) {
+    connection.send(
+        new OwnerStatus(
+            log.getStreamId(),
+            epoch,
+            availability != Availability.UNAVAILABLE,
+            availability == Availability.AVAILABLE));
+  }
+
+  /** Sends what the follower lacks, as far as the connection takes it. */
+  public void sendEntries() {
+    while (!relayed && nextIndex <= log.getLastIndex() && connection.isWritable()) {
+      Entry entry = log.findEntry(nextIndex);
+      if (entry == null || checkpointDue || log.getCommitIndex() - nextIndex > maxLagEntries) {
+        sendCheckpoint();
+      } else {
+        connection.send(new Replicate(log.getStreamId(), epoch, entry));
+        nextIndex++;
+      }
+    }
+    // While a stream is busy, the relayed entries carry its commit index.
+    if (!relayed || log.getCommitIndex() == log.getLastIndex()) {
+      sendCommitIndex();
+    }
+  }
+
+  public void sendCommitIndex() {
+    long commitIndex = Math.min(log.getCommitIndex(), relayed ? Long.MAX_VALUE : nextIndex - 1);
+    if (commitIndex > sentCommitIndex) {
+      sentCommitIndex = commitIndex;
+      connection.send(new Commit(log.getStreamId(), epoch, commitIndex));
+    }
+  }
+
+  private void sendCheckpoint() {
+    Entry checkpoint = log.createCheckpoint();
+    connection.send(new InstallCheckpoint(log.getStreamId(), epoch, checkpoint));
+    nextIndex = checkpoint.getIndex() + 1;
+    checkpointDue = false;
+    checkpoint.bytes().release();
+  }
+}

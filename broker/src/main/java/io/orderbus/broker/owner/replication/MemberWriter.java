@@ -1,0 +1,149 @@
+package io.orderbus.broker.owner.replication;
+
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.TickClock;
+import io.orderbus.broker.targets.SyncTimeouts;
+import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.Segment;
+
+/** Sends one segment's entries to one member of its ensemble, and tracks what that has synced. */
+final class MemberWriter {
+  private final StreamContext stream;
+  private final Segment segment;
+  private final Member member;
+  private final Target target;
+  private final Entry header;
+  private final TickClock clock;
+  private final SyncTimeouts timeouts;
+
+  private int connectionCount;
+  private long nextIndex;
+  private long syncedIndex;
+  private boolean failed;
+
+  /** When the member last synced something, or had nothing to sync. */
+  private long progressNanos;
+
+  /** The commit index at {@code lagStartNanos}; the member lags until it has synced that entry. */
+  private long lagIndex;
+
+  private long lagStartNanos;
+
+  MemberWriter(StreamContext stream, Segment segment, Member member, Entry header) {
+    this.stream = stream;
+    this.segment = segment;
+    this.member = member;
+    this.header = header;
+    this.target = stream.broker().targets().getTarget(member.targetId());
+    this.clock = stream.broker().clock();
+    this.timeouts = SyncTimeouts.of(stream.broker().config());
+    this.connectionCount = target.getConnectionCount();
+    this.nextIndex = header.getIndex();
+    this.syncedIndex = nextIndex - 1;
+    this.lagIndex = nextIndex;
+    this.progressNanos = clock.getTimeNanos();
+    this.lagStartNanos = progressNanos;
+  }
+
+  Member getMember() {
+    return member;
+  }
+
+  Target getTarget() {
+    return target;
+  }
+
+  long getSyncedIndex() {
+    return syncedIndex;
+  }
+
+  /** Returns whether the member can never store another entry of this segment. */
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /** Returns whether the member can be expected to sync the next entry. */
+  boolean isWorking() {
+    return !failed
+        && target.getLink().isConnected()
+        && target.isReachableAs(member)
+        && !clock.hasElapsed(timeouts.failedNanos(), progressNanos);
+  }
+
+  /** Sends the entries that the member lacks, as far as its link takes them. */
+  void sendEntries(boolean soleSegment) {
+    if (connectionCount != target.getConnectionCount()) {
+      connectionCount = target.getConnectionCount();
+      nextIndex = syncedIndex + 1;
+    }
+    StreamLog log = stream.log();
+    while (!failed && nextIndex <= log.getLastIndex() && target.getLink().isWritable()) {
+      Entry entry = nextIndex == header.getIndex() ? header : log.findEntry(nextIndex);
+      if (entry == null) {
+        fail("it lags by more than the tail cache");
+        return;
+      }
+      target
+          .getLink()
+          .send(
+              new StoreEntry(
+                  log.getStreamId(),
+                  segment.segmentId(),
+                  member.bootId(),
+                  header.getIndex(),
+                  log.getCommitIndex(),
+                  Math.max(log.getCheckpointIndex(), header.getIndex()),
+                  soleSegment,
+                  entry));
+      nextIndex++;
+    }
+  }
+
+  void handleSynced(long index) {
+    if (index > stream.log().getLastIndex()) {
+      throw new MalformedDataException(
+          "syncedIndex=%d was never sent: streamId=%d".formatted(index, stream.getStreamId()));
+    }
+    if (index > syncedIndex) {
+      syncedIndex = index;
+      progressNanos = clock.getTimeNanos();
+    }
+  }
+
+  void handleRejected(RejectReason reason) {
+    if (reason == RejectReason.FENCED) {
+      // The target is healthy: the stream has a newer owner, which the metadata will show.
+      failed = true;
+    } else if (!failed) {
+      fail("it rejected an entry with " + reason);
+    }
+  }
+
+  /** Reports the target if it has stopped syncing, or stays behind the quorum. */
+  void checkProgress() {
+    long nowNanos = clock.getTimeNanos();
+    if (syncedIndex == stream.log().getLastIndex()) {
+      progressNanos = nowNanos;
+    }
+    if (syncedIndex >= lagIndex) {
+      lagIndex = stream.log().getCommitIndex();
+      lagStartNanos = nowNanos;
+    }
+    if (!failed
+        && target.isReachableAs(member)
+        && clock.hasElapsed(timeouts.slowNanos(), Math.min(progressNanos, lagStartNanos))) {
+      target.reportFailure("it is slow to sync");
+    }
+  }
+
+  private void fail(String cause) {
+    failed = true;
+    target.reportFailure(cause);
+  }
+}

@@ -1,0 +1,97 @@
+package io.orderbus.broker.owner.replication;
+
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.message.SpaceLevel;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.Segment;
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one segment, from its header on, to all members of its ensemble. */
+final class SegmentWriter {
+  private final Segment segment;
+  private final Entry header;
+  private final MemberWriter[] members;
+
+  /** Starts a segment after the log's commit index. */
+  SegmentWriter(StreamContext stream, long segmentId, List<Member> ensemble) {
+    StreamLog log = stream.log();
+    segment = new Segment(segmentId, log.getCommitIndex() + 1, log.getCommitOffset(), ensemble);
+    header = log.createCheckpoint();
+    members =
+        ensemble.stream()
+            .map(member -> new MemberWriter(stream, segment, member, header))
+            .toArray(MemberWriter[]::new);
+  }
+
+  Segment getSegment() {
+    return segment;
+  }
+
+  long getSegmentId() {
+    return segment.segmentId();
+  }
+
+  @Nullable MemberWriter findMember(Target target) {
+    for (MemberWriter member : members) {
+      if (member.getTarget() == target) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  long getQuorumIndex() {
+    return segment.getQuorumIndex(memberIndex -> members[memberIndex].getSyncedIndex());
+  }
+
+  boolean hasQuorum() {
+    return countMembers(MemberWriter::isWorking) >= Segment.QUORUM;
+  }
+
+  /** Returns whether a quorum of working members has at least the space of {@code level}. */
+  boolean hasSpace(SpaceLevel level) {
+    return countMembers(
+            member ->
+                member.isWorking() && member.getTarget().getSpaceLevel().compareTo(level) <= 0)
+        >= Segment.QUORUM;
+  }
+
+  long countFullMembers() {
+    return countMembers(member -> member.getTarget().isFull());
+  }
+
+  /** Returns whether this segment is on {@code ensemble}, and every member can still store it. */
+  boolean isHealthyOn(List<Member> ensemble) {
+    return segment.ensemble().equals(ensemble) && countMembers(MemberWriter::hasFailed) == 0;
+  }
+
+  /** Returns whether a quorum of the members is in {@code ensemble}, and has not failed. */
+  boolean hasQuorumOn(List<Member> ensemble) {
+    return countMembers(writer -> !writer.hasFailed() && ensemble.contains(writer.getMember()))
+        >= Segment.QUORUM;
+  }
+
+  void sendEntries(boolean soleSegment) {
+    for (MemberWriter member : members) {
+      member.sendEntries(soleSegment);
+    }
+  }
+
+  void checkProgress() {
+    Arrays.stream(members).forEach(MemberWriter::checkProgress);
+  }
+
+  void close() {
+    header.bytes().release();
+  }
+
+  private long countMembers(Predicate<MemberWriter> predicate) {
+    return Arrays.stream(members).filter(predicate).count();
+  }
+}

@@ -1,0 +1,115 @@
+package io.orderbus.broker.owner.takeover;
+
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.message.Command.FenceSegment;
+import io.orderbus.protocol.message.Result.SegmentStatus;
+import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.Link;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+
+/** Asks the members of every segment what they hold, except the targets that are declared lost. */
+final class ChainSurvey {
+  private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  record Replica(long segmentId, Member member) {}
+
+  private final StreamContext stream;
+  private final List<Segment> chain;
+
+  /** The last index of each replica that has replied; -1 if it is empty or on another disk. */
+  private final Map<Replica, Long> lastIndexes = new LinkedHashMap<>();
+
+  /** The latest index that each replica could not return. It may still have later entries. */
+  private final Map<Replica, Long> missingIndexes = new LinkedHashMap<>();
+
+  private final Map<Replica, Cancellable> pendingFences = new LinkedHashMap<>();
+
+  ChainSurvey(StreamContext stream) {
+    this.stream = stream;
+    this.chain = stream.getMetadata().chain();
+  }
+
+  /** Repeats the requests that have failed, and returns whether all replies have arrived. */
+  boolean update() {
+    List<Replica> missing =
+        chain.stream()
+            .flatMap(
+                segment ->
+                    segment.ensemble().stream()
+                        .map(member -> new Replica(segment.segmentId(), member)))
+            .filter(replica -> !lastIndexes.containsKey(replica))
+            .filter(replica -> !stream.broker().metadata().isLost(replica.member.targetId()))
+            .toList();
+    missing.forEach(replica -> pendingFences.computeIfAbsent(replica, this::sendFence));
+    return missing.isEmpty();
+  }
+
+  /** Returns a replica that has the entry at {@code index}, which is above the watermark. */
+  Optional<Replica> findHolder(long index) {
+    Segment segment =
+        chain.reversed().stream()
+            .filter(candidate -> candidate.startIndex() <= index)
+            .findFirst()
+            .orElseThrow();
+    return segment.ensemble().stream()
+        .map(member -> new Replica(segment.segmentId(), member))
+        .filter(replica -> getLastIndex(replica) >= index)
+        .filter(replica -> missingIndexes.getOrDefault(replica, -1L) != index)
+        .findFirst();
+  }
+
+  /** Returns the last index of {@code replica} that is in the chain, or -1. */
+  long getLastIndex(Replica replica) {
+    return lastIndexes.getOrDefault(replica, -1L);
+  }
+
+  /** Records that {@code replica} could not return the entry at {@code index}. */
+  void markMissing(Replica replica, long index) {
+    missingIndexes.put(replica, index);
+  }
+
+  /** Makes {@link #update} ask {@code replica} again. */
+  void forgetReply(Replica replica) {
+    lastIndexes.remove(replica);
+  }
+
+  void cancel() {
+    pendingFences.values().forEach(Cancellable::cancel);
+  }
+
+  /** A target can hold entries beyond the end of a closed segment, which are not in the log. */
+  private long getEndIndex(long segmentId) {
+    for (int index = 0; index + 1 < chain.size(); index++) {
+      if (chain.get(index).segmentId() == segmentId) {
+        return chain.get(index + 1).startIndex() - 1;
+      }
+    }
+    return Long.MAX_VALUE;
+  }
+
+  private Cancellable sendFence(Replica replica) {
+    var fence =
+        new FenceSegment(stream.getStreamId(), stream.getMetadata().epoch(), replica.segmentId);
+    Link link = stream.broker().targets().getTarget(replica.member.targetId()).getLink();
+    return link.call(
+        fence,
+        FENCE_TIMEOUT_NANOS,
+        result -> {
+          pendingFences.remove(replica);
+          if (result instanceof SegmentStatus status) {
+            // A replica that is not intact counts too: each entry that it returns is verified.
+            lastIndexes.put(
+                replica,
+                status.diskId() == replica.member.diskId()
+                    ? Math.min(status.lastIndex(), getEndIndex(replica.segmentId))
+                    : -1);
+          }
+        });
+  }
+}

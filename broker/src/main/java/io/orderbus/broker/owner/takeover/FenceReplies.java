@@ -1,0 +1,116 @@
+package io.orderbus.broker.owner.takeover;
+
+import io.orderbus.protocol.message.Result.SegmentStatus;
+import io.orderbus.protocol.metadata.Member;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
+
+/** The replies of an ensemble to a fence, and whether they prove where its segment ends. */
+final class FenceReplies {
+  private final List<Member> ensemble;
+  private final Predicate<String> isLost;
+  private final Map<String, SegmentStatus> repliesByTargetId = new TreeMap<>();
+  private final Set<String> damagedTargetIds = new HashSet<>();
+
+  /** {@code isLost} tests whether an operator has declared that a target has lost its disk. */
+  FenceReplies(List<Member> ensemble, Predicate<String> isLost) {
+    this.isLost = isLost;
+    this.ensemble = ensemble;
+  }
+
+  void add(String targetId, SegmentStatus reply) {
+    repliesByTargetId.put(targetId, reply);
+  }
+
+  /** Forgets the replies, but not which targets are damaged. */
+  void clear() {
+    repliesByTargetId.clear();
+  }
+
+  /** Records that a target could not return an entry that it had reported. */
+  void markDamaged(String targetId) {
+    damagedTargetIds.add(targetId);
+  }
+
+  List<Member> getMissingMembers() {
+    return ensemble.stream().filter(member -> findReply(member).isEmpty()).toList();
+  }
+
+  /** Returns the members whose reply includes the entry at {@code index}. */
+  List<Member> getHolders(long index) {
+    return ensemble.stream()
+        .filter(member -> findReply(member).filter(reply -> reply.lastIndex() >= index).isPresent())
+        .toList();
+  }
+
+  /**
+   * Returns whether every committed entry is in some reply, and no further entry can commit.
+   *
+   * <p>A committed entry is on two members. So one member may stay silent if all others still run
+   * and therefore remember what they acknowledged. A restarted member may have an old disk, which
+   * cannot be detected: its reply is evidence of what it has, never of what it lacks. Then all must
+   * reply, and the fault model's one bad disk leaves one good copy.
+   */
+  boolean isSufficient() {
+    long authoritativeCount = ensemble.stream().filter(this::isAuthoritative).count();
+    long intactCount = ensemble.stream().filter(this::isIntact).count();
+    return authoritativeCount >= ensemble.size() - 1
+        || (isComplete() && intactCount >= ensemble.size() - 1);
+  }
+
+  /** Returns whether all members have replied. A lost one counts as a reply from a new disk. */
+  private boolean isComplete() {
+    return getMissingMembers().stream().map(Member::targetId).allMatch(isLost);
+  }
+
+  /** Returns the members that have replied, and have a new disk or found corruption. */
+  List<String> getDamagedTargetIds() {
+    return ensemble.stream()
+        .filter(member -> findReply(member).isPresent() && !isIntact(member))
+        .map(Member::targetId)
+        .toList();
+  }
+
+  /** Returns the highest entry that a member has, not counting members that are damaged. */
+  long getLastIndex() {
+    return repliesByTargetId.entrySet().stream()
+        .filter(reply -> !damagedTargetIds.contains(reply.getKey()))
+        .mapToLong(reply -> reply.getValue().lastIndex())
+        .max()
+        .orElse(-1);
+  }
+
+  long getCommitIndex() {
+    return getMaximum(SegmentStatus::commitIndex);
+  }
+
+  long getCheckpointIndex() {
+    return getMaximum(SegmentStatus::checkpointIndex);
+  }
+
+  private long getMaximum(ToLongFunction<SegmentStatus> field) {
+    return repliesByTargetId.values().stream().mapToLong(field).max().orElse(-1);
+  }
+
+  private boolean isAuthoritative(Member member) {
+    return isIntact(member)
+        && findReply(member).filter(reply -> reply.bootId() == member.bootId()).isPresent();
+  }
+
+  private boolean isIntact(Member member) {
+    return !damagedTargetIds.contains(member.targetId())
+        && findReply(member)
+            .filter(reply -> reply.intact() && reply.diskId() == member.diskId())
+            .isPresent();
+  }
+
+  private Optional<SegmentStatus> findReply(Member member) {
+    return Optional.ofNullable(repliesByTargetId.get(member.targetId()));
+  }
+}

@@ -1,0 +1,251 @@
+package io.orderbus.broker.owner.takeover;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.broker.archive.ObjectKey;
+import io.orderbus.broker.owner.offload.BucketRecorder;
+import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.owner.takeover.ChainSurvey.Replica;
+import io.orderbus.broker.read.SegmentReader;
+import io.orderbus.broker.role.Permits;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.StreamRole;
+import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.Command.ReadEntries;
+import io.orderbus.protocol.message.Command.StreamCommand;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.EntriesRead;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.StreamChange.AssessLoss;
+import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Cancellable;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The owner's role after an operator has accepted a loss. It copies the entries that survive on the
+ * targets to the object store, up to the first that neither has, and proposes an {@link Origin}
+ * that ends there. The stream then continues like a restored one, so no index is reused, and an
+ * upload of lost entries is ignored however late it arrives.
+ */
+public final class LossAssessment implements StreamRole {
+  private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
+  private static final int FETCHES_PER_OBJECT = 4;
+  private static final int MAX_UPLOAD_COUNT = 16;
+
+  private enum Step {
+    SURVEY,
+    LISTING,
+    /** Waits until it may start another upload. */
+    WAITING,
+    READING,
+    /** Waits for the last uploads. */
+    UPLOADING,
+    CONFIRMING,
+    /** {@link #end} is final, and the cluster's bucket has shown all objects before it. */
+    FINISHED
+  }
+
+  private final StreamContext stream;
+  private final ChainSurvey survey;
+  private final ChangeProposer proposer;
+  private final BucketRecorder bucketRecorder;
+  private final Permits permits;
+  private final Runnable onPermitAcquired = this::readEntries;
+
+  /** The listed objects that end after {@link #end}, in the order of their ends. */
+  private final Queue<ObjectKey> laterKeys = new ArrayDeque<>();
+
+  /** The running uploads by start index. Each holds a permit, as does a running read. */
+  private final Map<Long, Cancellable> uploads = new TreeMap<>();
+
+  /** Every entry before this position is in an object or in one of {@link #uploads}. */
+  private LogPosition end;
+
+  /** The cluster's bucket has shown the objects before this position. */
+  private LogPosition confirmedEnd;
+
+  private Step step = Step.SURVEY;
+  private Cancellable request = Cancellable.NONE;
+
+  public LossAssessment(StreamContext stream) {
+    this.stream = stream;
+    this.survey = new ChainSurvey(stream);
+    this.proposer = new ChangeProposer(stream);
+    this.bucketRecorder = new BucketRecorder(stream, proposer);
+    this.permits = stream.broker().uploadPermits();
+    StreamMetadata metadata = stream.getMetadata();
+    this.end = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
+    this.confirmedEnd = end;
+  }
+
+  @Override
+  public void update() {
+    bucketRecorder.update();
+    if (step == Step.UPLOADING && uploads.isEmpty()) {
+      confirmObjects();
+    } else if (step == Step.FINISHED) {
+      proposer.propose(new AssessLoss(new Origin(stream.broker().config().clusterId(), end)));
+    } else if (step == Step.SURVEY && survey.update()) {
+      step = Step.LISTING;
+      request = stream.broker().archive().listKeys(stream.getStreamId(), end, this::handleKeys);
+    }
+  }
+
+  @Override
+  public void close() {
+    survey.cancel();
+    request.cancel();
+    uploads.values().forEach(Cancellable::cancel);
+    permits.cancel(onPermitAcquired);
+    permits.release(uploads.size() + (step == Step.READING ? 1 : 0));
+  }
+
+  @Override
+  public boolean append(BatchReader batch) {
+    return false;
+  }
+
+  @Override
+  public void execute(StreamCommand command, Consumer<Result> callback) {
+    callback.accept(
+        Failure.createUnavailable(
+            "the owner of stream %s is assessing a loss".formatted(stream.getMetadata().name())));
+  }
+
+  @Override
+  public void handleProducerHeartbeat(long producerEpoch) {}
+
+  @Override
+  public void handleSynced(Target target, Synced synced) {}
+
+  @Override
+  public void handleTargetConnect(Target target) {}
+
+  private void handleKeys(List<ObjectKey> keys) {
+    laterKeys.clear();
+    laterKeys.addAll(keys);
+    extendEnd();
+  }
+
+  /** Moves {@link #end} over the objects that continue it, and then copies the next entries. */
+  private void extendEnd() {
+    for (ObjectKey key : laterKeys) {
+      if (key.start().index() <= end.index() && key.end().index() > end.index()) {
+        end = key.end();
+      }
+    }
+    laterKeys.removeIf(key -> key.end().index() <= end.index());
+    if (survey.findHolder(end.index()).isPresent()) {
+      step = Step.WAITING;
+      requestPermit();
+    } else {
+      step = Step.UPLOADING;
+    }
+  }
+
+  private void confirmObjects() {
+    if (end.equals(confirmedEnd)) {
+      handleConfirmation(end);
+      return;
+    }
+    step = Step.CONFIRMING;
+    stream
+        .broker()
+        .bucket()
+        .confirmObjects(
+            stream.getStreamId(),
+            confirmedEnd,
+            end,
+            this::handleConfirmation,
+            _ -> handleUnconfirmed());
+  }
+
+  private void handleConfirmation(LogPosition listedEnd) {
+    if (listedEnd.equals(end)) {
+      step = Step.FINISHED;
+      LOG.warn("Stream {} survives up to {}", stream.getMetadata().name(), end);
+    } else {
+      confirmedEnd = listedEnd;
+      handleUnconfirmed();
+    }
+  }
+
+  /** The listing or an upload may have reached another bucket, so both are repeated. */
+  private void handleUnconfirmed() {
+    end = confirmedEnd;
+    step = Step.SURVEY;
+  }
+
+  private void requestPermit() {
+    if (step == Step.WAITING && uploads.size() < MAX_UPLOAD_COUNT) {
+      permits.acquire(onPermitAcquired);
+    }
+  }
+
+  private void readEntries() {
+    step = Step.READING;
+    Replica holder = survey.findHolder(end.index()).orElseThrow();
+    var read =
+        new ReadEntries(
+            stream.getStreamId(),
+            holder.segmentId(),
+            end,
+            survey.getLastIndex(holder),
+            FETCHES_PER_OBJECT * stream.broker().tuning().fetchBytes(),
+            /* urgent= */ true);
+    Target target = stream.broker().targets().getTarget(holder.member().targetId());
+    request = SegmentReader.read(target, read, answer -> handleRead(holder, answer));
+  }
+
+  private void handleRead(Replica holder, Result answer) {
+    if (answer instanceof EntriesRead(ByteBuf entries)) {
+      uploadEntries(entries);
+      extendEnd();
+      return;
+    }
+    if (answer instanceof Failure failure && failure.code() == ErrorCode.ENTRY_NOT_FOUND) {
+      survey.markMissing(holder, end.index());
+    } else {
+      // The survey waits for its target again, unless an operator declares that lost.
+      survey.forgetReply(holder);
+    }
+    step = Step.SURVEY;
+    permits.release(1);
+  }
+
+  private void uploadEntries(ByteBuf entries) {
+    ByteBuf copy = stream.broker().eventLoop().getAllocator().buffer(entries.readableBytes());
+    copy.writeBytes(entries.duplicate());
+    LogPosition start = end;
+    end = readEnd(entries);
+    Runnable onStored =
+        () -> {
+          uploads.remove(start.index());
+          permits.release(1);
+          requestPermit();
+        };
+    uploads.put(
+        start.index(),
+        stream.broker().archive().upload(stream.getStreamId(), start, end, copy, onStored));
+  }
+
+  private static LogPosition readEnd(ByteBuf entries) {
+    Entry entry = Entry.read(entries);
+    while (entries.isReadable()) {
+      entry = Entry.read(entries);
+    }
+    return entry.getNextPosition();
+  }
+}
