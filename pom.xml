@@ -24,7 +24,9 @@
     <module>node</module>
     <module>storage</module>
     <module>controller</module>
+    <module>archive</module>
     <module>broker</module>
+    <module>server</module>
     <module>local-s3</module>
     <module>cli</module>
     <module>examples</module>
@@ -137,7 +139,24 @@
       </dependency>
       <dependency>
         <groupId>io.orderbus</groupId>
+        <artifactId>orderbus-archive</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.orderbus</groupId>
+        <artifactId>orderbus-archive</artifactId>
+        <version>${project.version}</version>
+        <type>test-jar</type>
+        <scope>test</scope>
+      </dependency>
+      <dependency>
+        <groupId>io.orderbus</groupId>
         <artifactId>orderbus-broker</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.orderbus</groupId>
+        <artifactId>orderbus-server</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -19,22 +19,18 @@
       <artifactId>orderbus-node</artifactId>
     </dependency>
     <dependency>
-      <groupId>software.amazon.awssdk</groupId>
-      <artifactId>s3</artifactId>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-archive</artifactId>
     </dependency>
     <dependency>
-      <groupId>software.amazon.awssdk</groupId>
-      <artifactId>apache5-client</artifactId>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-archive</artifactId>
+      <type>test-jar</type>
     </dependency>
     <dependency>
       <groupId>io.orderbus</groupId>
       <artifactId>orderbus-transport</artifactId>
       <type>test-jar</type>
-    </dependency>
-    <dependency>
-      <groupId>com.code-intelligence</groupId>
-      <artifactId>jazzer-junit</artifactId>
-      <scope>test</scope>
     </dependency>
     <dependency>
       <groupId>ch.qos.logback</groupId>
@@ -64,6 +60,7 @@
                 <include>io.orderbus:orderbus-protocol</include>
                 <include>io.orderbus:orderbus-transport</include>
                 <include>io.orderbus:orderbus-node</include>
+                <include>io.orderbus:orderbus-archive</include>
               </includes>
             </bannedDependencies>
           </rules>

@@ -11,7 +11,7 @@
   </parent>
 
   <artifactId>orderbus-cli</artifactId>
-  <description>The command line and the entry points of the server processes.</description>
+  <description>The command line.</description>
 
   <dependencies>
     <dependency>
@@ -20,49 +20,19 @@
     </dependency>
     <dependency>
       <groupId>io.orderbus</groupId>
-      <artifactId>orderbus-storage</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.orderbus</groupId>
-      <artifactId>orderbus-broker</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.orderbus</groupId>
-      <artifactId>orderbus-controller</artifactId>
+      <artifactId>orderbus-server</artifactId>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
     </dependency>
     <dependency>
-      <groupId>io.netty</groupId>
-      <artifactId>netty-tcnative-boringssl-static</artifactId>
-      <classifier>linux-x86_64</classifier>
-      <scope>runtime</scope>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
-      <groupId>org.snakeyaml</groupId>
-      <artifactId>snakeyaml-engine</artifactId>
-    </dependency>
-    <dependency>
       <groupId>tools.jackson.core</groupId>
       <artifactId>jackson-databind</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-instrumentation-jvm</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>ch.qos.logback</groupId>
-      <artifactId>logback-classic</artifactId>
     </dependency>
     <dependency>
       <groupId>io.orderbus</groupId>
@@ -94,7 +64,9 @@
                 <include>io.orderbus:orderbus-node</include>
                 <include>io.orderbus:orderbus-storage</include>
                 <include>io.orderbus:orderbus-controller</include>
+                <include>io.orderbus:orderbus-archive</include>
                 <include>io.orderbus:orderbus-broker</include>
+                <include>io.orderbus:orderbus-server</include>
               </includes>
             </bannedDependencies>
           </rules>

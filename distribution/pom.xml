@@ -61,7 +61,9 @@
                 <include>io.orderbus:orderbus-node</include>
                 <include>io.orderbus:orderbus-storage</include>
                 <include>io.orderbus:orderbus-controller</include>
+                <include>io.orderbus:orderbus-archive</include>
                 <include>io.orderbus:orderbus-broker</include>
+                <include>io.orderbus:orderbus-server</include>
                 <include>io.orderbus:orderbus-cli</include>
                 <include>io.orderbus:orderbus-local-s3</include>
               </includes>

@@ -51,6 +51,11 @@
     </dependency>
     <dependency>
       <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-archive</artifactId>
+      <type>test-jar</type>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
       <artifactId>orderbus-broker</artifactId>
       <type>test-jar</type>
     </dependency>
@@ -75,6 +80,7 @@
                 <include>io.orderbus:orderbus-node</include>
                 <include>io.orderbus:orderbus-storage</include>
                 <include>io.orderbus:orderbus-controller</include>
+                <include>io.orderbus:orderbus-archive</include>
                 <include>io.orderbus:orderbus-broker</include>
                 <include>io.orderbus:orderbus-examples</include>
               </includes>

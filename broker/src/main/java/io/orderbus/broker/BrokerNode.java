@@ -1,8 +1,8 @@
 package io.orderbus.broker;
 
-import io.orderbus.broker.archive.Archive;
-import io.orderbus.broker.archive.BucketGate;
-import io.orderbus.broker.archive.ObjectStore;
+import io.orderbus.archive.Archive;
+import io.orderbus.archive.BucketGate;
+import io.orderbus.archive.ObjectStore;
 import io.orderbus.broker.follower.Follower;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.history.HistoryScan;

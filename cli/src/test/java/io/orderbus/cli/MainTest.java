@@ -2,7 +2,7 @@ package io.orderbus.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.cli.console.ExitCode;
+import io.orderbus.server.process.ExitCode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.nio.file.Path;

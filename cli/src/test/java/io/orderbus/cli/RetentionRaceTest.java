@@ -2,11 +2,11 @@ package io.orderbus.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.ClusterState;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.atomic.AtomicInteger;

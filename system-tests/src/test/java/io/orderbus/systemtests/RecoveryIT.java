@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
-import io.orderbus.broker.archive.ObjectKey;
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.cli.local.ClusterDirectory;
 import io.orderbus.cli.local.LocalNode;
 import io.orderbus.client.OrderbusClient;

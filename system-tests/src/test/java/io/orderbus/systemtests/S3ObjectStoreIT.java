@@ -5,11 +5,11 @@ import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
-import io.orderbus.broker.archive.ObjectStore.NoSuchObjectException;
-import io.orderbus.broker.archive.ObjectStore.Page;
-import io.orderbus.broker.archive.ObjectStore.Summary;
-import io.orderbus.broker.archive.s3.S3Config;
-import io.orderbus.broker.archive.s3.S3ObjectStore;
+import io.orderbus.archive.ObjectStore.NoSuchObjectException;
+import io.orderbus.archive.ObjectStore.Page;
+import io.orderbus.archive.ObjectStore.Summary;
+import io.orderbus.archive.s3.S3Config;
+import io.orderbus.archive.s3.S3ObjectStore;
 import io.orderbus.cli.local.LocalNode;
 import io.orderbus.cli.local.NodeLauncher;
 import io.orderbus.protocol.Address;

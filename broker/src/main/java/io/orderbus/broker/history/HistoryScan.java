@@ -1,9 +1,9 @@
 package io.orderbus.broker.history;
 
-import io.orderbus.broker.archive.RangeCheck.Depth;
-import io.orderbus.broker.archive.RangeCheck.Inconclusive;
-import io.orderbus.broker.archive.RangeCheck.Passed;
-import io.orderbus.broker.archive.RangeCheck.Unreadable;
+import io.orderbus.archive.RangeCheck.Depth;
+import io.orderbus.archive.RangeCheck.Inconclusive;
+import io.orderbus.archive.RangeCheck.Passed;
+import io.orderbus.archive.RangeCheck.Unreadable;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;

@@ -1,11 +1,11 @@
 package io.orderbus.broker.history;
 
-import io.orderbus.broker.archive.Archive;
-import io.orderbus.broker.archive.RangeCheck.Depth;
-import io.orderbus.broker.archive.RangeCheck.Inconclusive;
-import io.orderbus.broker.archive.RangeCheck.Outcome;
-import io.orderbus.broker.archive.RangeCheck.Passed;
-import io.orderbus.broker.archive.RangeCheck.Unreadable;
+import io.orderbus.archive.Archive;
+import io.orderbus.archive.RangeCheck.Depth;
+import io.orderbus.archive.RangeCheck.Inconclusive;
+import io.orderbus.archive.RangeCheck.Outcome;
+import io.orderbus.archive.RangeCheck.Passed;
+import io.orderbus.archive.RangeCheck.Unreadable;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.health.ReportedProblem;

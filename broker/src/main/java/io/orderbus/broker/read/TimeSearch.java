@@ -1,6 +1,6 @@
 package io.orderbus.broker.read;
 
-import io.orderbus.broker.archive.OffsetRange;
+import io.orderbus.archive.OffsetRange;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;

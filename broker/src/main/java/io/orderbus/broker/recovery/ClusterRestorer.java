@@ -1,11 +1,11 @@
 package io.orderbus.broker.recovery;
 
 import io.netty.buffer.ByteBuf;
-import io.orderbus.broker.archive.ArchivedObject;
-import io.orderbus.broker.archive.BucketMarkers;
-import io.orderbus.broker.archive.ObjectKey;
-import io.orderbus.broker.archive.ObjectStore.Summary;
-import io.orderbus.broker.archive.StreamDescriptor;
+import io.orderbus.archive.ArchivedObject;
+import io.orderbus.archive.BucketMarkers;
+import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore.Summary;
+import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.log.Continuation;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;

@@ -1,7 +1,7 @@
 package io.orderbus.broker.recovery;
 
-import io.orderbus.broker.archive.ObjectKey;
-import io.orderbus.broker.archive.StreamDescriptor;
+import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
 import java.util.ArrayList;

@@ -1,6 +1,6 @@
 package io.orderbus.broker.recovery;
 
-import io.orderbus.broker.archive.ObjectKey;
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.protocol.log.LogPosition;
 import org.jspecify.annotations.Nullable;
 

@@ -1,9 +1,9 @@
 package io.orderbus.broker.recovery;
 
 import io.netty.buffer.ByteBuf;
-import io.orderbus.broker.archive.ObjectStore;
-import io.orderbus.broker.archive.ObjectStore.Page;
-import io.orderbus.broker.archive.ObjectStore.Summary;
+import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.ObjectStore.Page;
+import io.orderbus.archive.ObjectStore.Summary;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;

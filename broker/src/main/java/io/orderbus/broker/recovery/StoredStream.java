@@ -1,11 +1,11 @@
 package io.orderbus.broker.recovery;
 
-import io.orderbus.broker.archive.KeyRange;
-import io.orderbus.broker.archive.ObjectKey;
-import io.orderbus.broker.archive.ObjectStore.NoSuchObjectException;
-import io.orderbus.broker.archive.ObjectStore.Page;
-import io.orderbus.broker.archive.ObjectStore.Summary;
-import io.orderbus.broker.archive.StreamDescriptor;
+import io.orderbus.archive.KeyRange;
+import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore.NoSuchObjectException;
+import io.orderbus.archive.ObjectStore.Page;
+import io.orderbus.archive.ObjectStore.Summary;
+import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.LogPosition;
 import java.util.List;

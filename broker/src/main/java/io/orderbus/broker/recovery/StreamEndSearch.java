@@ -2,10 +2,10 @@ package io.orderbus.broker.recovery;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.orderbus.broker.archive.ArchivedObject;
-import io.orderbus.broker.archive.ObjectKey;
-import io.orderbus.broker.archive.ObjectStore.NoSuchObjectException;
-import io.orderbus.broker.archive.StreamDescriptor;
+import io.orderbus.archive.ArchivedObject;
+import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore.NoSuchObjectException;
+import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.recovery.StoredStream.StoredObject;
 import io.orderbus.protocol.MalformedDataException;

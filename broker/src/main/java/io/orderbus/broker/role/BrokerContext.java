@@ -1,7 +1,7 @@
 package io.orderbus.broker.role;
 
-import io.orderbus.broker.archive.Archive;
-import io.orderbus.broker.archive.BucketGate;
+import io.orderbus.archive.Archive;
+import io.orderbus.archive.BucketGate;
 import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.read.BackgroundQueue;

@@ -1,10 +1,10 @@
 package io.orderbus.cli.bucket;
 
-import io.orderbus.broker.archive.BucketMarkers;
-import io.orderbus.cli.config.ConfigFiles;
-import io.orderbus.cli.config.ConfigFiles.BucketFile;
-import io.orderbus.cli.console.ExitCode;
+import io.orderbus.archive.BucketMarkers;
 import io.orderbus.cli.console.Output;
+import io.orderbus.server.config.ConfigFiles;
+import io.orderbus.server.config.ConfigFiles.BucketFile;
+import io.orderbus.server.process.ExitCode;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Callable;

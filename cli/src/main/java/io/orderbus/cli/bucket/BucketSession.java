@@ -1,14 +1,14 @@
 package io.orderbus.cli.bucket;
 
-import io.orderbus.broker.archive.BucketMarkers;
-import io.orderbus.broker.archive.ObjectStore.ArchiveTierException;
-import io.orderbus.broker.archive.s3.S3Config;
-import io.orderbus.broker.archive.s3.S3ObjectStore;
+import io.orderbus.archive.BucketMarkers;
+import io.orderbus.archive.ObjectStore.ArchiveTierException;
+import io.orderbus.archive.s3.S3Config;
+import io.orderbus.archive.s3.S3ObjectStore;
 import io.orderbus.broker.recovery.Bucket;
 import io.orderbus.broker.recovery.RetryingBucket;
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Output;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;

@@ -1,7 +1,7 @@
 package io.orderbus.cli.bucket;
 
 import io.orderbus.broker.recovery.Problem;
-import io.orderbus.cli.console.ExitCode;
+import io.orderbus.server.process.ExitCode;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;

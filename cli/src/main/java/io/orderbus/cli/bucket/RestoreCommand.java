@@ -1,19 +1,19 @@
 package io.orderbus.cli.bucket;
 
-import io.orderbus.broker.archive.KeyRange;
+import io.orderbus.archive.KeyRange;
 import io.orderbus.broker.recovery.ClusterRestorer;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.recovery.ClusterRestorer.StreamPlan;
-import io.orderbus.cli.config.ConfigFiles;
-import io.orderbus.cli.config.ConfigFiles.BucketFile;
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.controller.consensus.InitialLog;
 import io.orderbus.node.disk.LocalDisk;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.metadata.Incarnation;
+import io.orderbus.server.config.ConfigFiles;
+import io.orderbus.server.config.ConfigFiles.BucketFile;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.security.SecureRandom;

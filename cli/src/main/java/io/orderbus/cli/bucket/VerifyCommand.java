@@ -2,12 +2,12 @@ package io.orderbus.cli.bucket;
 
 import io.orderbus.broker.recovery.BucketVerifier;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
-import io.orderbus.cli.config.ConfigFiles;
-import io.orderbus.cli.config.ConfigFiles.BucketFile;
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.protocol.Limits;
+import io.orderbus.server.config.ConfigFiles;
+import io.orderbus.server.config.ConfigFiles.BucketFile;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;

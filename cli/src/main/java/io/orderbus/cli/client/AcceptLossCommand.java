@@ -1,12 +1,12 @@
 package io.orderbus.cli.client;
 
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.ForceOption;
 import io.orderbus.cli.console.Output;
 import io.orderbus.cli.console.WaitOption;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.StreamDescription;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.util.Optional;
 import java.util.concurrent.Callable;

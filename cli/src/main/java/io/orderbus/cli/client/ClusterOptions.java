@@ -1,10 +1,10 @@
 package io.orderbus.cli.client;
 
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.local.ClusterDirectory;
 import io.orderbus.client.ClientBuilder;
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

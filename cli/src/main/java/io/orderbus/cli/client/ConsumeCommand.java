@@ -1,10 +1,10 @@
 package io.orderbus.cli.client;
 
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.StreamReader;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;

@@ -1,10 +1,10 @@
 package io.orderbus.cli.client;
 
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.WriteId;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

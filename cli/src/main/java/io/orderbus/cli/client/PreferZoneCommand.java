@@ -1,9 +1,9 @@
 package io.orderbus.cli.client;
 
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;

@@ -1,8 +1,8 @@
 package io.orderbus.cli.client;
 
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.client.StreamReader;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Optional;

@@ -1,14 +1,14 @@
 package io.orderbus.cli.client;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
 import io.orderbus.client.RecordBatch;
 import io.orderbus.client.RejectReason;
 import io.orderbus.client.WriteId;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayDeque;

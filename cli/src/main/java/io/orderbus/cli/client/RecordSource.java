@@ -1,7 +1,7 @@
 package io.orderbus.cli.client;
 
-import io.orderbus.cli.console.CommandException;
 import io.orderbus.client.Producer;
+import io.orderbus.server.process.CommandException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;

@@ -1,10 +1,10 @@
 package io.orderbus.cli.client;
 
-import io.orderbus.cli.config.Units;
 import io.orderbus.cli.console.ForceOption;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.server.config.Units;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;

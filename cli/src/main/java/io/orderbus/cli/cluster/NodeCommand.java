@@ -1,8 +1,6 @@
 package io.orderbus.cli.cluster;
 
 import io.orderbus.cli.client.ClusterOptions;
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.ForceOption;
 import io.orderbus.cli.console.Output;
 import io.orderbus.cli.console.WaitOption;
@@ -10,6 +8,8 @@ import io.orderbus.client.Admin;
 import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.NodeDescription;
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.util.Optional;
 import picocli.CommandLine.Command;

@@ -1,12 +1,12 @@
 package io.orderbus.cli.cluster;
 
 import io.orderbus.cli.client.ClusterOptions;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.cli.console.WaitOption;
 import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.ClusterStatus.Problem;
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,5 +1,7 @@
 package io.orderbus.cli.console;
 
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import picocli.CommandLine.Option;
 
 /** The {@code --force} option of a destructive command, which never prompts. */

@@ -1,5 +1,6 @@
 package io.orderbus.cli.console;
 
+import io.orderbus.server.process.Json;
 import java.io.PrintWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -12,10 +13,6 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 import tools.jackson.core.type.TypeReference;
-import tools.jackson.databind.EnumNamingStrategies;
-import tools.jackson.databind.MapperFeature;
-import tools.jackson.databind.PropertyNamingStrategies;
-import tools.jackson.databind.json.JsonMapper;
 
 /**
  * The {@code --json} option, and a command's standard output. A result is a record, and its
@@ -32,16 +29,6 @@ public final class Output {
 
   private String progressText = "";
   private long nextProgressTimeNanos = System.nanoTime() + PROGRESS_INTERVAL_NANOS;
-
-  /** Loads Jackson only for the commands that need it. */
-  private static final class Json {
-    static final JsonMapper MAPPER =
-        JsonMapper.builder()
-            .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-            .enumNamingStrategy(EnumNamingStrategies.SNAKE_CASE)
-            .disable(MapperFeature.SORT_PROPERTIES_ALPHABETICALLY)
-            .build();
-  }
 
   /** Returns {@code value} as the JSON that {@code --json} would print. */
   public static String formatJson(Object value) {

@@ -1,7 +1,4 @@
-/**
- * What all commands share: exit codes, errors, output and logging. Depends on no other package of
- * the CLI.
- */
+/** The options and the output that the commands share. */
 @NullMarked
 package io.orderbus.cli.console;
 

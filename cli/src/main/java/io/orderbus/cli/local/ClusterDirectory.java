@@ -1,11 +1,11 @@
 package io.orderbus.cli.local;
 
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.local.LocalNode.Kind;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.LocalDisk;
 import io.orderbus.protocol.Address;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.channels.FileChannel;

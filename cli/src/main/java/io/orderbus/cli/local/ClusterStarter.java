@@ -1,7 +1,5 @@
 package io.orderbus.cli.local;
 
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.ClusterDescription;
 import io.orderbus.client.NodeDescription;
@@ -9,6 +7,8 @@ import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.StreamDescription;
 import io.orderbus.protocol.Address;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.net.InetSocketAddress;

@@ -1,7 +1,7 @@
 package io.orderbus.cli.local;
 
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;

@@ -1,9 +1,9 @@
 package io.orderbus.cli.local;
 
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.node.disk.LocalDisk;
 import io.orderbus.protocol.Address;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;

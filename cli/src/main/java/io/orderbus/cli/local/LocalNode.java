@@ -1,9 +1,9 @@
 package io.orderbus.cli.local;
 
-import io.orderbus.cli.config.HttpConfig;
-import io.orderbus.cli.console.CommandException;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.HttpConfig;
+import io.orderbus.server.process.CommandException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -1,10 +1,10 @@
 package io.orderbus.cli.security;
 
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.security.CertificateAuthority.CertifiedKey;
 import io.orderbus.node.disk.LocalDisk;
 import io.orderbus.protocol.Limits;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import io.orderbus.transport.tls.PemFiles;
 import java.io.IOException;
 import java.io.StringReader;

@@ -1,8 +1,8 @@
 package io.orderbus.cli.security;
 
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.tls.IdentityUri;
 import java.io.IOException;

@@ -1,10 +1,11 @@
 package io.orderbus.cli.security;
 
-import io.orderbus.cli.config.ConfigFiles;
-import io.orderbus.cli.config.HttpConfig;
 import io.orderbus.cli.console.Output;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.ConfigFiles;
+import io.orderbus.server.config.HttpConfig;
+import io.orderbus.server.security.NodeSecurity;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;

@@ -1,6 +1,6 @@
 package io.orderbus.cli.security;
 
-import io.orderbus.broker.archive.s3.S3Config;
+import io.orderbus.archive.s3.S3Config;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.Limits;

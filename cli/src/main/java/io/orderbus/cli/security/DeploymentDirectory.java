@@ -1,13 +1,13 @@
 package io.orderbus.cli.security;
 
-import io.orderbus.cli.config.RightsFile;
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.security.CertificateAuthority.CertifiedKey;
 import io.orderbus.node.access.ClientRights;
 import io.orderbus.node.access.NamePattern;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.RightsFile;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.tls.Credentials;
 import io.orderbus.transport.tls.IdentityUri;

@@ -1,6 +1,6 @@
 package io.orderbus.cli.security;
 
-import io.orderbus.broker.archive.s3.S3Config;
+import io.orderbus.archive.s3.S3Config;
 import io.orderbus.cli.console.Output;
 import java.io.IOException;
 import java.net.URI;

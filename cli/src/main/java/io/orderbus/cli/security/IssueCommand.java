@@ -1,12 +1,12 @@
 package io.orderbus.cli.security;
 
-import io.orderbus.cli.config.RightsFile;
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.node.access.ClientRights;
 import io.orderbus.node.access.NamePattern;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.RightsFile;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Instant;

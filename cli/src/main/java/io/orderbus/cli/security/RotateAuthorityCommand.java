@@ -1,9 +1,9 @@
 package io.orderbus.cli.security;
 
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.cli.security.AuthorityDirectory.Phase;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.time.Instant;

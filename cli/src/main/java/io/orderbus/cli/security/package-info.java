@@ -1,7 +1,4 @@
-/**
- * A server's TLS and rights, and the commands that create a cluster's certificates. Calls block.
- * May depend on: config, console, node, transport.
- */
+/** The commands that create and check a cluster's certificates and files. Calls block. */
 @NullMarked
 package io.orderbus.cli.security;
 

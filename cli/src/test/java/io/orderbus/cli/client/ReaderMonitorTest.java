@@ -3,9 +3,9 @@ package io.orderbus.cli.client;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orderbus.cli.console.CommandException;
-import io.orderbus.cli.console.ExitCode;
 import io.orderbus.client.StreamReader.State;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;

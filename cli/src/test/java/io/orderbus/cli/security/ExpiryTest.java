@@ -4,14 +4,15 @@ import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
-import io.orderbus.cli.config.ConfigFiles;
-import io.orderbus.cli.monitoring.MonitoringServer;
 import io.orderbus.cli.security.TestDeployment.CommandResult;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.ConfigFiles;
+import io.orderbus.server.monitoring.MonitoringServer;
+import io.orderbus.server.security.NodeSecurity;
 import io.orderbus.transport.Identity;
 import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;

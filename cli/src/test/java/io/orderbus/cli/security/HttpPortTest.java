@@ -4,10 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
-import io.orderbus.cli.config.ConfigFiles;
-import io.orderbus.cli.monitoring.MonitoringServer;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.ConfigFiles;
+import io.orderbus.server.monitoring.MonitoringServer;
+import io.orderbus.server.security.NodeSecurity;
 import io.orderbus.transport.tls.Credentials;
 import io.orderbus.transport.tls.PemFiles;
 import java.io.IOException;

@@ -3,12 +3,13 @@ package io.orderbus.cli.security;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orderbus.cli.config.ConfigFiles;
-import io.orderbus.cli.config.RightsFile;
-import io.orderbus.cli.console.CommandException;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.disk.SyncRecorder;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.ConfigFiles;
+import io.orderbus.server.config.RightsFile;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.security.NodeSecurity;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.tls.Credentials;
 import io.orderbus.transport.tls.PemFiles;

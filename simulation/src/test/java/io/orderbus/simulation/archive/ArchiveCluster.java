@@ -3,7 +3,7 @@ package io.orderbus.simulation.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
-import io.orderbus.broker.archive.ObjectKey;
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.broker.recovery.ClusterRestorer;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
-import io.orderbus.broker.archive.ObjectStore.ArchiveTierException;
-import io.orderbus.broker.archive.ObjectStore.Summary;
+import io.orderbus.archive.ObjectStore.ArchiveTierException;
+import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.broker.recovery.ClusterRestorer;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.recovery.MapBucket;

@@ -7,9 +7,9 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
-import io.orderbus.broker.archive.ObjectKey;
-import io.orderbus.broker.archive.ObjectStore;
+import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;

@@ -6,7 +6,7 @@ import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.util.List;

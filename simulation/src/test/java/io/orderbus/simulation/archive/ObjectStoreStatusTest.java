@@ -3,7 +3,7 @@ package io.orderbus.simulation.archive;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.archive.InMemoryObjectStore.Fault;
+import io.orderbus.archive.InMemoryObjectStore.Fault;
 import io.orderbus.client.Admin;
 import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.StreamReader;

@@ -5,7 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orderbus.broker.archive.InMemoryObjectStore.Fault;
+import io.orderbus.archive.InMemoryObjectStore.Fault;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.AppendResult;

@@ -6,8 +6,8 @@ import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.archive.ObjectKey;
-import io.orderbus.broker.archive.StreamDescriptor;
+import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ReaderOptions;

@@ -5,7 +5,7 @@ import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.client.Admin;
 import io.orderbus.client.AppendResult;

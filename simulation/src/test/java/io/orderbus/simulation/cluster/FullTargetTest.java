@@ -2,7 +2,7 @@ package io.orderbus.simulation.cluster;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.message.Message;

@@ -4,9 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.orderbus.broker.archive.ArchivedObject;
-import io.orderbus.broker.archive.InMemoryObjectStore.Fault;
-import io.orderbus.broker.archive.ObjectKey;
+import io.orderbus.archive.ArchivedObject;
+import io.orderbus.archive.InMemoryObjectStore.Fault;
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;

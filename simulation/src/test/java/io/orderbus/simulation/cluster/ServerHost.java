@@ -1,9 +1,9 @@
 package io.orderbus.simulation.cluster;
 
+import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.archive.ObjectStore;
 import io.orderbus.broker.BrokerConfig;
 import io.orderbus.broker.BrokerNode;
-import io.orderbus.broker.archive.InMemoryObjectStore;
-import io.orderbus.broker.archive.ObjectStore;
 import io.orderbus.controller.ControllerConfig;
 import io.orderbus.controller.ControllerNode;
 import io.orderbus.node.Node;

@@ -1,6 +1,6 @@
 package io.orderbus.simulation.cluster;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.controller.ControllerNode;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.metadata.ClusterMetadata;

@@ -3,7 +3,7 @@ package io.orderbus.simulation.overload;
 import static io.orderbus.simulation.overload.OverloadCluster.CONFIG;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.history.Write;

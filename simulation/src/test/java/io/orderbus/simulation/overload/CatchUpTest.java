@@ -6,8 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
-import io.orderbus.broker.archive.InMemoryObjectStore.Fault;
+import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.archive.InMemoryObjectStore.Fault;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.StreamReader;

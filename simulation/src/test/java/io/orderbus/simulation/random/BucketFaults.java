@@ -1,8 +1,8 @@
 package io.orderbus.simulation.random;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
-import io.orderbus.broker.archive.InMemoryObjectStore.Fault;
-import io.orderbus.broker.archive.ObjectStore;
+import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.archive.InMemoryObjectStore.Fault;
+import io.orderbus.archive.ObjectStore;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ServerHost;

@@ -1,7 +1,7 @@
 package io.orderbus.simulation.random;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
-import io.orderbus.broker.archive.ObjectKey;
+import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.SimulatedCluster;

@@ -2,8 +2,8 @@ package io.orderbus.simulation.random;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.orderbus.broker.archive.ArchivedObject;
-import io.orderbus.broker.archive.ObjectKey;
+import io.orderbus.archive.ArchivedObject;
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.client.Admin;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Entry;

@@ -8,7 +8,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.archive.ObjectKey;
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.client.AppendResult;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.CloseReason;

@@ -7,8 +7,8 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
-import io.orderbus.broker.archive.SyntheticHistory;
+import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.archive.SyntheticHistory;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.codec.Codec;

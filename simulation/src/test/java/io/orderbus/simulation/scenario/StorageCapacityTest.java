@@ -9,7 +9,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.archive.InMemoryObjectStore;
+import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.client.RejectReason;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.log.EntryType;

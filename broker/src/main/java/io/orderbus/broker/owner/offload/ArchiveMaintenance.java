@@ -1,6 +1,6 @@
 package io.orderbus.broker.owner.offload;
 
-import io.orderbus.broker.archive.StreamDescriptor;
+import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
 import io.orderbus.protocol.log.LogPosition;

@@ -2,8 +2,8 @@ package io.orderbus.broker.owner.takeover;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.orderbus.broker.archive.Archive;
-import io.orderbus.broker.archive.StreamDescriptor;
+import io.orderbus.archive.Archive;
+import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.log.Continuation;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.role.StreamContext;

@@ -1,7 +1,7 @@
 package io.orderbus.broker.owner.takeover;
 
 import io.netty.buffer.ByteBuf;
-import io.orderbus.broker.archive.ObjectKey;
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.broker.owner.offload.BucketRecorder;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.owner.takeover.ChainSurvey.Replica;

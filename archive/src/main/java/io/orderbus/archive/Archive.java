@@ -1,0 +1,186 @@
+package io.orderbus.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The offloaded entries of a cluster's streams. All operations retry with backoff until they
+ * succeed or are cancelled, and no callback runs within the call that takes it.
+ */
+public final class Archive {
+  static final long CACHE_BYTES = 192L << 20;
+
+  private static final int MAX_UPLOAD_BYTES = ArchivedObject.MAX_OBJECT_BYTES - 1024;
+
+  private final String clusterId;
+  private final EventLoop loop;
+  private final MonitoredObjectStore store;
+  private final RetryScheduler retries;
+  private final ObjectCatalog catalog;
+  private final ObjectCache cache;
+  private final ArchiveCleaner cleaner;
+
+  /** Creates the archive of a cluster. {@code origins} returns those of a stream, by its id. */
+  public Archive(
+      String clusterId,
+      EventLoop loop,
+      ObjectStore objectStore,
+      IntFunction<List<Origin>> origins) {
+    this.clusterId = clusterId;
+    this.loop = loop;
+    this.store = new MonitoredObjectStore(objectStore, clusterId, loop);
+    this.retries = new RetryScheduler(loop);
+    this.catalog = new ObjectCatalog(clusterId, store, origins);
+    this.cleaner = new ArchiveCleaner(clusterId, loop, store, retries, this);
+    this.cache = new ObjectCache(loop, store, catalog, CACHE_BYTES);
+  }
+
+  /** Returns the number of uploads and reads that failed and were retried. */
+  public long getFailureCount() {
+    return retries.getFailureCount();
+  }
+
+  /**
+   * Stores committed entries as one object. A cancelled upload may still be stored, which is
+   * harmless: objects may overlap, and equal keys have equal content.
+   *
+   * @param start the position of the first entry
+   * @param end the position after the last entry
+   * @param entries concatenated entries; this takes ownership, and other threads read them
+   */
+  public Cancellable upload(
+      int streamId, LogPosition start, LogPosition end, ByteBuf entries, Runnable onStored) {
+    ObjectKey key = new ObjectKey(clusterId, streamId, start, end);
+    if (entries.readableBytes() > MAX_UPLOAD_BYTES) {
+      throw new InvariantViolationError(
+          "upload of %d bytes exceeds %d: key=%s"
+              .formatted(entries.readableBytes(), MAX_UPLOAD_BYTES, key));
+    }
+    ArchiveUpload upload = new ArchiveUpload(store, retries, key, entries, onStored);
+    upload.startAttempt();
+    return upload;
+  }
+
+  /**
+   * Stores {@code stream}, and then deletes its objects that have only expired entries.
+   *
+   * @param stream derived from committed metadata, of any age
+   */
+  public Cancellable applyDescriptor(StreamDescriptor stream, Runnable onFinished) {
+    return cleaner.applyDescriptor(stream, onFinished);
+  }
+
+  /** Marks a stream as deleted in the bucket, and then deletes its objects. */
+  public Cancellable deleteStream(int streamId, Runnable onFinished) {
+    return cleaner.deleteStream(streamId, onFinished);
+  }
+
+  /** Deletes the objects of a deleted stream that were stored after {@link #deleteStream}. */
+  public Cancellable sweepDeletedStream(int streamId, Runnable onFinished) {
+    return cleaner.sweepDeletedStream(streamId, onFinished);
+  }
+
+  /**
+   * Reads verified, concatenated entries from the first that {@code position} is within: at least
+   * one, and as many more of the same object as fit in {@code maxBytes}.
+   *
+   * @param position at or below the stream's offload watermark. If it has an index, its offset must
+   *     be that entry's base offset.
+   * @param onEntries gets a buffer that is valid during the callback, and must not modify its bytes
+   */
+  public Cancellable read(
+      int streamId, LogPosition position, int maxBytes, Consumer<ByteBuf> onEntries) {
+    return read(streamId, position, maxBytes, onEntries, Runnable::run);
+  }
+
+  /**
+   * The same, but calls {@code onNoObject} whenever no intact object holds the position. The read
+   * continues after a delay once that has run its argument.
+   */
+  public Cancellable read(
+      int streamId,
+      LogPosition position,
+      int maxBytes,
+      Consumer<ByteBuf> onEntries,
+      Consumer<Runnable> onNoObject) {
+    LogPosition start = catalog.findRange(streamId, position).clampToStart(position);
+    ArchiveRead read =
+        new ArchiveRead(catalog, cache, retries, streamId, start, maxBytes, onEntries, onNoObject);
+    loop.execute(read::startAttempt);
+    return read;
+  }
+
+  /**
+   * Checks the objects of {@code stream} from the offloaded {@code position} on, in one attempt.
+   */
+  public void checkRange(
+      StreamMetadata stream,
+      LogPosition position,
+      RangeCheck.Depth depth,
+      Consumer<RangeCheck.Outcome> callback) {
+    new RangeCheck(store, clusterId, stream, position, depth, callback).listObjects();
+  }
+
+  /**
+   * Like {@link #read}, but only from memory, and within this call.
+   *
+   * @return a copy that the caller releases, or null if the object is not downloaded
+   */
+  public @Nullable ByteBuf copyCachedEntries(int streamId, LogPosition position, int maxBytes) {
+    LogPosition start = catalog.findRange(streamId, position).clampToStart(position);
+    return catalog
+        .findObject(streamId, start, Set.of())
+        .map(object -> cache.copyEntries(object, start, maxBytes))
+        .orElse(null);
+  }
+
+  /**
+   * Estimates the offsets of the last object that starts before {@code timestampMicros}, with a
+   * logarithmic number of small requests. The result is empty if no object does.
+   *
+   * @param range not empty, and below the stream's offload watermark
+   */
+  public Cancellable estimateOffset(
+      int streamId, long timestampMicros, OffsetRange range, Consumer<OffsetRange> onEstimate) {
+    ObjectTimeSearch search =
+        new ObjectTimeSearch(catalog, store, retries, streamId, timestampMicros, range, onEstimate);
+    search.startRound();
+    return search;
+  }
+
+  /** Returns the message of a failure of the object store, or empty if it works. */
+  public String getRecentFailure() {
+    return store.getFailure();
+  }
+
+  /** Returns for how long this broker has been unable to upload, or 0 if it is not known to be. */
+  public long getUploadOutageNanos() {
+    return store.getUploadOutageNanos();
+  }
+
+  /** Returns the time since an upload succeeded, or {@link Long#MAX_VALUE} if none has. */
+  public long getNanosSinceUpload() {
+    return store.getNanosSinceUpload();
+  }
+
+  /** Uploads an empty object, unless another upload is running or has ended in the last 1.6 s. */
+  public void probeUpload() {
+    store.probeUpload();
+  }
+
+  /** Passes on the keys of the objects that end after {@code position}, ordered by their ends. */
+  public Cancellable listKeys(
+      int streamId, LogPosition position, Consumer<List<ObjectKey>> onListed) {
+    return new KeyListing(clusterId, store, retries, streamId, position, onListed);
+  }
+}

@@ -1,0 +1,357 @@
+package io.orderbus.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.health.Problem.Kind;
+import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.StreamChange.RecordBucket;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.Incarnation;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.RateLimitedLog;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * A broker's only path to the bucket. It passes on requests while a {@link BucketCheck} shows that
+ * the bucket is the cluster's, and fails them otherwise. An endpoint can lead to another bucket at
+ * any time, so every change needs a recent check.
+ */
+public final class BucketGate implements ObjectStore {
+  private record Request(boolean isRead, Runnable start, Consumer<RuntimeException> onFailure) {}
+
+  /** The requests of this interval share one check. */
+  private static final long MIN_CHECK_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** A put or delete needs a check that started at most this long ago. */
+  private static final long MAX_CHECK_AGE_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  private static final long FULL_CHECK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+  /** Brokers that start together have voted by then. A longer election is a problem. */
+  private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
+
+  private static final long RECORD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
+  private final ObjectStore store;
+  private final String clusterId;
+  private final String brokerId;
+  private final EventLoop loop;
+  private final ClusterMetadata metadata;
+  private final RateLimitedLog log;
+  private final MarkerRefresh markerRefresh;
+
+  /** The requests that wait for the next check. Their callers bound their number. */
+  private final List<Request> waitingRequests = new ArrayList<>();
+
+  private long incarnation = Incarnation.UNKNOWN;
+  private boolean isCheckScheduled;
+  private long checkStartNanos;
+  private long fullCheckStartNanos;
+
+  /** The start of the latest check that gave a verdict, which the fields below hold. */
+  private long verdictNanos;
+
+  private Optional<BucketIdentity> acceptedIdentity = Optional.empty();
+  private Optional<ReportedProblem> refusal = Optional.empty();
+  private Optional<String> uncheckedCause = Optional.of("the bucket is not checked yet");
+  private boolean allowsReads;
+  private OptionalLong electionStartNanos = OptionalLong.empty();
+
+  public BucketGate(
+      ObjectStore store,
+      String clusterId,
+      String brokerId,
+      EventLoop loop,
+      ClusterMetadata metadata) {
+    this.store = store;
+    this.clusterId = clusterId;
+    this.brokerId = brokerId;
+    this.loop = loop;
+    this.metadata = metadata;
+    this.log = new RateLimitedLog(BucketGate.class, loop);
+    long nowNanos = loop.getTimeNanos();
+    checkStartNanos = nowNanos - MIN_CHECK_INTERVAL_NANOS;
+    fullCheckStartNanos = nowNanos;
+    markerRefresh = new MarkerRefresh(store, loop, this::scheduleCheck);
+    verdictNanos = nowNanos;
+  }
+
+  /**
+   * Starts the checks. Call it once. Earlier requests wait: a controller with an empty log can
+   * forward the leader's metadata before it knows the incarnation.
+   */
+  public void startChecks(long incarnation) {
+    this.incarnation = incarnation;
+    scheduleCheck();
+    loop.scheduleRepeating(
+        MAX_CHECK_AGE_NANOS,
+        () -> {
+          if (isFullCheckDue()) {
+            scheduleCheck();
+          }
+        });
+  }
+
+  public void reportProblems(Consumer<ReportedProblem> sink) {
+    refusal.ifPresent(sink);
+  }
+
+  /** Returns why no check has given a verdict since the start, or empty if one has. */
+  public Optional<String> findUncheckedCause() {
+    return uncheckedCause;
+  }
+
+  /** Returns the change that records this bucket for a stream, if the bucket is accepted. */
+  public Optional<RecordBucket> createRecordChange() {
+    return acceptedIdentity.map(
+        identity -> new RecordBucket(getLocation(), identity.locations().isEmpty()));
+  }
+
+  /**
+   * Checks the bucket anew, and then passes on the end of the stream's objects that adjoin from
+   * {@code start}, up to {@code end}. The watermark may advance only that far: an acknowledged put
+   * alone does not show which bucket has the object.
+   */
+  public void confirmObjects(
+      int streamId,
+      LogPosition start,
+      LogPosition end,
+      Consumer<LogPosition> onConfirmed,
+      Consumer<RuntimeException> onFailure) {
+    var confirmation =
+        new OffloadConfirmation(
+            store, new ObjectKey(clusterId, streamId, start, end), onConfirmed, onFailure);
+    confirmation.listObjects();
+    awaitCheck(
+        new Request(
+            /* isRead= */ false, confirmation::handleAccepted, confirmation::handleFailure));
+  }
+
+  @Override
+  public String getLocation() {
+    return store.getLocation();
+  }
+
+  @Override
+  public void put(
+      String key,
+      Supplier<ByteBuf> encoder,
+      Runnable onStored,
+      Consumer<RuntimeException> onFailure) {
+    Runnable start = () -> store.put(key, encoder, onStored, onFailure);
+    if (key.equals(BucketMarkers.formatProbeKey(clusterId))) {
+      submitChange(start, onFailure);
+    } else {
+      submitRecordedChange(start, onFailure);
+    }
+  }
+
+  @Override
+  public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+    submitRecordedChange(() -> store.delete(key, onDeleted, onFailure), onFailure);
+  }
+
+  @Override
+  public <T> void get(
+      Summary object,
+      Function<ByteBuf, T> decoder,
+      Consumer<T> onDecoded,
+      Consumer<RuntimeException> onFailure) {
+    submitRead(() -> store.get(object, decoder, onDecoded, onFailure), onFailure);
+  }
+
+  @Override
+  public void list(
+      String prefix,
+      String startAfter,
+      int maxKeyCount,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    submitRead(() -> store.list(prefix, startAfter, maxKeyCount, onPage, onFailure), onFailure);
+  }
+
+  private void submitRead(Runnable start, Consumer<RuntimeException> onFailure) {
+    if (allowsReads) {
+      start.run();
+    } else {
+      awaitCheck(new Request(/* isRead= */ true, start, onFailure));
+    }
+  }
+
+  private void submitChange(Runnable start, Consumer<RuntimeException> onFailure) {
+    if (acceptedIdentity.isPresent() && loop.getTimeNanos() - verdictNanos < MAX_CHECK_AGE_NANOS) {
+      start.run();
+    } else {
+      awaitCheck(new Request(/* isRead= */ false, start, onFailure));
+    }
+  }
+
+  /**
+   * An object that precedes the first {@link RecordBucket} would seem to be another cluster's once
+   * the markers have expired. Without a stream, no owner proposes that change.
+   */
+  private void submitRecordedChange(Runnable start, Consumer<RuntimeException> onFailure) {
+    submitChange(
+        () -> {
+          if (isRecorded()) {
+            start.run();
+          } else {
+            loop.schedule(RECORD_POLL_NANOS, () -> submitRecordedChange(start, onFailure));
+          }
+        },
+        onFailure);
+  }
+
+  /** If another location was recorded first, the next check refuses this one. */
+  private boolean isRecorded() {
+    return acceptedIdentity.filter(identity -> !identity.locations().isEmpty()).isPresent()
+        || metadata.getStreams().isEmpty()
+        || metadata.getStreams().stream()
+            .flatMap(stream -> stream.findAttribute(RecordedBucket.class).stream())
+            .anyMatch(bucket -> bucket.location().equals(getLocation()));
+  }
+
+  private void awaitCheck(Request request) {
+    waitingRequests.add(request);
+    scheduleCheck();
+  }
+
+  private boolean isFullCheckDue() {
+    return acceptedIdentity.isEmpty()
+        || loop.getTimeNanos() - fullCheckStartNanos >= FULL_CHECK_INTERVAL_NANOS;
+  }
+
+  private void scheduleCheck() {
+    if (!isCheckScheduled && incarnation != Incarnation.UNKNOWN) {
+      isCheckScheduled = true;
+      long delayNanos = checkStartNanos + MIN_CHECK_INTERVAL_NANOS - loop.getTimeNanos();
+      loop.schedule(Math.max(0, delayNanos), this::startCheck);
+    }
+  }
+
+  private void startCheck() {
+    isCheckScheduled = false;
+    checkStartNanos = loop.getTimeNanos();
+    if (metadata.getVersion() == 0) {
+      // Without metadata, the cluster would seem to be new, and accept any empty bucket.
+      scheduleCheck();
+      return;
+    }
+    var identity = BucketIdentity.of(metadata);
+    var listener = new CheckListener(identity, List.copyOf(waitingRequests));
+    waitingRequests.clear();
+    var check = new BucketCheck(store, brokerId, getMarkers(), identity, listener);
+    if (isFullCheckDue()) {
+      fullCheckStartNanos = checkStartNanos;
+      check.startFullCheck();
+    } else {
+      check.startShortCheck();
+    }
+  }
+
+  private BucketMarkers getMarkers() {
+    return new BucketMarkers(clusterId, incarnation);
+  }
+
+  /** Checks overlap, so that one request that hangs delays no later ones. */
+  private final class CheckListener implements BucketCheck.Listener {
+    private final long startNanos = loop.getTimeNanos();
+    private final BucketIdentity identity;
+    private List<Request> requests;
+
+    CheckListener(BucketIdentity identity, List<Request> requests) {
+      this.identity = identity;
+      this.requests = requests;
+    }
+
+    @Override
+    public void handleAccepted() {
+      if (startNanos - verdictNanos >= 0) {
+        verdictNanos = startNanos;
+        acceptedIdentity = Optional.of(identity);
+        refusal = Optional.empty();
+        allowsReads = true;
+        uncheckedCause = Optional.empty();
+        electionStartNanos = OptionalLong.empty();
+        markerRefresh.handleAccepted(getMarkers(), identity.offloadVersion(), startNanos);
+      }
+      takeRequests().forEach(request -> request.start().run());
+    }
+
+    @Override
+    public void handleUndecided(String cause) {
+      if (electionStartNanos.isEmpty()) {
+        electionStartNanos = OptionalLong.of(startNanos);
+      }
+      if (startNanos - electionStartNanos.getAsLong() >= ELECTION_TIMEOUT_NANOS) {
+        handleRefused(cause, /* isReadable= */ identity.hasOffloaded());
+        return;
+      }
+      if (startNanos - verdictNanos >= 0) {
+        verdictNanos = startNanos;
+        acceptedIdentity = Optional.empty();
+      }
+      takeRequests().forEach(BucketGate.this::awaitCheck);
+    }
+
+    @Override
+    public void handleRefused(String cause, boolean isReadable) {
+      if (startNanos - verdictNanos < 0 || isLatestObjectObsolete()) {
+        takeRequests().forEach(BucketGate.this::awaitCheck);
+        return;
+      }
+      String description = "offloads nothing to bucket %s: %s.".formatted(getLocation(), cause);
+      String action =
+          ("Correct the broker's object_store, or put the missing objects back. If the cluster's"
+                  + " bucket was moved here or is lost: orderbus adopt-bucket --config FILE --token"
+                  + " %s. If the controllers lost their metadata: stop, and use orderbus restore.")
+              .formatted(
+                  getMarkers().formatAdoptionToken(getLocation(), identity.offloadVersion()));
+      verdictNanos = startNanos;
+      acceptedIdentity = Optional.empty();
+      refusal = Optional.of(ReportedProblem.ofNode(Kind.WRONG_BUCKET, description, action));
+      allowsReads = isReadable;
+      uncheckedCause = Optional.empty();
+      log.logWarning("This broker " + description);
+      for (Request request : takeRequests()) {
+        if (isReadable && request.isRead()) {
+          request.start().run();
+        } else {
+          request.onFailure().accept(new IllegalStateException("wrong bucket: " + cause));
+        }
+      }
+    }
+
+    @Override
+    public void handleFailure(RuntimeException failure) {
+      uncheckedCause =
+          uncheckedCause.map(
+              _ -> "cannot check the bucket: " + MonitoredObjectStore.formatFailure(failure));
+      takeRequests().forEach(request -> request.onFailure().accept(failure));
+    }
+
+    private List<Request> takeRequests() {
+      List<Request> unanswered = requests;
+      requests = List.of();
+      return unanswered;
+    }
+
+    /** Returns whether the cluster itself may have deleted the object during the check. */
+    private boolean isLatestObjectObsolete() {
+      var checked = identity.latestStream();
+      return checked != null
+          && metadata
+              .findStream(checked.streamId())
+              .filter(stream -> stream.getRetainedStart().index() <= checked.offloadedIndex())
+              .isEmpty();
+    }
+  }
+}

@@ -1,0 +1,84 @@
+package io.orderbus.archive;
+
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.Comparator;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the cluster's metadata records of its bucket.
+ *
+ * @param locations the locations under which owners use it; empty before the first does
+ * @param latestStream the stream whose watermark advanced last, or null if none has one
+ * @param offloadVersion the metadata version of that advance, or 0 if none is recorded
+ * @param voterIds the brokers that elect the bucket
+ * @param hasOffloaded whether a stream has advanced its watermark over an object
+ */
+record BucketIdentity(
+    NavigableSet<String> locations,
+    @Nullable StreamMetadata latestStream,
+    long offloadVersion,
+    List<String> voterIds,
+    boolean hasOffloaded) {
+  static BucketIdentity of(ClusterMetadata metadata) {
+    NavigableSet<String> locations = new TreeSet<>();
+    StreamMetadata latestStream = null;
+    long latestVersion = 0;
+    for (StreamMetadata stream : metadata.getStreams()) {
+      var bucket = stream.findAttribute(RecordedBucket.class);
+      bucket.map(RecordedBucket::location).ifPresent(locations::add);
+      long version = bucket.map(RecordedBucket::offloadVersion).orElse(0L);
+      if (version >= latestVersion && hasObjectAtWatermark(stream)) {
+        latestStream = stream;
+        latestVersion = version;
+      }
+    }
+    if (locations.isEmpty()) {
+      metadata.getDeletedStreams().stream()
+          .flatMap(stream -> stream.findAttribute(RecordedBucket.class).stream())
+          .max(Comparator.comparingLong(RecordedBucket::offloadVersion))
+          .ifPresent(bucket -> locations.add(bucket.location()));
+    }
+    return new BucketIdentity(
+        locations,
+        latestStream,
+        latestVersion,
+        listVoterIds(metadata),
+        metadata.getStreams().stream().anyMatch(BucketIdentity::hasEverOffloaded));
+  }
+
+  /** Returns whether {@code location} needs no proof that it names the cluster's bucket. */
+  boolean allowsLocation(String location) {
+    return locations.isEmpty() || locations.contains(location);
+  }
+
+  private static List<String> listVoterIds(ClusterMetadata metadata) {
+    return metadata.getNodes().stream()
+        .map(NodeMetadata::info)
+        .filter(node -> node.role() == Role.BROKER)
+        .map(NodeInfo::nodeId)
+        .toList();
+  }
+
+  private static boolean hasEverOffloaded(StreamMetadata stream) {
+    return hasObjectAtWatermark(stream)
+        || stream
+            .findAttribute(RecordedBucket.class)
+            .filter(bucket -> bucket.offloadVersion() > 0)
+            .isPresent();
+  }
+
+  /** An accepted loss moves the watermark to an origin's end, without an offload. */
+  private static boolean hasObjectAtWatermark(StreamMetadata stream) {
+    return stream.offloadedIndex() > 0
+        && stream.getOrigins().stream()
+            .allMatch(origin -> origin.end().index() <= stream.offloadedIndex());
+  }
+}

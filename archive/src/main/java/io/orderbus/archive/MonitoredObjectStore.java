@@ -1,0 +1,216 @@
+package io.orderbus.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.orderbus.transport.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.OptionalLong;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Keeps the latest result of each operation of an object store. It probes a failing operation, and
+ * lists while nothing else does, so the results are current without traffic. See
+ * journal/object-store-state.md.
+ */
+final class MonitoredObjectStore implements ObjectStore {
+  private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long IDLE_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
+  private static final int MAX_FAILURE_LENGTH = 200;
+
+  /** The results of one kind of request. */
+  private final class Operation {
+    /** Empty if the operation works. */
+    String failure = "";
+
+    long outageStartNanos;
+    long resultNanos = loop.getTimeNanos();
+    int pendingCount;
+    private long requestCount;
+    private long lastAnsweredNumber;
+
+    /** Sends {@code request}, which gets the callbacks for its success and its failure. */
+    <T> void sendRequest(
+        BiConsumer<Consumer<T>, Consumer<RuntimeException>> request,
+        Consumer<T> onSuccess,
+        Consumer<RuntimeException> onFailure) {
+      long requestNumber = ++requestCount;
+      pendingCount++;
+      request.accept(
+          result -> {
+            recordResult(requestNumber, "");
+            onSuccess.accept(result);
+          },
+          error -> {
+            recordResult(
+                requestNumber, ObjectStore.isObjectFailure(error) ? "" : formatFailure(error));
+            onFailure.accept(error);
+          });
+    }
+
+    boolean isFailing() {
+      return !failure.isEmpty();
+    }
+
+    boolean isIdleFor(long durationNanos) {
+      return pendingCount == 0 && loop.getTimeNanos() - resultNanos >= durationNanos;
+    }
+
+    long getOutageNanos() {
+      return isFailing() ? Math.max(1, loop.getTimeNanos() - outageStartNanos) : 0;
+    }
+
+    /**
+     * Ignores a result that a later request's has overtaken, such as a timeout after a recovery.
+     */
+    private void recordResult(long requestNumber, String newFailure) {
+      pendingCount--;
+      resultNanos = loop.getTimeNanos();
+      if (requestNumber > lastAnsweredNumber) {
+        lastAnsweredNumber = requestNumber;
+        if (!isFailing()) {
+          outageStartNanos = resultNanos;
+        }
+        failure = newFailure;
+        if (isFailing()) {
+          failingOperations.addFirst(this);
+        } else {
+          failingOperations.remove(this);
+        }
+      }
+    }
+  }
+
+  private final ObjectStore store;
+  private final EventLoop loop;
+  private final String clusterPrefix;
+  private final String probeKey;
+  private final Operation puts;
+  private final Operation gets;
+  private final Operation lists;
+  private final Operation deletes;
+
+  /** The operations that are failing, the one with the latest failure first. */
+  private final SequencedSet<Operation> failingOperations = new LinkedHashSet<>();
+
+  /** Probes repeat these requests, since access can differ by key. */
+  private Summary lastReadObject = new Summary("", 0);
+
+  private String lastDeletedKey = "";
+  private OptionalLong uploadNanos = OptionalLong.empty();
+
+  MonitoredObjectStore(ObjectStore store, String clusterId, EventLoop loop) {
+    this.store = store;
+    this.loop = loop;
+    this.clusterPrefix = clusterId + "/";
+    this.probeKey = BucketMarkers.formatProbeKey(clusterId);
+    this.puts = new Operation();
+    this.gets = new Operation();
+    this.lists = new Operation();
+    this.deletes = new Operation();
+    loop.scheduleRepeating(PROBE_INTERVAL_NANOS, this::sendProbes);
+  }
+
+  /** Returns the latest failure of an operation that has not succeeded since, or empty. */
+  String getFailure() {
+    return failingOperations.isEmpty() ? "" : failingOperations.getFirst().failure;
+  }
+
+  /** Includes listings, because a stream's first upload follows one. */
+  long getUploadOutageNanos() {
+    return Math.max(puts.getOutageNanos(), lists.getOutageNanos());
+  }
+
+  long getNanosSinceUpload() {
+    return uploadNanos.isEmpty() ? Long.MAX_VALUE : loop.getTimeNanos() - uploadNanos.getAsLong();
+  }
+
+  /**
+   * Stores an empty object, unless other uploads are running or being retried: its success would
+   * hide that large ones fail.
+   */
+  void probeUpload() {
+    if (puts.isIdleFor(RetryScheduler.MAX_DELAY_NANOS)) {
+      put(probeKey, () -> Unpooled.EMPTY_BUFFER, () -> {}, _ -> {});
+    }
+  }
+
+  @Override
+  public String getLocation() {
+    return store.getLocation();
+  }
+
+  @Override
+  public void put(
+      String key,
+      Supplier<ByteBuf> encoder,
+      Runnable onStored,
+      Consumer<RuntimeException> onFailure) {
+    puts.<Boolean>sendRequest(
+        (onResult, onError) -> store.put(key, encoder, () -> onResult.accept(true), onError),
+        _ -> {
+          uploadNanos = OptionalLong.of(loop.getTimeNanos());
+          onStored.run();
+        },
+        onFailure);
+  }
+
+  @Override
+  public <T> void get(
+      Summary object,
+      Function<ByteBuf, T> decoder,
+      Consumer<T> onDecoded,
+      Consumer<RuntimeException> onFailure) {
+    lastReadObject = object;
+    gets.sendRequest(
+        (onResult, onError) -> store.get(object, decoder, onResult, onError), onDecoded, onFailure);
+  }
+
+  @Override
+  public void list(
+      String prefix,
+      String startAfter,
+      int maxKeyCount,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    lists.sendRequest(
+        (onResult, onError) -> store.list(prefix, startAfter, maxKeyCount, onResult, onError),
+        onPage,
+        onFailure);
+  }
+
+  @Override
+  public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+    lastDeletedKey = key;
+    deletes.<Boolean>sendRequest(
+        (onResult, onError) -> store.delete(key, () -> onResult.accept(true), onError),
+        _ -> onDeleted.run(),
+        onFailure);
+  }
+
+  private void sendProbes() {
+    if (puts.isFailing()) {
+      probeUpload();
+    }
+    if (gets.isFailing() && gets.pendingCount == 0) {
+      get(lastReadObject, ByteBuf::readableBytes, _ -> {}, _ -> {});
+    }
+    if (deletes.isFailing() && deletes.pendingCount == 0) {
+      delete(lastDeletedKey, () -> {}, _ -> {});
+    }
+    if (lists.isIdleFor(lists.isFailing() ? 0 : IDLE_PROBE_INTERVAL_NANOS)) {
+      // No key sorts after '~', so the store has nothing to scan.
+      list(clusterPrefix, clusterPrefix + "~", /* maxKeyCount= */ 1, _ -> {}, _ -> {});
+    }
+  }
+
+  static String formatFailure(RuntimeException failure) {
+    String message = failure.getMessage();
+    String text = message == null || message.isEmpty() ? failure.toString() : message;
+    return text.substring(0, Math.min(text.length(), MAX_FAILURE_LENGTH));
+  }
+}

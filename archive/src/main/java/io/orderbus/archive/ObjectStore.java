@@ -1,0 +1,102 @@
+package io.orderbus.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.MalformedDataException;
+import java.io.Serial;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+
+/**
+ * Asynchronous requests to one bucket. Each is a single attempt with a timeout: exactly one of its
+ * two callbacks runs, on the event loop and never within the call. The caller bounds the number of
+ * requests in flight.
+ *
+ * <p>An encoder or decoder runs on a thread of the store, before the callback, so that checksums do
+ * not delay the event loop. A {@link RuntimeException} from it fails the request.
+ */
+public interface ObjectStore {
+  /** Returns the bucket's endpoint and name. A store that is within the process has neither. */
+  default String getLocation() {
+    return "in-memory";
+  }
+
+  /**
+   * Stores an object durably. A request that failed may still take effect, at any later time.
+   *
+   * @param encoder returns the content, which the store releases
+   */
+  void put(
+      String key,
+      Supplier<ByteBuf> encoder,
+      Runnable onStored,
+      Consumer<RuntimeException> onFailure);
+
+  /**
+   * Reads a listed object, or only its first bytes if {@code object} names a smaller size. Fails
+   * with {@link NoSuchObjectException} if it does not exist.
+   *
+   * @param decoder receives at most {@code object.sizeBytes()} bytes. They are released when it
+   *     returns, unless it retains them.
+   */
+  <T> void get(
+      Summary object,
+      Function<ByteBuf, T> decoder,
+      Consumer<T> onDecoded,
+      Consumer<RuntimeException> onFailure);
+
+  /** Lists the first keys that have {@code prefix} and sort after {@code startAfter}, in order. */
+  void list(
+      String prefix,
+      String startAfter,
+      int maxKeyCount,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure);
+
+  /** Deletes an object if it exists. A request that failed may still take effect, at any time. */
+  void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure);
+
+  /** Returns whether a get has failed because of its object, although the store works. */
+  static boolean isObjectFailure(RuntimeException failure) {
+    return failure instanceof MalformedDataException
+        || failure instanceof NoSuchObjectException
+        || failure instanceof ArchiveTierException;
+  }
+
+  /**
+   * One object of a listing.
+   *
+   * @param isArchived whether its storage class lets it be read only during a restore
+   */
+  record Summary(String key, long sizeBytes, boolean isArchived) {
+    public Summary(String key, long sizeBytes) {
+      this(key, sizeBytes, /* isArchived= */ false);
+    }
+  }
+
+  /** The store answered that an object must be restored from an archive tier before it is read. */
+  final class ArchiveTierException extends RuntimeException {
+    @Serial private static final long serialVersionUID = 1;
+
+    public ArchiveTierException(String key) {
+      super("object is archived and not restored: key=" + key);
+    }
+  }
+
+  /**
+   * The result of a listing.
+   *
+   * @param isTruncated whether more keys follow; if so, {@code objects} is not empty
+   */
+  record Page(List<Summary> objects, boolean isTruncated) {}
+
+  /** The store answered that an object does not exist. */
+  final class NoSuchObjectException extends RuntimeException {
+    @Serial private static final long serialVersionUID = 1;
+
+    public NoSuchObjectException(String key) {
+      super("object does not exist: key=" + key);
+    }
+  }
+}

@@ -1,0 +1,83 @@
+package io.orderbus.archive;
+
+import io.orderbus.protocol.log.LogPosition;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds how much of an uploaded range the cluster's bucket has. Its listing runs beside a {@link
+ * BucketCheck}, and counts if it also shows the object before the range, which ties it to the same
+ * bucket. Otherwise it is repeated after the check.
+ */
+final class OffloadConfirmation {
+  static final int MAX_KEY_COUNT = 1000;
+
+  private final ObjectStore store;
+  private final ObjectKey range;
+  private final Consumer<LogPosition> onConfirmed;
+  private final Consumer<RuntimeException> onFailure;
+  private @Nullable List<ObjectKey> keys;
+  private boolean isAccepted;
+  private boolean isListedAfterCheck;
+  private boolean hasFailed;
+
+  OffloadConfirmation(
+      ObjectStore store,
+      ObjectKey range,
+      Consumer<LogPosition> onConfirmed,
+      Consumer<RuntimeException> onFailure) {
+    this.store = store;
+    this.range = range;
+    this.onConfirmed = onConfirmed;
+    this.onFailure = onFailure;
+  }
+
+  void listObjects() {
+    isListedAfterCheck = isAccepted;
+    store.list(
+        ObjectKey.formatPrefix(range.clusterId(), range.streamId()),
+        ObjectKey.formatEndPrefix(range.clusterId(), range.streamId(), range.start()),
+        MAX_KEY_COUNT,
+        page -> {
+          keys =
+              page.objects().stream()
+                  .flatMap(object -> ObjectKey.parse(object.key()).stream())
+                  .toList();
+          completeIfReady();
+        },
+        this::handleFailure);
+  }
+
+  void handleAccepted() {
+    isAccepted = true;
+    completeIfReady();
+  }
+
+  void handleFailure(RuntimeException failure) {
+    if (!hasFailed) {
+      hasFailed = true;
+      onFailure.accept(failure);
+    }
+  }
+
+  private void completeIfReady() {
+    if (!isAccepted || keys == null) {
+      return;
+    }
+    if (!isListedAfterCheck && keys.stream().noneMatch(key -> key.end().equals(range.start()))) {
+      listObjects();
+      return;
+    }
+    LogPosition end = range.start();
+    for (ObjectKey key : keys) {
+      // Keys sort by offset, so the objects of lost records can follow with lower indexes.
+      if (key.start().index() <= end.index()
+          && end.index() < key.end().index()
+          && key.end().index() <= range.end().index()) {
+        end = key.end();
+      }
+    }
+    onConfirmed.accept(end);
+  }
+}

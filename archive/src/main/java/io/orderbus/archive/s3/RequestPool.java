@@ -1,0 +1,90 @@
+package io.orderbus.archive.s3;
+
+import java.time.Duration;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+
+/**
+ * Runs blocking requests on a bounded number of threads. A timeout halves that number, and a
+ * success adds one. Otherwise, requests that share a slow link would all time out, forever.
+ */
+final class RequestPool implements AutoCloseable {
+  /** A request that waited this long fails unsent, so an outage leaves no backlog of stale ones. */
+  private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
+
+  private final int maxThreadCount;
+  private final Executor callbackExecutor;
+  private final ThreadPoolExecutor threads;
+
+  RequestPool(String threadNamePrefix, int maxThreadCount, Executor callbackExecutor) {
+    this.maxThreadCount = maxThreadCount;
+    this.callbackExecutor = callbackExecutor;
+    // Virtual threads, because starting a platform thread would stall the calling event loop.
+    this.threads =
+        new ThreadPoolExecutor(
+            maxThreadCount,
+            maxThreadCount,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofVirtual().name(threadNamePrefix, 0).factory());
+    // The first virtual thread takes about 10 ms to start, which would stall a new owner.
+    threads.prestartCoreThread();
+  }
+
+  <T> void submitRequest(
+      Supplier<T> request, Consumer<T> onSuccess, Consumer<RuntimeException> onFailure) {
+    long deadlineNanos = System.nanoTime() + QUEUE_TIMEOUT.toNanos();
+    threads.execute(
+        () -> {
+          Runnable callback;
+          try {
+            T result = runRequest(request, deadlineNanos);
+            callback = () -> onSuccess.accept(result);
+          } catch (RuntimeException e) {
+            callback = () -> onFailure.accept(e);
+          }
+          if (!threads.isShutdown()) {
+            callbackExecutor.execute(callback);
+          }
+        });
+  }
+
+  /** Interrupts the requests, and drops their callbacks. */
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+
+  private <T> T runRequest(Supplier<T> request, long deadlineNanos) {
+    if (System.nanoTime() - deadlineNanos >= 0) {
+      throw new IllegalStateException(
+          "request waited over %ds behind others".formatted(QUEUE_TIMEOUT.toSeconds()));
+    }
+    try {
+      T result = request.get();
+      addThread();
+      return result;
+    } catch (ApiCallTimeoutException e) {
+      halveThreadCount();
+      throw e;
+    }
+  }
+
+  private synchronized void addThread() {
+    int threadCount = Math.min(maxThreadCount, threads.getCorePoolSize() + 1);
+    threads.setMaximumPoolSize(threadCount);
+    threads.setCorePoolSize(threadCount);
+  }
+
+  private synchronized void halveThreadCount() {
+    int threadCount = Math.max(1, threads.getCorePoolSize() / 2);
+    threads.setCorePoolSize(threadCount);
+    threads.setMaximumPoolSize(threadCount);
+  }
+}

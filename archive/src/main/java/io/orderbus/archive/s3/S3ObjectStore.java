@@ -1,0 +1,312 @@
+package io.orderbus.archive.s3;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufInputStream;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.orderbus.archive.ObjectStore;
+import io.orderbus.transport.EventLoop;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.Base64;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
+import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
+import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
+import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
+import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
+import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.apache5.Apache5HttpClient;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
+import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
+import software.amazon.awssdk.services.s3.model.PutObjectRequest;
+import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+
+/**
+ * An {@link ObjectStore} on the S3 API. Uploads, reads and deletions have separate threads, so that
+ * none starves another. The constructor takes about a second: call it before the event loop has
+ * work.
+ */
+public final class S3ObjectStore implements ObjectStore, AutoCloseable {
+  private static final int UPLOAD_THREAD_COUNT = 48;
+  private static final int READ_THREAD_COUNT = 288;
+  private static final int DELETION_THREAD_COUNT = 16;
+  private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
+  private static final Duration BASE_REQUEST_TIMEOUT = Duration.ofSeconds(4);
+
+  /** A transfer extends the request's timeout by the time that it takes at this rate. */
+  private static final long MIN_TRANSFER_BYTES_PER_MILLISECOND = 2_000;
+
+  private static final int PAGE_BYTES = 8 << 10;
+
+  /** The base-2 logarithm of the pages in a chunk, which holds about three objects. */
+  private static final int CHUNK_ORDER = 11;
+
+  /**
+   * Pooled, since garbage at the rate of cold reads grows the heap, which stalls the event loop.
+   */
+  private final ByteBufAllocator downloadAllocator =
+      new PooledByteBufAllocator(
+          /* preferDirect= */ false,
+          /* nHeapArena= */ 1,
+          /* nDirectArena= */ 0,
+          PAGE_BYTES,
+          CHUNK_ORDER,
+          /* smallCacheSize= */ 0,
+          /* normalCacheSize= */ 0,
+          /* useCacheForAllThreads= */ false);
+
+  private final String bucket;
+  private final String location;
+  private final S3Client client;
+  private final RequestPool uploads;
+  private final RequestPool reads;
+  private final RequestPool deletions;
+  private final boolean isPlaintext;
+
+  /**
+   * Whether the latest upload's response repeated its CRC32C. Without that or TLS, an upload needs
+   * the SHA-256 of a signed payload against corruption in transit.
+   */
+  private volatile boolean confirmsChecksums;
+
+  public S3ObjectStore(S3Config config, EventLoop loop) {
+    this(config, loop::execute);
+  }
+
+  /** Creates a store whose callbacks run on {@code callbackExecutor}. Any thread may use it. */
+  public S3ObjectStore(S3Config config, Executor callbackExecutor) {
+    this.bucket = config.bucket();
+    this.location = config.formatLocation();
+    this.uploads = new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, callbackExecutor);
+    this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, callbackExecutor);
+    this.deletions = new RequestPool("s3-delete-", DELETION_THREAD_COUNT, callbackExecutor);
+    this.isPlaintext = config.endpoint() != null && "http".equals(config.endpoint().getScheme());
+    this.client = createClient(config);
+  }
+
+  @Override
+  public String getLocation() {
+    return location;
+  }
+
+  @Override
+  public void put(
+      String key,
+      Supplier<ByteBuf> encoder,
+      Runnable onStored,
+      Consumer<RuntimeException> onFailure) {
+    uploads.submitRequest(() -> putObject(key, encoder.get()), _ -> onStored.run(), onFailure);
+  }
+
+  @Override
+  public <T> void get(
+      Summary object,
+      Function<ByteBuf, T> decoder,
+      Consumer<T> onDecoded,
+      Consumer<RuntimeException> onFailure) {
+    reads.submitRequest(() -> getObject(object, decoder), onDecoded, onFailure);
+  }
+
+  @Override
+  public void list(
+      String prefix,
+      String startAfter,
+      int maxKeyCount,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    reads.submitRequest(() -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
+  }
+
+  @Override
+  public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+    DeleteObjectRequest request =
+        DeleteObjectRequest.builder()
+            .bucket(bucket)
+            .key(key)
+            .overrideConfiguration(createTimeout(0))
+            .build();
+    deletions.submitRequest(() -> client.deleteObject(request), _ -> onDeleted.run(), onFailure);
+  }
+
+  /** Aborts all requests. Call it after the event loop has stopped using this store. */
+  @Override
+  public void close() {
+    uploads.close();
+    reads.close();
+    deletions.close();
+    client.close();
+  }
+
+  private String putObject(String key, ByteBuf content) {
+    try {
+      String checksum = computeChecksum(content);
+      boolean signsPayload = isPlaintext && !confirmsChecksums;
+      PutObjectResponse response = sendPut(key, content, checksum, signsPayload);
+      String entityTag = requireField("PutObject", "ETag", response.eTag());
+      boolean isConfirmed = checksum.equals(response.checksumCRC32C());
+      confirmsChecksums = isConfirmed;
+      if (isPlaintext && !signsPayload && !isConfirmed) {
+        // Only TCP's checksum has protected that body, and the WAL is trimmed after an upload.
+        return requireField("PutObject", "ETag", sendPut(key, content, checksum, true).eTag());
+      }
+      return entityTag;
+    } finally {
+      content.release();
+    }
+  }
+
+  private PutObjectResponse sendPut(
+      String key, ByteBuf content, String checksum, boolean signsPayload) {
+    int length = content.readableBytes();
+    AwsRequestOverrideConfiguration.Builder options = createTimeout(length).toBuilder();
+    if (!signsPayload) {
+      options.putHeader(
+          UnsignedPayloadAuthScheme.HEADER_NAME, UnsignedPayloadAuthScheme.HEADER_VALUE);
+    }
+    return client.putObject(
+        PutObjectRequest.builder()
+            .bucket(bucket)
+            .key(key)
+            .checksumCRC32C(checksum)
+            .overrideConfiguration(options.build())
+            .build(),
+        RequestBody.fromContentProvider(
+            () -> new YieldingInputStream(new ByteBufInputStream(content.duplicate())),
+            length,
+            "application/octet-stream"));
+  }
+
+  /**
+   * Returns the value of the checksum header, which a bucket with Object Lock requires. The SDK
+   * would send its own checksum as a trailer, or copy the content to compute it.
+   */
+  private static String computeChecksum(ByteBuf content) {
+    CRC32C checksum = new CRC32C();
+    for (ByteBuffer chunk : content.nioBuffers()) {
+      checksum.update(chunk);
+    }
+    return Base64.getEncoder()
+        .encodeToString(
+            ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
+  }
+
+  private <T> T getObject(Summary object, Function<ByteBuf, T> decoder) {
+    int maxBytes = Math.toIntExact(object.sizeBytes());
+    ByteBuf content = downloadAllocator.heapBuffer(maxBytes, maxBytes);
+    try {
+      client.getObject(
+          GetObjectRequest.builder()
+              .bucket(bucket)
+              .key(object.key())
+              .range(maxBytes == 0 ? null : "bytes=0-" + (maxBytes - 1))
+              .overrideConfiguration(createTimeout(object.sizeBytes()))
+              .build(),
+          (response, body) -> {
+            requireField("GetObject", "ETag", response.eTag());
+            return content.writerIndex(
+                new YieldingInputStream(body)
+                    .readNBytes(content.array(), content.arrayOffset(), maxBytes));
+          });
+      return decoder.apply(content);
+    } catch (NoSuchKeyException _) {
+      throw new NoSuchObjectException(object.key());
+    } catch (InvalidObjectStateException _) {
+      throw new ArchiveTierException(object.key());
+    } finally {
+      content.release();
+    }
+  }
+
+  private Page listObjects(String prefix, String startAfter, int maxKeyCount) {
+    ListObjectsV2Request request =
+        ListObjectsV2Request.builder()
+            .bucket(bucket)
+            .prefix(prefix)
+            .startAfter(startAfter)
+            .maxKeys(maxKeyCount)
+            .overrideConfiguration(createTimeout(0))
+            .build();
+    // S3 may return an empty page that is truncated, which only a continuation token can pass.
+    for (ListObjectsV2Response page : client.listObjectsV2Paginator(request)) {
+      boolean isTruncated = requireField("ListObjectsV2", "IsTruncated", page.isTruncated());
+      if (!page.contents().isEmpty()) {
+        return new Page(
+            page.contents().stream()
+                .map(
+                    item ->
+                        new Summary(
+                            item.key(),
+                            item.size(),
+                            item.storageClass() == ObjectStorageClass.GLACIER
+                                || item.storageClass() == ObjectStorageClass.DEEP_ARCHIVE))
+                .toList(),
+            isTruncated);
+      }
+    }
+    return new Page(List.of(), false);
+  }
+
+  /**
+   * The SDK takes any status 200 for a success, also a proxy's maintenance page. That would pass as
+   * a stored object, or as an empty listing.
+   */
+  private static <T> T requireField(String operation, String fieldName, @Nullable T value) {
+    if (value == null) {
+      throw new IllegalStateException(
+          "the response to %s has no %s, so it is not from an S3 server"
+              .formatted(operation, fieldName));
+    }
+    return value;
+  }
+
+  private static AwsRequestOverrideConfiguration createTimeout(long transferBytes) {
+    return AwsRequestOverrideConfiguration.builder()
+        .apiCallTimeout(
+            BASE_REQUEST_TIMEOUT.plusMillis(transferBytes / MIN_TRANSFER_BYTES_PER_MILLISECOND))
+        .build();
+  }
+
+  private static S3Client createClient(S3Config config) {
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .defaultsMode(DefaultsMode.STANDARD)
+            .region(Region.of(config.region()))
+            .credentialsProvider(
+                StaticCredentialsProvider.create(
+                    AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
+            .putAuthScheme(new UnsignedPayloadAuthScheme())
+            .httpClientBuilder(
+                Apache5HttpClient.builder()
+                    .maxConnections(UPLOAD_THREAD_COUNT + READ_THREAD_COUNT + DELETION_THREAD_COUNT)
+                    .connectionTimeout(CONNECT_TIMEOUT)
+                    .connectionMaxIdleTime(IDLE_TIMEOUT)
+                    .expectContinueEnabled(false))
+            .overrideConfiguration(options -> options.retryStrategy(AwsRetryStrategy.doNotRetry()))
+            // Several S3-compatible servers reject checksum trailers, so putObject sets a header.
+            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
+            .serviceConfiguration(options -> options.chunkedEncodingEnabled(false));
+    if (config.endpoint() != null) {
+      builder.endpointOverride(config.endpoint()).forcePathStyle(true);
+    }
+    return builder.build();
+  }
+}

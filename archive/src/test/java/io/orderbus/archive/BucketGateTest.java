@@ -1,0 +1,222 @@
+package io.orderbus.archive;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import io.netty.buffer.Unpooled;
+import io.orderbus.archive.InMemoryObjectStore.Fault;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.simulated.SimulatedEventLoop;
+import io.orderbus.transport.simulated.Simulator;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class BucketGateTest {
+  private static final int SEED_COUNT = 200;
+  private static final String CLAIM_KEY = ".incarnations/venue/0000000000000001";
+
+  @Test
+  void admitsAtMostOneOfTwoIncarnationsThatStartTogether() {
+    assertThat(LongStream.range(0, SEED_COUNT).mapToObj(seed -> countWriters(seed, 1, 2)))
+        .containsOnly(0, 1);
+  }
+
+  @Test
+  void admitsAllBrokersOfOneIncarnationThatStartTogether() {
+    assertThat(LongStream.range(0, SEED_COUNT).mapToObj(seed -> countWriters(seed, 1, 1, 1)))
+        .containsOnly(3);
+  }
+
+  @Test
+  void delaysRequestsUntilTheIncarnationIsKnown() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    BucketGate gate = createGate(store, loop);
+
+    gate.put("venue/key", () -> Unpooled.copyInt(1), () -> {}, _ -> {});
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(store.getObjects()).isEmpty();
+
+    gate.startChecks(1);
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(store.getObjects()).containsOnlyKeys(".clusters/venue", CLAIM_KEY, "venue/key");
+  }
+
+  @Test
+  void resumesOnceAnOperatorHasReplacedADeletedClaim() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    store.getObjects().put("venue/key", new byte[1]);
+    BucketGate gate = createGate(store, loop);
+
+    gate.startChecks(1);
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(listProblems(gate)).isNotEmpty();
+
+    store.getObjects().put(CLAIM_KEY, new byte[0]);
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(listProblems(gate)).isEmpty();
+  }
+
+  @Test
+  void refusesTheBucketOfAnotherClusterUntilItIsShared() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    store.getObjects().put(".clusters/venue-2", new byte[0]);
+    BucketGate gate = createGate(store, loop);
+
+    gate.startChecks(1);
+    gate.put("venue/key", () -> Unpooled.copyInt(1), () -> {}, _ -> {});
+    gate.delete(".clusters/venue-2", () -> {}, _ -> {});
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(listProblems(gate))
+        .singleElement()
+        .asString()
+        .contains("belongs to cluster_id=venue-2");
+    assertThat(store.getObjects()).containsOnlyKeys(".clusters/venue-2");
+
+    store.getObjects().put(".clusters/venue", "venue\n".getBytes(StandardCharsets.UTF_8));
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(listProblems(gate)).isEmpty();
+  }
+
+  @Test
+  void acceptsAReplacementOnceItIsAdopted() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    var stream = new StreamMetadata(1, "orders", 1, "", 0, List.of(), 5, 3, 1);
+    BucketGate gate =
+        createGate(store, loop, stream.withAttribute(new RecordedBucket("lost", 7), 1));
+    String token = new BucketMarkers("venue", 1).formatAdoptionToken(gate.getLocation(), 7);
+
+    gate.startChecks(1);
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(listProblems(gate)).singleElement().asString().contains(token);
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> BucketMarkers.listAdoptionKeys("venue", "other", token));
+
+    BucketMarkers.listAdoptionKeys("venue", gate.getLocation(), token)
+        .forEach(key -> store.getObjects().put(key, new byte[0]));
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(listProblems(gate)).isEmpty();
+  }
+
+  @Test
+  void reportsAProblemUntilTheFirstCheckSucceeds() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    BucketGate gate = createGate(new InMemoryObjectStore(loop, simulator.getRandom()), loop);
+
+    gate.startChecks(1);
+    assertThat(gate.findUncheckedCause()).isPresent();
+
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(gate.findUncheckedCause()).isEmpty();
+  }
+
+  @Test
+  void waitsUntilTheClusterIsAdmittedAfterAnOutageAtStart() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    store.getObjects().put(".clusters/other", new byte[0]);
+    store.setFault(Fault.FAIL, 1);
+    BucketGate gate = createGate(store, loop);
+
+    gate.startChecks(1);
+    assertThat(putObject(simulator, gate)).contains("injected fault");
+    assertThat(gate.findUncheckedCause().orElseThrow()).contains("cannot check the bucket");
+
+    store.setFault(Fault.NONE, 0);
+    assertThat(putObject(simulator, gate)).contains("belongs to cluster_id=other");
+    assertThat(store.getObjects()).containsOnlyKeys(".clusters/other");
+
+    store.getObjects().put(".clusters/venue", "venue\n".getBytes(StandardCharsets.UTF_8));
+    assertThat(putObject(simulator, gate)).isEqualTo("stored");
+    assertThat(listProblems(gate)).isEmpty();
+  }
+
+  @Test
+  void reportsAFailedCheckWithoutAnUpload() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    store.setFault(Fault.FAIL, 1);
+    BucketGate gate = createGate(store, loop);
+    Archive archive = new Archive("venue", loop, gate, _ -> List.of());
+
+    gate.startChecks(1);
+    simulator.runFor(Duration.ofSeconds(6));
+    assertThat(archive.getRecentFailure()).contains("injected fault");
+
+    store.setFault(Fault.NONE, 0);
+    simulator.runFor(Duration.ofSeconds(5));
+    assertThat(archive.getRecentFailure()).isEmpty();
+    assertThat(gate.findUncheckedCause()).isEmpty();
+
+    store.setFault(Fault.FAIL, 1);
+    simulator.runFor(Duration.ofSeconds(6));
+    assertThat(archive.getRecentFailure()).contains("injected fault");
+  }
+
+  /** Returns "stored", or the failure's message. */
+  private static String putObject(Simulator simulator, BucketGate gate) {
+    List<String> outcomes = new ArrayList<>();
+    gate.put(
+        "venue/key",
+        () -> Unpooled.copyInt(1),
+        () -> outcomes.add("stored"),
+        failure -> outcomes.add(String.valueOf(failure.getMessage())));
+    simulator.runFor(Duration.ofSeconds(5));
+    return outcomes.getFirst();
+  }
+
+  private static BucketGate createGate(
+      InMemoryObjectStore store, EventLoop loop, StreamMetadata... streams) {
+    ClusterMetadata metadata = new ClusterMetadata();
+    metadata.apply(new MetadataUpdate(0, 1, List.of(), List.of(streams)));
+    return new BucketGate(store.connect(loop), "venue", "broker-a", loop, metadata);
+  }
+
+  private static List<String> listProblems(BucketGate gate) {
+    List<String> problems = new ArrayList<>();
+    gate.reportProblems(problem -> problems.add(problem.toString()));
+    return problems;
+  }
+
+  private static EventLoop createLoop(Simulator simulator) {
+    return new SimulatedEventLoop(
+        simulator,
+        failure -> {
+          throw new AssertionError(failure);
+        });
+  }
+
+  /** Starts a broker for each of {@code incarnations}. Returns how many could store an object. */
+  private static int countWriters(long seed, long... incarnations) {
+    Simulator simulator = new Simulator(seed);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    List<Long> writers = new ArrayList<>();
+    for (long incarnation : incarnations) {
+      BucketGate gate = createGate(store, loop);
+      gate.startChecks(incarnation);
+      gate.put("venue/key", () -> Unpooled.copyInt(1), () -> writers.add(incarnation), _ -> {});
+      simulator.runFor(Duration.ofMillis(simulator.getRandom().nextInt(600)));
+    }
+    simulator.runFor(Duration.ofSeconds(5));
+    return writers.size();
+  }
+}

@@ -1,0 +1,313 @@
+package io.orderbus.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.transport.EventLoop;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+
+/**
+ * A deterministic bucket with injectable faults. It outlives the processes that {@link #connect} to
+ * it. All of its event loops must run on one thread.
+ */
+public final class InMemoryObjectStore {
+  /** After this time a request that hangs fails, as with the timeout of {@link S3ObjectStore}. */
+  public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
+
+  private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  private static final long MAX_LATE_PUT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
+
+  /** What happens to a request. */
+  public enum Fault {
+    NONE,
+    /** It fails after the usual delay, and has no effect. */
+    FAIL,
+    /** It times out, and has no effect. */
+    HANG,
+    /** It times out. A put or delete takes effect within 20 s, even if its process died. */
+    LATE_PUT
+  }
+
+  /** Objects that exist only while they are read. Their keys sort before those of stored ones. */
+  public interface GeneratedObjects {
+    /** Returns the objects whose keys sort after {@code startAfter}, in order and lazily. */
+    Stream<ObjectStore.Summary> listObjects(String startAfter);
+
+    Optional<byte[]> generateObject(String key);
+  }
+
+  private final EventLoop storeLoop;
+  private final RandomGenerator random;
+  private final NavigableMap<String, byte[]> objects = new TreeMap<>();
+  private final Set<String> archivedKeys = new HashSet<>();
+  private String location = "in-memory";
+  private Fault fault = Fault.NONE;
+  private Consumer<String> deletionObserver = _ -> {};
+  private Consumer<String> putObserver = _ -> {};
+  private double faultProbability;
+  private Optional<GeneratedObjects> generatedObjects = Optional.empty();
+  private int faultCount;
+  private int getCount;
+  private int listCount;
+  private int fullPageListCount;
+  private long downloadingBytes;
+  private long maxDownloadingBytes;
+
+  /** Creates an empty bucket. {@code storeLoop} runs late puts, so it must never be killed. */
+  public InMemoryObjectStore(EventLoop storeLoop, RandomGenerator random) {
+    this.storeLoop = storeLoop;
+    this.random = random;
+  }
+
+  /** Returns the view of the process that runs {@code loop}. */
+  public Client connect(EventLoop loop) {
+    return new Client(loop);
+  }
+
+  /** Gives the bucket an endpoint of its own. By default, all buckets are behind the same one. */
+  public void setLocation(String location) {
+    this.location = location;
+  }
+
+  /** Applies {@code fault} to each later request with {@code probability}. */
+  public void setFault(Fault fault, double probability) {
+    this.fault = fault;
+    this.faultProbability = probability;
+  }
+
+  public void setGeneratedObjects(GeneratedObjects generated) {
+    generatedObjects = Optional.of(generated);
+  }
+
+  /** Passes the key of each object that a request deletes to {@code observer}. */
+  public void setDeletionObserver(Consumer<String> observer) {
+    deletionObserver = observer;
+  }
+
+  /** Passes the key of each object that a request has stored to {@code observer}. */
+  public void setPutObserver(Consumer<String> observer) {
+    putObserver = observer;
+  }
+
+  /** Returns the live contents by key, which a test may inspect, corrupt or delete. */
+  public NavigableMap<String, byte[]> getObjects() {
+    return objects;
+  }
+
+  /** Returns the live set of the keys that are in an archive tier, and cannot be read. */
+  public Set<String> getArchivedKeys() {
+    return archivedKeys;
+  }
+
+  /** Returns how many requests have had a fault. */
+  public int getFaultCount() {
+    return faultCount;
+  }
+
+  public int getGetCount() {
+    return getCount;
+  }
+
+  /** Returns the number of listings, except those of 1000 keys and those that check the bucket. */
+  public int getListCount() {
+    return listCount;
+  }
+
+  /** Returns the number of listings of up to 1000 objects, which {@link #getListCount} omits. */
+  public int getFullPageListCount() {
+    return fullPageListCount;
+  }
+
+  /** Returns the largest total size of the gets that were in flight at one time. */
+  public long getMaxDownloadingBytes() {
+    return maxDownloadingBytes;
+  }
+
+  private String storeObject(String key, byte[] content) {
+    byte[] previous = objects.put(key, content);
+    if (previous != null && !Arrays.equals(previous, content)) {
+      throw new InvariantViolationError("different contents were stored under key=" + key);
+    }
+    putObserver.accept(key);
+    return key;
+  }
+
+  private String deleteObject(String key) {
+    if (objects.remove(key) != null) {
+      deletionObserver.accept(key);
+    }
+    return key;
+  }
+
+  private byte[] readObject(ObjectStore.Summary object) {
+    byte[] content =
+        generatedObjects
+            .flatMap(generated -> generated.generateObject(object.key()))
+            .orElse(objects.get(object.key()));
+    if (content == null) {
+      throw new ObjectStore.NoSuchObjectException(object.key());
+    }
+    if (archivedKeys.contains(object.key())) {
+      throw new ObjectStore.ArchiveTierException(object.key());
+    }
+    return Arrays.copyOf(content, (int) Math.min(content.length, object.sizeBytes()));
+  }
+
+  private ObjectStore.Page listObjects(String prefix, String startAfter, int maxKeyCount) {
+    List<ObjectStore.Summary> matches =
+        Stream.concat(
+                generatedObjects
+                    .map(generated -> generated.listObjects(startAfter))
+                    .orElse(Stream.empty())
+                    .takeWhile(object -> object.key().startsWith(prefix)),
+                objects.tailMap(startAfter, false).entrySet().stream()
+                    .map(
+                        object ->
+                            new ObjectStore.Summary(
+                                object.getKey(),
+                                object.getValue().length,
+                                archivedKeys.contains(object.getKey()))))
+            .filter(object -> object.key().startsWith(prefix))
+            .limit(maxKeyCount + 1L)
+            .toList();
+    return new ObjectStore.Page(
+        matches.subList(0, Math.min(maxKeyCount, matches.size())), matches.size() > maxKeyCount);
+  }
+
+  /** One process's connection to the bucket. */
+  public final class Client implements ObjectStore {
+    private final EventLoop loop;
+    private boolean isPartitioned;
+
+    private Client(EventLoop loop) {
+      this.loop = loop;
+    }
+
+    /** While set, every new request of this process hangs. */
+    public void setPartitioned(boolean isPartitioned) {
+      this.isPartitioned = isPartitioned;
+    }
+
+    @Override
+    public String getLocation() {
+      return location;
+    }
+
+    @Override
+    public void put(
+        String key,
+        Supplier<ByteBuf> encoder,
+        Runnable onStored,
+        Consumer<RuntimeException> onFailure) {
+      ByteBuf encoded = encoder.get();
+      byte[] content = ByteBufUtil.getBytes(encoded);
+      encoded.release();
+      Fault requestFault = drawFault();
+      if (requestFault == Fault.LATE_PUT) {
+        storeLoop.schedule(
+            random.nextLong(MAX_LATE_PUT_DELAY_NANOS), () -> storeObject(key, content));
+      }
+      scheduleRequest(
+          requestFault, () -> storeObject(key, content), _ -> onStored.run(), onFailure);
+    }
+
+    @Override
+    public <T> void get(
+        Summary object,
+        Function<ByteBuf, T> decoder,
+        Consumer<T> onDecoded,
+        Consumer<RuntimeException> onFailure) {
+      getCount++;
+      downloadingBytes += object.sizeBytes();
+      maxDownloadingBytes = Math.max(maxDownloadingBytes, downloadingBytes);
+      scheduleRequest(
+          drawFault(),
+          () -> decoder.apply(Unpooled.wrappedBuffer(readObject(object))),
+          result -> {
+            downloadingBytes -= object.sizeBytes();
+            onDecoded.accept(result);
+          },
+          failure -> {
+            downloadingBytes -= object.sizeBytes();
+            onFailure.accept(failure);
+          });
+    }
+
+    @Override
+    public void list(
+        String prefix,
+        String startAfter,
+        int maxKeyCount,
+        Consumer<Page> onPage,
+        Consumer<RuntimeException> onFailure) {
+      boolean isClaimCheck =
+          prefix.startsWith(".") || (prefix.matches("[^/]+/|.*-") && maxKeyCount <= 2);
+      if (!isClaimCheck && maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT) {
+        fullPageListCount++;
+      } else if (!isClaimCheck) {
+        listCount++;
+      }
+      scheduleRequest(
+          drawFault(), () -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
+    }
+
+    @Override
+    public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+      Fault requestFault = drawFault();
+      if (requestFault == Fault.LATE_PUT) {
+        storeLoop.schedule(random.nextLong(MAX_LATE_PUT_DELAY_NANOS), () -> deleteObject(key));
+      }
+      scheduleRequest(requestFault, () -> deleteObject(key), _ -> onDeleted.run(), onFailure);
+    }
+
+    private Fault drawFault() {
+      if (isPartitioned) {
+        return Fault.HANG;
+      }
+      return random.nextDouble() < faultProbability ? fault : Fault.NONE;
+    }
+
+    private <T> void scheduleRequest(
+        Fault requestFault,
+        Supplier<T> request,
+        Consumer<T> onSuccess,
+        Consumer<RuntimeException> onFailure) {
+      faultCount += requestFault == Fault.NONE ? 0 : 1;
+      long delayNanos =
+          switch (requestFault) {
+            case NONE, FAIL -> random.nextLong(MIN_DELAY_NANOS, MAX_DELAY_NANOS + 1);
+            case HANG, LATE_PUT -> TIMEOUT_NANOS;
+          };
+      loop.schedule(
+          delayNanos,
+          () -> {
+            if (requestFault != Fault.NONE) {
+              onFailure.accept(new IllegalStateException("injected fault: " + requestFault));
+              return;
+            }
+            T result;
+            try {
+              result = request.get();
+            } catch (RuntimeException e) {
+              onFailure.accept(e);
+              return;
+            }
+            onSuccess.accept(result);
+          });
+    }
+  }
+}

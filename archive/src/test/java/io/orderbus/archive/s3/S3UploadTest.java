@@ -1,0 +1,127 @@
+package io.orderbus.archive.s3;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.netty.buffer.Unpooled;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.List;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
+import software.amazon.awssdk.services.s3.model.S3Exception;
+
+class S3UploadTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(60);
+  private static final String CHECKSUM_HEADER = "x-amz-checksum-crc32c";
+
+  private enum Response {
+    CONFIRM_CHECKSUM,
+    IGNORE_CHECKSUM,
+    BAD_DIGEST,
+    NONE
+  }
+
+  private final byte[] content = new byte[300_001];
+  private final List<Boolean> signedPayloads = new CopyOnWriteArrayList<>();
+  private final List<byte[]> bodies = new CopyOnWriteArrayList<>();
+  private final HttpServer server;
+  private final S3ObjectStore store;
+  private volatile Response response = Response.CONFIRM_CHECKSUM;
+
+  S3UploadTest() throws IOException {
+    new Random(1).nextBytes(content);
+    server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext("/", this::handleRequest);
+    server.start();
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    Executor directExecutor = Runnable::run;
+    store =
+        new S3ObjectStore(new S3Config("bucket", "us-east-1", endpoint, "a", "b"), directExecutor);
+  }
+
+  @AfterEach
+  void stopServer() {
+    store.close();
+    server.stop(0);
+  }
+
+  @Test
+  void signsPayloadsUnlessTheServerConfirmsChecksums() {
+    assertThat(putObject()).succeedsWithin(TIMEOUT);
+    assertThat(putObject()).succeedsWithin(TIMEOUT);
+    assertThat(signedPayloads).containsExactly(true, false);
+
+    response = Response.IGNORE_CHECKSUM;
+    assertThat(putObject()).succeedsWithin(TIMEOUT);
+    assertThat(signedPayloads).containsExactly(true, false, false, true);
+    assertThat(putObject()).succeedsWithin(TIMEOUT);
+    assertThat(signedPayloads).containsExactly(true, false, false, true, true);
+    assertThat(bodies).allSatisfy(body -> assertThat(body).isEqualTo(content));
+  }
+
+  @Test
+  void reportsTheErrorOfTheResponseBody() {
+    response = Response.BAD_DIGEST;
+
+    assertThat(putObject())
+        .failsWithin(TIMEOUT)
+        .withThrowableOfType(ExecutionException.class)
+        .withCauseInstanceOf(S3Exception.class)
+        .withMessageContaining("wrong checksum");
+  }
+
+  @Test
+  void abortsAnUploadWithoutResponse() {
+    response = Response.NONE;
+
+    assertThat(putObject())
+        .failsWithin(TIMEOUT)
+        .withThrowableOfType(ExecutionException.class)
+        .withCauseInstanceOf(ApiCallTimeoutException.class);
+  }
+
+  private CompletableFuture<Boolean> putObject() {
+    var result = new CompletableFuture<Boolean>();
+    store.put(
+        "key",
+        () -> Unpooled.wrappedBuffer(content),
+        () -> result.complete(true),
+        result::completeExceptionally);
+    return result;
+  }
+
+  private void handleRequest(HttpExchange exchange) throws IOException {
+    Headers headers = exchange.getRequestHeaders();
+    signedPayloads.add(!"UNSIGNED-PAYLOAD".equals(headers.getFirst("x-amz-content-sha256")));
+    bodies.add(exchange.getRequestBody().readAllBytes());
+    if (response == Response.NONE) {
+      return;
+    }
+    try (exchange) {
+      if (response == Response.BAD_DIGEST) {
+        exchange.sendResponseHeaders(400, 0);
+        String xml = "<Error><Code>BadDigest</Code><Message>wrong checksum</Message></Error>";
+        exchange.getResponseBody().write(xml.getBytes(StandardCharsets.UTF_8));
+        return;
+      }
+      if (response == Response.CONFIRM_CHECKSUM) {
+        exchange.getResponseHeaders().set(CHECKSUM_HEADER, headers.getFirst(CHECKSUM_HEADER));
+      }
+      exchange.getResponseHeaders().set("ETag", "\"1\"");
+      exchange.sendResponseHeaders(200, -1);
+    }
+  }
+}

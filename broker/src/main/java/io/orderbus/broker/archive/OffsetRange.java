@@ -1,4 +1,0 @@
-package io.orderbus.broker.archive;
-
-/** The offsets from {@code startOffset} to {@code endOffset}, exclusive. */
-public record OffsetRange(long startOffset, long endOffset) {}

@@ -1,8 +1,0 @@
-/**
- * The {@link io.orderbus.broker.archive.ObjectStore} for the S3 API. Its requests run on threads of
- * its own. No other package of the broker depends on it.
- */
-@NullMarked
-package io.orderbus.broker.archive.s3;
-
-import org.jspecify.annotations.NullMarked;

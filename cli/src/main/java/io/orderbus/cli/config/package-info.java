@@ -1,8 +1,0 @@
-/**
- * Reads the servers' configuration files, and values with units. May depend on: console, and the
- * servers' configuration records.
- */
-@NullMarked
-package io.orderbus.cli.config;
-
-import org.jspecify.annotations.NullMarked;

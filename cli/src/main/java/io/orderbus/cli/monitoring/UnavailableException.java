@@ -1,8 +1,0 @@
-package io.orderbus.cli.monitoring;
-
-/** A request cannot be answered now. The client gets status 503 and the message. */
-final class UnavailableException extends Exception {
-  UnavailableException(String message) {
-    super(message);
-  }
-}

@@ -1,0 +1,39 @@
+package io.orderbus.server;
+
+import io.orderbus.archive.s3.S3ObjectStore;
+import io.orderbus.broker.BrokerNode;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.ConfigFiles;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "broker",
+    description = "Run a broker. SIGTERM drains and stops it.",
+    footer = "%nExample:%n  ./orderbus broker --config broker-a.yaml")
+public final class BrokerCommand extends ServerCommand {
+  @Override
+  public Void call() throws IOException, InterruptedException {
+    ConfigFiles.BrokerFile config = ConfigFiles.readBroker(configFile, nodeId);
+    return runNode(
+        Role.BROKER,
+        config.broker().node(),
+        (loop, network, security) -> {
+          var objectStore =
+              CompletableFuture.supplyAsync(() -> new S3ObjectStore(config.objectStore(), loop));
+          loop.reserveMemory(config.broker().getExpectedBufferBytes());
+          BrokerNode broker =
+              BrokerNode.start(
+                  config.broker(), loop, network, objectStore.join(), security.getPolicy());
+          security.setPolicyListener(policy -> loop.execute(() -> broker.setAccessPolicy(policy)));
+          return broker;
+        });
+  }
+
+  @Override
+  NodeConfig readNodeConfig() {
+    return ConfigFiles.readBroker(configFile, nodeId).broker().node();
+  }
+}

@@ -1,0 +1,219 @@
+package io.orderbus.server;
+
+import io.orderbus.node.Node;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.node.NodeProblems;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.HttpConfig;
+import io.orderbus.server.monitoring.MonitoringServer;
+import io.orderbus.server.process.ExitCode;
+import io.orderbus.server.process.Logging;
+import io.orderbus.server.security.NodeSecurity;
+import io.orderbus.server.warmup.OutageWatch;
+import io.orderbus.server.warmup.WarmUp;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Network;
+import io.orderbus.transport.netty.NettyRuntime;
+import io.orderbus.transport.tls.FileWatcher;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+import picocli.CommandLine.Option;
+
+/** Runs one node until a signal or a fatal error ends the process. */
+abstract class ServerCommand implements Callable<Void> {
+  /** Starts a node on {@code loop}. */
+  interface NodeStarter {
+    Node startNode(EventLoop loop, Network network, NodeSecurity security);
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
+  private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
+
+  /** Long enough for another controller to restart, which a controller's drain waits for. */
+  private static final Duration CONTROLLER_DRAIN_TIMEOUT = Duration.ofSeconds(20);
+
+  /** About one group commit, which is the longest gap in the input of a loaded target. */
+  private static final Duration MAX_POLL_TIME = Duration.ofNanos(400_000);
+
+  @Option(
+      names = "--config",
+      paramLabel = "FILE",
+      required = true,
+      description = "The node's YAML file; see docs/configuration.md.")
+  Path configFile;
+
+  @Option(
+      names = "--node",
+      paramLabel = "ID",
+      description = "The node to run, if FILE lists the whole cluster.")
+  @Nullable String nodeId;
+
+  // The warm-up keeps about 3 cores busy, which a small machine cannot spare beside its other
+  // nodes. Enable it there if the first peak matters more than the start; see journal/warm-up.md.
+  @Option(
+      names = "--warm-up",
+      paramLabel = "true|false",
+      arity = "1",
+      description =
+          "Run traffic and failovers in a private cluster at startup, so that the first real ones"
+              + " are fast. Default: true with more than 4 cores.")
+  boolean warmUpEnabled = Runtime.getRuntime().availableProcessors() > 4;
+
+  /**
+   * Starts a node on a new event loop, and never returns.
+   *
+   * @param nodeStarter runs on the loop
+   */
+  Void runNode(Role role, NodeConfig config, NodeStarter nodeStarter)
+      throws IOException, InterruptedException {
+    Logging.enableServerEvents();
+    Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
+    // Many message types are first used in a failover, which must not wait for their codecs.
+    Thread.ofPlatform().name("codec-derivation").daemon().start(Message.CODEC::deriveVariants);
+    NodeSecurity security = NodeSecurity.open(configFile, role, config);
+    var controllerAddresses =
+        new FileWatcher<>(
+            "controllers' addresses",
+            List.of(configFile),
+            new ControllerAddressLoader(config.controllers().keySet(), this::readNodeConfig));
+    NettyRuntime runtime =
+        NettyRuntime.start(config.nodeId(), getMaxPollTime(role), ServerCommand::haltOnFailure);
+    EventLoop loop = runtime.getEventLoop();
+    Network network = security.createNetwork(runtime, config.getIdleTimeout());
+    Supplier<Node> starter =
+        () -> runtime.invokeAndWait(() -> nodeStarter.startNode(loop, network, security));
+    Optional<MonitoringServer> httpPort = startHttpPort(role, security, starter);
+    CompletableFuture<?> warmedUp = warmUp(role, config, runtime, network, security);
+    Node node = starter.get();
+    httpPort.ifPresent(server -> server.serveNode(config, role, loop, node, warmedUp));
+    var _ = warmedUp.thenRun(ThreadScheduling::startUpdating);
+    security.reportToStatus(loop, node);
+    NodeProblems.Source configProblems =
+        sink ->
+            controllerAddresses.findError().map(ServerCommand::createConfigProblem).ifPresent(sink);
+    loop.execute(() -> node.getProblems().addSource(configProblems));
+    Duration drainTimeout = role == Role.CONTROLLER ? CONTROLLER_DRAIN_TIMEOUT : DRAIN_TIMEOUT;
+    Runtime.getRuntime()
+        .addShutdownHook(new Thread(() -> drainAndHalt(loop, node, drainTimeout), "shutdown"));
+    LOG.info(
+        "started: role={}, cluster_id={}, node_id={}, zone={}, listen={}, pid={}",
+        role,
+        config.clusterId(),
+        config.nodeId(),
+        config.zone(),
+        config.listen(),
+        ProcessHandle.current().pid());
+    controllerAddresses.setListener(
+        addresses -> {
+          LOG.info("applying controllers={}", addresses);
+          loop.execute(() -> node.setControllerAddresses(addresses));
+        });
+    Thread.currentThread().join();
+    throw new AssertionError("the main thread has ended");
+  }
+
+  /** Reads the configuration file again. */
+  abstract NodeConfig readNodeConfig();
+
+  /**
+   * Opens the HTTP port first, so that the warm-up or a long recovery of the WAL does not look like
+   * a hang.
+   */
+  private Optional<MonitoringServer> startHttpPort(
+      Role role, NodeSecurity security, Supplier<Node> starter) {
+    try {
+      return HttpConfig.findListenAddress(configFile, role, nodeId)
+          .map(address -> MonitoringServer.start(address, security));
+    } catch (UncheckedIOException e) {
+      // If another process of this node has the port, the node's own error names that cause.
+      var _ = starter.get();
+      throw e;
+    }
+  }
+
+  /**
+   * Starts the warm-up, and blocks until the node should start. A broker or target gets traffic
+   * once it registers, so it waits for the warm-up, unless the cluster needs it sooner.
+   *
+   * @return a future that completes when the node is warm enough to report ready
+   */
+  private CompletableFuture<?> warmUp(
+      Role role, NodeConfig config, NettyRuntime runtime, Network network, NodeSecurity security) {
+    if (!warmUpEnabled) {
+      return CompletableFuture.completedFuture(null);
+    }
+    var options = new WarmUp.Options(role, security.usesTls(), getMaxPollTime(role));
+    CompletableFuture<?> warmedUp =
+        CompletableFuture.runAsync(
+            () -> WarmUp.runAndLog(options), Thread.ofPlatform().name("warm-up").daemon()::start);
+    if (role == Role.CONTROLLER) {
+      return CompletableFuture.completedFuture(null);
+    }
+    EventLoop loop = runtime.getEventLoop();
+    CompletableFuture<?> outage = new CompletableFuture<>();
+    OutageWatch watch =
+        runtime.invokeAndWait(
+            () -> new OutageWatch(role, config, loop, network, () -> outage.complete(null)));
+    CompletableFuture.anyOf(warmedUp, outage).join();
+    loop.execute(watch::cancel);
+    if (!warmedUp.isDone()) {
+      LOG.info("joining before the end of the warm-up, because a node of another zone is not up");
+    }
+    return warmedUp;
+  }
+
+  private static Duration getMaxPollTime(Role role) {
+    return role == Role.CONTROLLER ? Duration.ZERO : MAX_POLL_TIME;
+  }
+
+  private static ReportedProblem createConfigProblem(String error) {
+    return ReportedProblem.ofNode(
+        Problem.Kind.RELOAD_FAILED,
+        "the previous configuration stays in force: " + error,
+        "Correct the node's configuration file.");
+  }
+
+  private static void drainAndHalt(EventLoop loop, Node node, Duration timeout) {
+    LOG.info("draining");
+    CountDownLatch drained = new CountDownLatch(1);
+    loop.execute(() -> node.drain(drained::countDown));
+    try {
+      boolean isDrained = drained.await(timeout.toNanos(), TimeUnit.NANOSECONDS);
+      LOG.info("stopping: drained={}", isDrained);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+    }
+    haltProcess(ExitCode.SUCCESS);
+  }
+
+  private static void haltOnFailure(Throwable failure) {
+    try {
+      LOG.error("fatal error in thread {}", Thread.currentThread().getName(), failure);
+    } finally {
+      haltProcess(ExitCode.FAILURE);
+    }
+  }
+
+  private static void haltProcess(ExitCode exitCode) {
+    try {
+      Logging.flush();
+    } finally {
+      Runtime.getRuntime().halt(exitCode.getValue());
+    }
+  }
+}

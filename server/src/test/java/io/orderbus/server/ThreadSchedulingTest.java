@@ -1,0 +1,56 @@
+package io.orderbus.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.Executors;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+
+@EnabledOnOs(OS.LINUX)
+class ThreadSchedulingTest {
+  private record Scheduling(int niceValue, int coreCount) {}
+
+  @Test
+  void lowersPriorityOfBackgroundThreadAndTakesOneCore() throws Exception {
+    int coreCount = readScheduling().coreCount();
+
+    assertThat(getSchedulingAfterUpdate("scrub"))
+        .isEqualTo(
+            new Scheduling(
+                Math.max(10, readScheduling().niceValue()),
+                coreCount > 2 ? coreCount - 1 : coreCount));
+  }
+
+  @Test
+  void keepsPriorityAndCoresOfWalWriter() throws Exception {
+    assertThat(getSchedulingAfterUpdate("wal-writer")).isEqualTo(readScheduling());
+  }
+
+  private static Scheduling getSchedulingAfterUpdate(String threadName) throws Exception {
+    try (var thread =
+        Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).factory())) {
+      return thread
+          .submit(
+              () -> {
+                new ThreadScheduling(SchedulerCalls.find().orElseThrow()).updateThreads();
+                return readScheduling();
+              })
+          .get();
+    }
+  }
+
+  private static Scheduling readScheduling() throws IOException {
+    String statistics = Files.readString(Path.of("/proc/thread-self/stat"));
+    String niceValue = statistics.substring(statistics.lastIndexOf(')')).split(" ", -1)[17];
+    String mask =
+        Files.readString(Path.of("/proc/thread-self/status"))
+            .replaceFirst("(?s).*Cpus_allowed:\\s*(\\S+).*", "$1");
+    return new Scheduling(
+        Integer.parseInt(niceValue),
+        mask.replace(",", "").chars().map(c -> Integer.bitCount(Character.digit(c, 16))).sum());
+  }
+}
