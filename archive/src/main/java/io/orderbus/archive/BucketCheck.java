@@ -15,7 +15,7 @@ import java.util.function.Consumer;
  * journal/bucket-identity.md.
  */
 final class BucketCheck {
-  /** The first call is the result. Concurrent requests can add a second refusal or failure. */
+  /** The first handler call is the result. Concurrent requests can add a refusal or failure. */
   interface Listener {
     void handleAccepted();
 
@@ -30,6 +30,11 @@ final class BucketCheck {
     void handleUndecided(String cause);
 
     void handleFailure(RuntimeException failure);
+
+    /**
+     * Runs {@code onConfirmed} if the identity is the controllers' current one, or ends the check.
+     */
+    void confirmIdentity(Runnable onConfirmed);
   }
 
   private static final int MAX_KEY_COUNT = 1000;
@@ -203,7 +208,7 @@ final class BucketCheck {
     }
     String voteKey = markers.formatVoteKey(brokerId);
     if (!markerKeys.contains(voteKey)) {
-      storeMissingMarkers(List.of(voteKey), () -> listMarkers(this::countVotes));
+      storeElectionMarkers(List.of(voteKey), () -> listMarkers(this::countVotes));
     } else {
       countVotes();
     }
@@ -234,11 +239,20 @@ final class BucketCheck {
     if (hasClaim()) {
       storeMissingMarkers(markers.listRequestedKeys(markerKeys), listener::handleAccepted);
     } else {
-      storeMissingMarkers(
+      storeElectionMarkers(
           List.of(markers.formatClusterKey(), markers.formatClaimKey()),
           markerKeys.contains(markers.formatVoteKey(brokerId))
               ? listener::handleAccepted
               : () -> listMarkers(listener::handleAccepted));
+    }
+  }
+
+  /** Stale metadata can lack the first offload or most voters, and so admit any empty bucket. */
+  private void storeElectionMarkers(List<String> keys, Runnable onStored) {
+    if (identity.latestStream() == null) {
+      listener.confirmIdentity(() -> storeMissingMarkers(keys, onStored));
+    } else {
+      storeMissingMarkers(keys, onStored);
     }
   }
 

@@ -25,6 +25,12 @@ import java.util.function.Supplier;
  * any time, so every change needs a recent check.
  */
 public final class BucketGate implements ObjectStore {
+  /** A linearizable read of the controllers' metadata into the broker's copy. */
+  public interface MetadataRefresher {
+    /** Passes to {@code callback} whether the read succeeded. */
+    void refreshMetadata(Consumer<Boolean> callback);
+  }
+
   private record Request(boolean isRead, Runnable start, Consumer<RuntimeException> onFailure) {}
 
   /** The requests of this interval share one check. */
@@ -45,6 +51,7 @@ public final class BucketGate implements ObjectStore {
   private final String brokerId;
   private final EventLoop loop;
   private final ClusterMetadata metadata;
+  private final MetadataRefresher refresher;
   private final RateLimitedLog log;
   private final MarkerRefresh markerRefresh;
 
@@ -70,12 +77,14 @@ public final class BucketGate implements ObjectStore {
       String clusterId,
       String brokerId,
       EventLoop loop,
-      ClusterMetadata metadata) {
+      ClusterMetadata metadata,
+      MetadataRefresher refresher) {
     this.store = store;
     this.clusterId = clusterId;
     this.brokerId = brokerId;
     this.loop = loop;
     this.metadata = metadata;
+    this.refresher = refresher;
     this.log = new RateLimitedLog(BucketGate.class, loop);
     long nowNanos = loop.getTimeNanos();
     checkStartNanos = nowNanos - MIN_CHECK_INTERVAL_NANOS;
@@ -336,6 +345,19 @@ public final class BucketGate implements ObjectStore {
           uncheckedCause.map(
               _ -> "cannot check the bucket: " + MonitoredObjectStore.formatFailure(failure));
       takeRequests().forEach(request -> request.onFailure().accept(failure));
+    }
+
+    @Override
+    public void confirmIdentity(Runnable onConfirmed) {
+      refresher.refreshMetadata(
+          isCurrent -> {
+            if (isCurrent && identity.equals(BucketIdentity.of(metadata))) {
+              onConfirmed.run();
+            } else {
+              waitingRequests.addAll(takeRequests());
+              scheduleCheck();
+            }
+          });
     }
 
     private List<Request> takeRequests() {

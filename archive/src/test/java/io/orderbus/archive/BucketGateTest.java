@@ -187,7 +187,13 @@ class BucketGateTest {
       InMemoryObjectStore store, EventLoop loop, StreamMetadata... streams) {
     ClusterMetadata metadata = new ClusterMetadata();
     metadata.apply(new MetadataUpdate(0, 1, List.of(), List.of(streams)));
-    return new BucketGate(store.connect(loop), "venue", "broker-a", loop, metadata);
+    return new BucketGate(
+        store.connect(loop),
+        "venue",
+        "broker-a",
+        loop,
+        metadata,
+        callback -> callback.accept(true));
   }
 
   private static List<String> listProblems(BucketGate gate) {

@@ -31,11 +31,13 @@ import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.NodeReport;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.ControllerMessage.StreamReport;
+import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -85,12 +87,26 @@ public final class BrokerNode implements Node {
       BrokerConfig config,
       EventLoop eventLoop,
       Network network,
-      ClusterMetadata metadata,
-      BucketGate bucket,
+      ObjectStore objectStore,
       AccessPolicy policy) {
     NodeConfig node = config.node();
+    var metadata = new ClusterMetadata();
+    var bucket =
+        new BucketGate(
+            objectStore,
+            node.clusterId(),
+            node.nodeId(),
+            eventLoop,
+            metadata,
+            this::refreshMetadata);
+    var peers =
+        new IncarnationCheckingNetwork(
+            new RoleCheckingNetwork(network, Role.BROKER),
+            eventLoop,
+            Role.BROKER,
+            bucket::startChecks);
     Events events = new Events();
-    var controllers = new ControllerClient(node, eventLoop, network, metadata, events);
+    var controllers = new ControllerClient(node, eventLoop, peers, metadata, events);
     var archive =
         new Archive(
             node.clusterId(),
@@ -107,7 +123,7 @@ public final class BrokerNode implements Node {
             eventLoop,
             metadata,
             controllers,
-            new TargetPool(node, eventLoop, network, metadata, events),
+            new TargetPool(node, eventLoop, peers, metadata, events),
             bucket,
             archive,
             unreadableHistory,
@@ -119,7 +135,7 @@ public final class BrokerNode implements Node {
             new WorkPacer(),
             new BrokerCounters(),
             new NodeProblems());
-    streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, network));
+    streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, peers));
     connections = new InboundConnections(context, streams, policy);
     loadReporter = new LoadReporter(context, streams);
     deletionFences = new DeletionFences(context);
@@ -127,7 +143,7 @@ public final class BrokerNode implements Node {
     deletedStreamCleaner = new DeletedStreamCleaner(context);
     context.problems().addSource(unreadableHistory::reportProblems);
     HistoryScan.startScans(eventLoop, metadata, context.self(), unreadableHistory);
-    listener = network.listen(node.listen(), connections);
+    listener = peers.listen(node.listen(), connections);
     eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);
     eventLoop.scheduleRepeating(StallDetector.SAMPLE_INTERVAL.toNanos(), streams::sampleProgress);
     context.problems().addSource(streams::reportStalls);
@@ -150,17 +166,7 @@ public final class BrokerNode implements Node {
       Network network,
       ObjectStore objectStore,
       AccessPolicy policy) {
-    var metadata = new ClusterMetadata();
-    var bucket =
-        new BucketGate(
-            objectStore, config.node().clusterId(), config.node().nodeId(), eventLoop, metadata);
-    var peers =
-        new IncarnationCheckingNetwork(
-            new RoleCheckingNetwork(network, Role.BROKER),
-            eventLoop,
-            Role.BROKER,
-            bucket::startChecks);
-    return new BrokerNode(config, eventLoop, peers, metadata, bucket, policy);
+    return new BrokerNode(config, eventLoop, network, objectStore, policy);
   }
 
   /** Replaces the clients' rights, and ends the sessions and subscriptions that lose theirs. */
@@ -225,6 +231,14 @@ public final class BrokerNode implements Node {
   @Override
   public void setControllerAddresses(Map<String, Address> addressesById) {
     context.controllers().setAddresses(addressesById);
+  }
+
+  private void refreshMetadata(Consumer<Boolean> callback) {
+    context
+        .controllers()
+        .call(
+            new DescribeCluster(context.metadata().getVersion()),
+            result -> callback.accept(result instanceof ClusterDescribed));
   }
 
   private UploadState getUploadState() {

@@ -7,8 +7,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.transport.Cancellable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -42,6 +44,37 @@ final class FirstOffloadTest {
     cluster.waitUntil("offload", TIMEOUT, () -> archive.getMetadata().offloadedOffset() == 10);
     archive.restartBrokers();
     assertThat(archive.readRecords(0)).isEqualTo(listRecords("old", 0, 10));
+  }
+
+  /** The two brokers are a majority, and their only controller has missed the first offload. */
+  @Test
+  void storesNothingInEmptyBucketOnStaleMetadata() {
+    ServerHost staleController = cluster.getServer("controller-a");
+    cluster
+        .getNetworkFaults()
+        .cutBothWays(staleController::equals, host -> host.getRole() == Role.CONTROLLER);
+    archive.appendObjects(archive.openProducer("gateway"), 1);
+    List<ServerHost> brokers = cluster.getServers(Role.BROKER).subList(0, 2);
+    Cancellable cut =
+        cluster
+            .getNetworkFaults()
+            .cutBothWays(
+                brokers::contains,
+                host -> host.getRole() == Role.CONTROLLER && !host.equals(staleController));
+    InMemoryObjectStore other = cluster.createObjectStore();
+    for (ServerHost broker : brokers) {
+      broker.kill();
+      broker.setObjectStoreRouter(_ -> other.connect(broker.getEventLoop()));
+      broker.start();
+    }
+
+    cluster.runFor(ofSeconds(10));
+    cut.cancel();
+    cluster.runFor(ofSeconds(15));
+
+    assertThat(other.getObjects().keySet()).isEmpty();
+    assertThat(archive.listWrongBucketNodeIds())
+        .containsExactlyInAnyOrderElementsOf(brokers.stream().map(ServerHost::getName).toList());
   }
 
   @Test
