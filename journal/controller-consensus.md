@@ -69,3 +69,12 @@ Each mechanism was removed in a scratch copy. With all of them, 1,000 seeds of `
 | The reset of `FollowerState` | 4 | 3 |
 | The wait of `FlushTask` | 1 | 1 |
 | The wait of votes and acknowledgements | 1 | 0 |
+
+## Split votes
+
+Both followers lose the leader at the same time, and test their timeout every 25 ms. If they request pre-votes within one network delay, each grants
+the other's, and both vote for themselves. With 60 ms syncs, one such election took 352 ms from the timeout instead of about 122.
+
+More jitter makes that rarer, and every election slower. Instead a controller that requests pre-votes does not answer an equal request from a higher id. It repeats
+its own, which the other may have refused before its timeout. Letting the higher id withdraw was rejected by reasoning: a controller that can send but not
+receive would make the others withdraw again and again.

@@ -225,6 +225,23 @@ class ReplicationTest {
     assertThat(cluster.waitForLeader()).isIn(followerId, otherFollowerId);
   }
 
+  /** The pause makes both followers request pre-votes at the same time. */
+  @Test
+  void electsLeaderInOneTermAfterSimultaneousTimeouts() {
+    cluster.runMillis(1000);
+    CONTROLLER_IDS.forEach(this::setSlowDisk);
+    cluster.powerOff(leaderId);
+    cluster.runMillis(10);
+    List<String> followerIds = List.of(followerId, otherFollowerId);
+    followerIds.forEach(id -> cluster.getEventLoop(id).setPaused(true));
+    cluster.runMillis(160);
+    followerIds.forEach(id -> cluster.getEventLoop(id).setPaused(false));
+
+    // The candidate's vote, the voter's vote and the leader's first entry take one sync each.
+    assertThat(cluster.waitUntil(() -> !cluster.getLeaderIds().isEmpty()))
+        .isLessThan(Duration.ofNanos(4 * SLOW_SYNC_NANOS));
+  }
+
   @Test
   void terminatesWhenSyncFails() {
     List<Throwable> errors = new ArrayList<>();

@@ -112,6 +112,11 @@ public final class MicroRaftConsensus implements Consensus {
       if (message instanceof PreVoteResult result) {
         adoptHigherTerm(result);
       }
+      if (message instanceof RequestPreVote request && winsTie(senderId, request)) {
+        // This controller's own request is equal, and may have arrived before the sender's timeout.
+        sendMessage(senderId, request);
+        return;
+      }
       Endpoint sender = new Endpoint(senderId);
       ConsensusMessage adjusted =
           message instanceof AppendRejected rejection ? rewindFollower(sender, rejection) : message;
@@ -260,6 +265,17 @@ public final class MicroRaftConsensus implements Consensus {
   }
 
   /**
+   * Returns whether this controller competes for the same term with an equal log, and has the lower
+   * id. If each granted the other's pre-vote, both would vote for themselves.
+   */
+  private boolean winsTie(String senderId, RequestPreVote request) {
+    return getRaftNode().state().preCandidateState() != null
+        && request.term() == getRaftNode().state().term() + 1
+        && request.lastId().equals(store.getState().getLastId())
+        && localId.compareTo(senderId) < 0;
+  }
+
+  /**
    * Moves the leader's position for {@code follower} back to the end of that follower's log.
    * MicroRaft steps back one entry per round trip, and never below an entry that the follower once
    * acknowledged, so one that lost its disk would stay behind until the leader changes.
@@ -281,49 +297,52 @@ public final class MicroRaftConsensus implements Consensus {
         rejection.term(), nextIndex, rejection.lastIndex(), rejection.sequences());
   }
 
+  private void sendMessage(String peerId, ConsensusMessage message) {
+    if (!gate.permitsSending(message)) {
+      return;
+    }
+    if (store.isSynced() || !requiresSync(message)) {
+      host.sendMessage(peerId, message);
+      return;
+    }
+    if (message instanceof AppendAccepted(int term, _, Sequences sequences)) {
+      // Acknowledges no entry, but keeps the leader from resigning while the disks are slow.
+      host.sendMessage(peerId, new AppendAccepted(term, 0, new Sequences(sequences.query(), 0)));
+    }
+    if (delayedMessageCount < MAX_DELAYED_MESSAGES) {
+      delayedMessageCount++;
+      store.runWhenSynced(
+          () -> {
+            delayedMessageCount--;
+            host.sendMessage(peerId, message);
+          });
+    }
+  }
+
+  /**
+   * Votes and acknowledgements must be durable. Pre-votes wait too: one that overtook a delayed
+   * vote would start a competing election.
+   */
+  private static boolean requiresSync(ConsensusMessage message) {
+    return switch (message) {
+      case AppendAccepted _, RequestVote _, VoteResult _, RequestPreVote _, PreVoteResult _ -> true;
+      default -> false;
+    };
+  }
+
   private final class RaftTransport implements Transport {
     @Override
     public void send(RaftEndpoint target, RaftMessage raftMessage) {
       String peerId = RaftModels.getControllerId(target);
       ConsensusMessage message =
           RaftMessages.toWireMessage(raftMessage, store.getState().getLastId().index());
-      if (!gate.permitsSending(message)) {
-        return;
-      }
-      if (store.isSynced() || !requiresSync(message)) {
-        host.sendMessage(peerId, message);
-        return;
-      }
-      if (message instanceof AppendAccepted(int term, _, Sequences sequences)) {
-        // Acknowledges no entry, but keeps the leader from resigning while the disks are slow.
-        host.sendMessage(peerId, new AppendAccepted(term, 0, new Sequences(sequences.query(), 0)));
-      }
-      if (delayedMessageCount < MAX_DELAYED_MESSAGES) {
-        delayedMessageCount++;
-        store.runWhenSynced(
-            () -> {
-              delayedMessageCount--;
-              host.sendMessage(peerId, message);
-            });
-      }
+      sendMessage(peerId, message);
     }
 
     @Override
     public boolean isReachable(RaftEndpoint endpoint) {
       // Only snapshot transfer from followers asks, and that is disabled.
       return true;
-    }
-
-    /**
-     * Votes and acknowledgements must be durable. Pre-votes wait too: one that overtook a delayed
-     * vote would start a competing election.
-     */
-    private static boolean requiresSync(ConsensusMessage message) {
-      return switch (message) {
-        case AppendAccepted _, RequestVote _, VoteResult _, RequestPreVote _, PreVoteResult _ ->
-            true;
-        default -> false;
-      };
     }
   }
 }
