@@ -59,3 +59,9 @@ balancing would return the stream to it at once. Only the leader knows of those 
 
 The test of the doubling failed once the random sequence shifted: a 2 s grace period lasted just under 2 s. The timer
 starts between two ticks but reads the earlier one, so it could be short by up to 25 ms. It now expires one tick later.
+
+## A common cut during a takeover
+
+An owner that was no candidate was replaced 400 ms after its stream became unavailable. In a takeover, that time starts before the cut is detected,
+which also takes 400 ms. So when all brokers lost the same targets, the owner's report of it moved the stream at once to a broker whose report was 27 ms
+later. The 400 ms now start when the owner stops being a candidate.

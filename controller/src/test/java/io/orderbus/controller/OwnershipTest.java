@@ -159,6 +159,19 @@ class OwnershipTest {
   }
 
   @Test
+  void keepsOwnerThatIsFirstToReportCommonCut() {
+    startCluster();
+    List<String> targetIds = List.of("target-b", "target-c");
+    cluster.getNode("broker-a1").failing = true;
+    cluster.runMillis(500);
+    cluster.getNode("broker-a1").unreachableTargetIds.addAll(targetIds);
+    cluster.runMillis(100);
+    BROKER_IDS.forEach(id -> cluster.getNode(id).unreachableTargetIds.addAll(targetIds));
+    cluster.runMillis(5000);
+    assertThat(cluster.getMetadata().getStreams()).allMatch(stream -> stream.epoch() == 1);
+  }
+
+  @Test
   void keepsEpochsWhenNoBrokerCouldCommit() {
     startCluster();
     cluster.killProcess("target-a");

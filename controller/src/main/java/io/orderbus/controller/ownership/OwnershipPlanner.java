@@ -168,12 +168,12 @@ public final class OwnershipPlanner {
       outage.stopTimer();
       return false;
     }
-    long gracePeriodNanos =
-        ownerIsCandidate
-            ? getCandidateGracePeriodNanos(stream, outage)
-            : NON_CANDIDATE_GRACE_PERIOD * failureTimeoutNanos;
+    long outageNanos = outage.advanceTimer(stream.epoch(), nowNanos);
+    // Brokers detect a common cut at different times, so the others get a full period to report it.
+    long nonCandidateNanos = outage.advanceNonCandidateTimer(ownerIsCandidate, nowNanos);
     // The clock advances in ticks, so at equality up to one tick of the period is still left.
-    if (outage.advanceTimer(stream.epoch(), nowNanos) > gracePeriodNanos) {
+    if (outageNanos > getCandidateGracePeriodNanos(stream, outage)
+        || nonCandidateNanos > NON_CANDIDATE_GRACE_PERIOD * failureTimeoutNanos) {
       outage.recordFailure(owner.getNodeId());
       stability.recordFailure(owner.getNodeId());
       replaceOwner(round, stream, candidates, owner.getNodeId() + " cannot commit");

@@ -12,14 +12,24 @@ final class StreamOutage {
   private int failureCount;
   private int timedEpoch = NO_EPOCH;
   private long timerStartNanos;
+  private long candidateNanos;
 
   /** Starts the timer unless it runs for {@code epoch}, and returns its elapsed time. */
   long advanceTimer(int epoch, long nowNanos) {
     if (epoch != timedEpoch) {
       timedEpoch = epoch;
       timerStartNanos = nowNanos;
+      candidateNanos = nowNanos;
     }
     return nowNanos - timerStartNanos;
+  }
+
+  /** Returns the part of the timer's elapsed time since the owner was last a candidate. */
+  long advanceNonCandidateTimer(boolean ownerIsCandidate, long nowNanos) {
+    if (ownerIsCandidate) {
+      candidateNanos = nowNanos;
+    }
+    return nowNanos - candidateNanos;
   }
 
   void stopTimer() {
