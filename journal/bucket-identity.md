@@ -80,7 +80,7 @@ and then doubling intervals. That makes a misrouted marker likelier, so it count
 
 ## Votes on stale metadata
 
-**Open.** In seed 701401, a restarted broker reached only an isolated controller, whose metadata preceded the first offload, and voted in a wrong bucket.
+In seed 701401, a restarted broker reached only an isolated controller, whose metadata preceded the first offload, and voted in a wrong bucket.
 Such votes do add up: in a directed test, two of three brokers with that controller claimed an empty bucket after the cluster had offloaded.
 By reading, one broker sufficed if the stale metadata listed no other. Also by reading, the watermark was safe, because an owner's
 metadata is as new as its epoch, and each advance needs a new check. But a put within 1 s of the stale check could reach that bucket, and a
@@ -90,18 +90,26 @@ claim beside a misrouted latest object skips the election.
 |---|---|
 | Check no bucket before the metadata is confirmed | A broker that restarts without a controller quorum could not read history. |
 | Confirm once in each run | Misses an endpoint that switches while the broker is cut off. |
-| While the metadata names no object, read it linearizably before each vote or claim | Built and reverted. If the read fails or changes the identity, the check starts again. A bucket that needs no marker costs nothing. |
+| **While the metadata names no object, read it linearizably before each vote or claim** | Chosen. If the read fails or changes the identity, the check starts again. A bucket that needs no marker costs nothing. |
 
-The first two were rejected by reasoning. The third, with the directed test, is commit 9a67b0c, which
-5bdc086 reverts. That test fails without it and passes with it, as do seeds 701,301 to 701,500, whose traces change.
-But 2 of the simulation's 470 tests fail with it and pass without, and their causes were not found in the time left:
+The first two were rejected by reasoning. The third was 9a67b0c, and 5bdc086 reverted it for a while, because two fault tests failed with it.
+Its changed traces had exposed two faults that have nothing to do with the bucket:
 
-- `StorageCapacityTest.offloadsClosedSegmentsDuringTakeoverWhileTargetIsFull` offloads nothing in time. A guess: the first broker used to
-  claim on an incomplete list of voters, and now the outage starts before the election ends.
-- `ManyStreamsTest.keepsSessionsAndRollsOnceWhenZoneFailsAndReturns` sees producers attach again. A guess: the changed trace exposes another fault.
+| Test | Guess | Cause in the trace |
+|---|---|---|
+| `StorageCapacityTest.offloadsClosedSegmentsDuringTakeoverWhileTargetIsFull` | Wrong: the read delays the first election until the store's outage | Two brokers detected one cut 27 ms apart, and the stream [moved to the second](ownership.md#a-common-cut-during-a-takeover), which could not fence. |
+| `ManyStreamsTest.keepsSessionsAndRollsOnceWhenZoneFailsAndReturns` | Right: a split vote | Two controllers [requested pre-votes](controller-consensus.md#split-votes) 0.45 ms apart. |
 
-The third option also leaves a gap: metadata that names an older object is not confirmed. It admits a copy that has that object, at the recorded location, until the
-broker's metadata advances.
+## A watermark on stale metadata
 
-A second look at the two tests that fail with `9a67b0c` suggests two separate causes, neither confirmed by a trace. The confirmation delays the first election, so an outage
-of the store directly after startup finds it unfinished. And `ManyStreamsTest` failed the same way on an earlier, unrelated trace, where two controllers with slow disks split their votes.
+"The watermark was safe" was wrong. An owner's metadata can name an older object than the cluster's latest, and a copy that has this object
+passes the check. The owner then confirmed its uploads in the copy, and proposed the watermark when it reached the controllers again. From then on
+the copy counted as the cluster's bucket, without the objects that other owners had offloaded meanwhile.
+
+A confirmation now needs a linearizable read that is at most 1 s old. All streams of a broker share it, so it costs one request per second and broker.
+Without a controller quorum the watermark cannot advance anyway, but the unconfirmed objects can then exceed one listing, so that continues by pages.
+
+Two cases remain, and no check by a broker can close them. If two servers behind one location each have the cluster's latest object, two owners can
+confirm in different ones within that second. And an endpoint that alternates with each request can pass a check in one server and a listing in the
+other. The first needs a watermark that is conditional on the previous offload of any stream, which allows one offload per check, or about 8 a second
+for the whole cluster. The second needs an identity in each response, which S3 does not have. In both, every object exists in one of the two servers.

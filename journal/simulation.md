@@ -223,6 +223,6 @@ Two failures came from the check that a wrong bucket stays empty. Neither is a d
 | 592 at `54ad04c`, with `fence-before-sync` | Before the first offload, the operator removed two of three brokers. The third restarted with a wrong bucket and, as the only voter, claimed it. That is the documented rule. The script would have counted this unrelated failure as a find, so read the cause that it prints. | The operator leaves two brokers registered until the first offload. |
 | 700724 at `7a74eed` | The only stream with an offload was deleted during the fault. The metadata could then no longer tell the buckets apart, and the broker stored a vote. The check had decided at the fault's start that it must not. | A deleted stream's objects do not count. |
 
-Seeds 700,001 to 702,000 at `7a74eed` had no safety or liveness failure. Besides 700724, only 701401 failed, in the same check, and it is
-**open**. A broker restarted with a wrong bucket while it reached only an isolated controller, whose metadata had no recorded bucket yet.
-So it stored one vote, and no claim. The check is right, and unchanged: [bucket-identity.md](bucket-identity.md#votes-on-stale-metadata).
+Seeds 700,001 to 702,000 at `7a74eed` had no safety or liveness failure. Besides 700724, only 701401 failed, in the same check.
+A broker restarted with a wrong bucket while it reached only an isolated controller, whose metadata had no recorded bucket yet.
+So it stored one vote, and no claim. The check is right, and the product was fixed: [bucket-identity.md](bucket-identity.md#votes-on-stale-metadata).

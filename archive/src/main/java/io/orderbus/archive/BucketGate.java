@@ -52,6 +52,7 @@ public final class BucketGate implements ObjectStore {
   private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final MetadataRefresher refresher;
+  private final MetadataFreshness freshness;
   private final RateLimitedLog log;
   private final MarkerRefresh markerRefresh;
 
@@ -85,6 +86,7 @@ public final class BucketGate implements ObjectStore {
     this.loop = loop;
     this.metadata = metadata;
     this.refresher = refresher;
+    this.freshness = new MetadataFreshness(refresher, loop, MAX_CHECK_AGE_NANOS);
     this.log = new RateLimitedLog(BucketGate.class, loop);
     long nowNanos = loop.getTimeNanos();
     checkStartNanos = nowNanos - MIN_CHECK_INTERVAL_NANOS;
@@ -127,7 +129,8 @@ public final class BucketGate implements ObjectStore {
   /**
    * Checks the bucket anew, and then passes on the end of the stream's objects that adjoin from
    * {@code start}, up to {@code end}. The watermark may advance only that far: an acknowledged put
-   * alone does not show which bucket has the object.
+   * alone does not show which bucket has the object. The check needs fresh metadata, because stale
+   * metadata admits a copy that lacks the later objects of other owners.
    */
   public void confirmObjects(
       int streamId,
@@ -137,11 +140,24 @@ public final class BucketGate implements ObjectStore {
       Consumer<RuntimeException> onFailure) {
     var confirmation =
         new OffloadConfirmation(
-            store, new ObjectKey(clusterId, streamId, start, end), onConfirmed, onFailure);
-    confirmation.listObjects();
-    awaitCheck(
-        new Request(
-            /* isRead= */ false, confirmation::handleAccepted, confirmation::handleFailure));
+            store,
+            new ObjectKey(clusterId, streamId, start, end),
+            onConfirmed,
+            pageEnd -> confirmObjects(streamId, pageEnd, end, onConfirmed, onFailure),
+            onFailure);
+    freshness.requireFreshMetadata(
+        isFresh -> {
+          if (isFresh) {
+            confirmation.listObjects();
+            awaitCheck(
+                new Request(
+                    /* isRead= */ false,
+                    confirmation::handleAccepted,
+                    confirmation::handleFailure));
+          } else {
+            onFailure.accept(new IllegalStateException("no controller confirms the metadata"));
+          }
+        });
   }
 
   @Override

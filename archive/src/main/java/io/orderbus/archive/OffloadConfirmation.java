@@ -16,8 +16,13 @@ final class OffloadConfirmation {
   private final ObjectStore store;
   private final ObjectKey range;
   private final Consumer<LogPosition> onConfirmed;
+
+  /** Gets the confirmed end instead, if the range continues after the listing's one page. */
+  private final Consumer<LogPosition> onPageEnd;
+
   private final Consumer<RuntimeException> onFailure;
   private @Nullable List<ObjectKey> keys;
+  private boolean isTruncated;
   private boolean isAccepted;
   private boolean isListedAfterCheck;
   private boolean hasFailed;
@@ -26,10 +31,12 @@ final class OffloadConfirmation {
       ObjectStore store,
       ObjectKey range,
       Consumer<LogPosition> onConfirmed,
+      Consumer<LogPosition> onPageEnd,
       Consumer<RuntimeException> onFailure) {
     this.store = store;
     this.range = range;
     this.onConfirmed = onConfirmed;
+    this.onPageEnd = onPageEnd;
     this.onFailure = onFailure;
   }
 
@@ -44,6 +51,7 @@ final class OffloadConfirmation {
               page.objects().stream()
                   .flatMap(object -> ObjectKey.parse(object.key()).stream())
                   .toList();
+          isTruncated = page.isTruncated();
           completeIfReady();
         },
         this::handleFailure);
@@ -78,6 +86,7 @@ final class OffloadConfirmation {
         end = key.end();
       }
     }
-    onConfirmed.accept(end);
+    boolean hasNextPage = isTruncated && !end.equals(range.start()) && !end.equals(range.end());
+    (hasNextPage ? onPageEnd : onConfirmed).accept(end);
   }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException
 
 import io.netty.buffer.Unpooled;
 import io.orderbus.archive.InMemoryObjectStore.Fault;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
@@ -16,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -169,6 +171,86 @@ class BucketGateTest {
     store.setFault(Fault.FAIL, 1);
     simulator.runFor(Duration.ofSeconds(6));
     assertThat(archive.getRecentFailure()).contains("injected fault");
+  }
+
+  /**
+   * The copy has the latest object that the broker knows of, and lacks another stream's later one.
+   */
+  @Test
+  void confirmsNoObjectInCopyThatOnlyStaleMetadataAdmits() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore copy = createBucket(simulator, loop, /* objectCount= */ 2);
+    ObjectStore endpoint = copy.connect(loop);
+    ClusterMetadata metadata = new ClusterMetadata();
+    metadata.apply(new MetadataUpdate(0, 1, List.of(), List.of(createStream(1, endpoint))));
+    var update = new MetadataUpdate(1, 2, List.of(), List.of(createStream(2, endpoint)));
+    AtomicBoolean reachesControllers = new AtomicBoolean();
+    BucketGate gate =
+        new BucketGate(
+            endpoint,
+            "venue",
+            "broker-a",
+            loop,
+            metadata,
+            callback -> {
+              if (reachesControllers.get()) {
+                metadata.apply(update);
+              }
+              callback.accept(reachesControllers.get());
+            });
+    gate.startChecks(1);
+
+    assertThat(confirmObjects(simulator, gate, 2)).contains("no controller confirms the metadata");
+    reachesControllers.set(true);
+    assertThat(confirmObjects(simulator, gate, 2)).contains("lacks the cluster's latest object");
+  }
+
+  @Test
+  void confirmsMoreObjectsThanOneListingHas() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    int objectCount = 2 * OffloadConfirmation.MAX_KEY_COUNT + 10;
+    InMemoryObjectStore store = createBucket(simulator, loop, objectCount);
+    BucketGate gate = createGate(store, loop, createStream(1, store.connect(loop)));
+    gate.startChecks(1);
+
+    assertThat(confirmObjects(simulator, gate, objectCount)).isEqualTo("offset=" + objectCount);
+  }
+
+  /** Returns a claimed bucket in which each object of stream 1 has one entry with one record. */
+  private static InMemoryObjectStore createBucket(
+      Simulator simulator, EventLoop loop, int objectCount) {
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    store.getObjects().put(CLAIM_KEY, new byte[0]);
+    for (int offset = 0; offset < objectCount; offset++) {
+      var key = new ObjectKey("venue", 1, toPosition(offset), toPosition(offset + 1));
+      store.getObjects().put(key.toString(), new byte[0]);
+    }
+    return store;
+  }
+
+  /** Returns a stream whose first record was offloaded in the metadata version {@code streamId}. */
+  private static StreamMetadata createStream(int streamId, ObjectStore endpoint) {
+    return new StreamMetadata(streamId, "stream-" + streamId, 1, "", 0, List.of(), 1, 1, streamId)
+        .withAttribute(new RecordedBucket(endpoint.getLocation(), streamId), streamId);
+  }
+
+  private static LogPosition toPosition(long offset) {
+    return new LogPosition(offset + 1, offset);
+  }
+
+  /** Returns the confirmed end of stream 1, or the failure's message. */
+  private static String confirmObjects(Simulator simulator, BucketGate gate, long endOffset) {
+    List<String> outcomes = new ArrayList<>();
+    gate.confirmObjects(
+        1,
+        toPosition(1),
+        toPosition(endOffset),
+        end -> outcomes.add("offset=" + end.offset()),
+        failure -> outcomes.add(String.valueOf(failure.getMessage())));
+    simulator.runFor(Duration.ofSeconds(5));
+    return outcomes.getFirst();
   }
 
   /** Returns "stored", or the failure's message. */
