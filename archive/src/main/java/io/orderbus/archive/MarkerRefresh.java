@@ -1,5 +1,6 @@
 package io.orderbus.archive;
 
+import io.orderbus.transport.Backoff;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.RateLimitedLog;
 import java.util.OptionalLong;
@@ -21,9 +22,10 @@ final class MarkerRefresh {
   private final EventLoop loop;
   private final Runnable requestCheck;
   private final RateLimitedLog log;
+  private final Backoff backoff = new Backoff(MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
   private long offloadVersion;
   private long storedVersion;
-  private long intervalNanos = MIN_INTERVAL_NANOS;
+  private long intervalNanos = backoff.increaseDelay();
   private long intervalStartNanos;
 
   /** When the claim was stored, until the offload marker follows it. */
@@ -41,7 +43,8 @@ final class MarkerRefresh {
     long nowNanos = loop.getTimeNanos();
     if (checkedVersion != offloadVersion) {
       offloadVersion = checkedVersion;
-      intervalNanos = MIN_INTERVAL_NANOS;
+      backoff.reset();
+      intervalNanos = backoff.increaseDelay();
       intervalStartNanos = nowNanos;
       claimNanos = OptionalLong.empty();
     } else if (claimNanos.isPresent() && checkStartNanos - claimNanos.getAsLong() >= 0) {
@@ -51,7 +54,7 @@ final class MarkerRefresh {
           markers.formatOffloadKey(checkedVersion), () -> replaceMarker(markers, checkedVersion));
     } else if (offloadVersion > 0 && nowNanos - intervalStartNanos >= intervalNanos) {
       intervalStartNanos = nowNanos;
-      intervalNanos = Math.min(2 * intervalNanos, MAX_INTERVAL_NANOS);
+      intervalNanos = backoff.increaseDelay();
       storeMarker(
           markers.formatClaimKey(),
           () -> {

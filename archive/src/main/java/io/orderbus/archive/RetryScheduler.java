@@ -1,5 +1,6 @@
 package io.orderbus.archive;
 
+import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.util.concurrent.TimeUnit;
@@ -12,11 +13,11 @@ import org.slf4j.LoggerFactory;
 final class RetryScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(RetryScheduler.class);
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-  private static final int MAX_DOUBLING_COUNT = 5;
-  static final long MAX_DELAY_NANOS = MIN_DELAY_NANOS << MAX_DOUBLING_COUNT;
+  static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1600);
   private static final long LOG_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final EventLoop loop;
+  private final Backoff backoff = new Backoff(MIN_DELAY_NANOS, MAX_DELAY_NANOS);
   private long nextLogTimeNanos;
   private long failureCount;
 
@@ -27,8 +28,8 @@ final class RetryScheduler {
 
   /** Runs {@code retry} after 25 ms to 1.6 s, depending on the number of earlier retries. */
   Cancellable scheduleRetry(int retryCount, Runnable retry) {
-    long delayNanos = MIN_DELAY_NANOS << Math.min(retryCount, MAX_DOUBLING_COUNT);
-    return loop.schedule(loop.getRandom().nextLong(delayNanos / 2, delayNanos), retry);
+    long delayNanos = backoff.computeDelayNanos(retryCount);
+    return loop.schedule(Backoff.applyJitter(delayNanos, loop.getRandom()), retry);
   }
 
   long getFailureCount() {

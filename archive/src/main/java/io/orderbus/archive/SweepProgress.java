@@ -1,5 +1,6 @@
 package io.orderbus.archive;
 
+import io.orderbus.transport.Backoff;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 
@@ -9,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * start, and sweeps of the whole prefix, which find late uploads, run at doubling intervals.
  */
 final class SweepProgress {
-  private long fullSweepIntervalNanos = TimeUnit.SECONDS.toNanos(5);
+  private final Backoff fullSweepBackoff = new Backoff(TimeUnit.SECONDS.toNanos(5), Long.MAX_VALUE);
   private long nextFullSweepNanos;
   private Optional<StreamDescriptor> latest = Optional.empty();
   private Optional<StreamDescriptor> previous = Optional.empty();
@@ -28,8 +29,7 @@ final class SweepProgress {
       latest = Optional.of(current);
     }
     if (wasFull) {
-      nextFullSweepNanos = nowNanos + fullSweepIntervalNanos;
-      fullSweepIntervalNanos *= 2;
+      nextFullSweepNanos = nowNanos + fullSweepBackoff.increaseDelay();
     }
   }
 }

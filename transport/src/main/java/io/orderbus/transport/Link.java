@@ -6,10 +6,10 @@ import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** A connection to one address that is redialed until it is closed, and that carries requests. */
@@ -30,19 +30,16 @@ public final class Link {
 
   private record PendingCall(Consumer<Result> callback, Cancellable timeout) {}
 
-  private static final long MIN_REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long MAX_REDIAL_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(160);
-
   private final EventLoop eventLoop;
   private final Network network;
   private final Address address;
   private final Listener listener;
+  private final Backoff redialBackoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(160));
   private final ConnectionHandler handler = new Handler();
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
 
   private Connection connection;
   private Cancellable redialTimer = Cancellable.NONE;
-  private long redialDelayNanos = MIN_REDIAL_DELAY_NANOS;
   private long nextRequestId;
   private boolean connected;
   private boolean closed;
@@ -139,9 +136,7 @@ public final class Link {
   }
 
   private void scheduleRedial() {
-    // The jitter keeps the links of many processes from redialing together after a partition heals.
-    long delayNanos = eventLoop.getRandom().nextLong(redialDelayNanos / 2, redialDelayNanos);
-    redialDelayNanos = Math.min(2 * redialDelayNanos, MAX_REDIAL_DELAY_NANOS);
+    long delayNanos = Backoff.applyJitter(redialBackoff.increaseDelay(), eventLoop.getRandom());
     redialTimer =
         eventLoop.schedule(delayNanos, () -> connection = network.connect(address, handler));
   }
@@ -150,7 +145,7 @@ public final class Link {
     @Override
     public void handleOpen(Connection opened) {
       connected = true;
-      redialDelayNanos = MIN_REDIAL_DELAY_NANOS;
+      redialBackoff.reset();
       listener.handleConnect();
     }
 

@@ -1,10 +1,9 @@
 package io.orderbus.broker.owner;
 
 import io.orderbus.broker.owner.command.CommandExecutor;
-import io.orderbus.broker.owner.offload.ArchiveMaintenance;
 import io.orderbus.broker.owner.offload.BucketRecorder;
-import io.orderbus.broker.owner.offload.Offloader;
 import io.orderbus.broker.owner.offload.RetentionClock;
+import io.orderbus.broker.owner.offload.StreamArchiver;
 import io.orderbus.broker.owner.ordering.Sequencer;
 import io.orderbus.broker.owner.ordering.SessionTimeouts;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
@@ -12,11 +11,13 @@ import io.orderbus.broker.owner.repair.ChainRepair;
 import io.orderbus.broker.owner.replication.ChainWriter;
 import io.orderbus.broker.owner.replication.FollowerFeed;
 import io.orderbus.broker.owner.takeover.ArchiveRecovery;
+import io.orderbus.broker.owner.takeover.LogRecovery;
 import io.orderbus.broker.owner.takeover.TailRecovery;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
@@ -24,66 +25,62 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Connection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The owner of a stream for one epoch. It recovers the tail, commits a segment of its own to the
  * chain, and then serves until the metadata shows a newer epoch.
  */
 public final class Owner implements StreamRole {
-  /** The parts that exist once the takeover is complete. */
+  /** The states in order. A new stream skips the first, and any state can lead to the last. */
+  private sealed interface State {}
+
+  /** Fences the earlier owners, and reads what they can have committed. */
+  private record Recovering(LogRecovery recovery) implements State {}
+
+  /** Writes the recovered tail to a new segment, until the metadata shows that segment. */
+  private record OpeningSegment() implements State {}
+
+  /** Orders entries. Only now can clients and followers see the log's uncommitted entries. */
   private record Serving(
       Sequencer sequencer,
       CommandExecutor commands,
       SessionTimeouts timeouts,
       ChainRepair repair,
-      RetentionClock retentionClock) {}
+      RetentionClock retentionClock)
+      implements State {}
 
-  private static final long OFFLOAD_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+  /** The metadata shows a newer epoch, or the end of the stream. */
+  private record Closed() implements State {}
 
   private final StreamContext stream;
   private final int epoch;
-  private final long startNanos;
   private final ChangeProposer proposer;
   private final BucketRecorder bucketRecorder;
   private final ChainWriter chain;
-  private final ArchiveMaintenance maintenance;
+  private final StreamArchiver archiver;
   private final Map<Connection, FollowerFeed> feeds = new LinkedHashMap<>();
 
-  private @Nullable TailRecovery recovery;
-  private @Nullable ArchiveRecovery archiveRecovery;
-  private @Nullable Offloader offloader;
-  private @Nullable Serving serving;
+  private State state;
   private Availability availability = Availability.UNAVAILABLE;
   private long fullMemberCount;
-  private boolean offloadDue;
 
   /** Prepares the takeover of the metadata's epoch, which starts at the first {@link #update}. */
   public Owner(StreamContext stream) {
     this.stream = stream;
     stream.log().setOwned(true);
     this.epoch = stream.getMetadata().epoch();
-    this.startNanos = stream.broker().clock().getTimeNanos();
     this.proposer = new ChangeProposer(stream);
     this.bucketRecorder = new BucketRecorder(stream, proposer);
     this.chain = new ChainWriter(stream, proposer);
-    this.maintenance = new ArchiveMaintenance(stream);
-    this.recovery =
-        stream
-            .getMetadata()
-            .findOpenSegment()
-            .map(segment -> new TailRecovery(stream, segment, this::handleRecovered))
-            .orElse(null);
-    this.archiveRecovery =
-        ArchiveRecovery.isNeeded(stream)
-            ? new ArchiveRecovery(stream, proposer, this::handleRecovered)
-            : null;
+    this.archiver = new StreamArchiver(stream, proposer);
+    this.state = createRecovery().<State>map(Recovering::new).orElseGet(OpeningSegment::new);
   }
 
   public int getStreamId() {
@@ -92,12 +89,14 @@ public final class Owner implements StreamRole {
 
   /** Returns the targets whose copy of the open segment the running takeover cannot trust. */
   public List<String> getDamagedTargetIds() {
-    return recovery == null ? List.of() : recovery.getDamagedTargetIds();
+    return state instanceof Recovering(LogRecovery recovery)
+        ? recovery.getDamagedTargetIds()
+        : List.of();
   }
 
   /** Returns the size of the entries that were ordered since the last call. */
   public long takeOrderedBytes() {
-    return serving == null ? 0 : serving.sequencer.takeOrderedBytes();
+    return state instanceof Serving serving ? serving.sequencer.takeOrderedBytes() : 0;
   }
 
   public boolean canCommit() {
@@ -106,21 +105,21 @@ public final class Owner implements StreamRole {
 
   @Override
   public boolean append(BatchReader batch) {
-    return serving != null
+    return state instanceof Serving serving
         && availability == Availability.AVAILABLE
         && serving.sequencer.append(batch);
   }
 
   @Override
   public void handleProducerHeartbeat(long producerEpoch) {
-    if (serving != null) {
+    if (state instanceof Serving serving) {
       serving.timeouts.handleHeartbeat(producerEpoch);
     }
   }
 
   @Override
   public void execute(StreamCommand command, Consumer<Result> callback) {
-    if (serving != null && canOrderControlEntries()) {
+    if (state instanceof Serving serving && canOrderControlEntries()) {
       serving.commands.execute(command, callback);
     } else {
       callback.accept(
@@ -133,47 +132,22 @@ public final class Owner implements StreamRole {
   @Override
   public void update() {
     bucketRecorder.update();
-    if (recovery != null) {
-      recovery.update();
-      return;
-    }
-    if (archiveRecovery != null) {
-      archiveRecovery.update();
-      return;
-    }
-    updateOffload();
-    chain.update();
-    if (serving == null && chain.isTakeoverComplete()) {
-      Sequencer sequencer = new Sequencer(stream, this::sendEntries);
-      SessionTimeouts timeouts = new SessionTimeouts(sequencer, stream.broker().clock());
-      serving =
-          new Serving(
-              sequencer,
-              new CommandExecutor(stream, sequencer, timeouts),
-              timeouts,
-              new ChainRepair(stream, proposer),
-              new RetentionClock(stream, proposer, sequencer));
-    }
-    if (serving != null) {
-      long newFullMemberCount = chain.countFullMembers();
-      if (newFullMemberCount > fullMemberCount) {
-        // Offload can free that member's space only up to a checkpoint.
-        serving.sequencer.orderCheckpoint();
-      }
-      fullMemberCount = newFullMemberCount;
-      serving.timeouts.update(canOrderControlEntries());
-      serving.sequencer.update();
-      serving.repair.update();
-      if (canOrderControlEntries()) {
-        serving.retentionClock.update();
-        if (offloader != null && offloader.needsNewEntry()) {
-          serving.sequencer.orderBarrier();
+    switch (state) {
+      case Recovering(LogRecovery recovery) -> recovery.update();
+      case OpeningSegment _ -> {
+        archiver.offloadClosedSegments();
+        chain.update();
+        if (chain.isTakeoverComplete()) {
+          updateServing(startServing());
         }
       }
-      publishCommit();
-      feeds.values().forEach(FollowerFeed::sendCommitIndex);
+      case Serving serving -> {
+        archiver.offloadEntries(serving.sequencer.getObjectEndIndex());
+        chain.update();
+        updateServing(serving);
+      }
+      case Closed _ -> {}
     }
-    setAvailability(chain.getAvailability());
   }
 
   /** Sends to each target and follower what it lacks. */
@@ -193,7 +167,7 @@ public final class Owner implements StreamRole {
     chain.handleSynced(target, synced);
     if (stream.log().getCommitIndex() > commitIndex) {
       publishCommit();
-    } else if (serving != null) {
+    } else if (state instanceof Serving serving) {
       serving.repair.handleSynced(target, synced);
     }
   }
@@ -220,22 +194,19 @@ public final class Owner implements StreamRole {
   @Override
   public void close() {
     setAvailability(Availability.UNAVAILABLE);
-    if (recovery != null) {
-      recovery.cancel();
+    switch (state) {
+      case Recovering(LogRecovery recovery) -> recovery.cancel();
+      case OpeningSegment _ -> {}
+      case Serving serving -> {
+        serving.sequencer.close();
+        serving.commands.close();
+        serving.retentionClock.close();
+        serving.repair.cancel();
+      }
+      case Closed _ -> throw createViolation("a close");
     }
-    if (archiveRecovery != null) {
-      archiveRecovery.cancel();
-    }
-    maintenance.close();
-    if (serving != null) {
-      serving.sequencer.close();
-      serving.commands.close();
-      serving.retentionClock.close();
-      serving.repair.cancel();
-    }
-    if (offloader != null) {
-      offloader.close();
-    }
+    state = new Closed();
+    archiver.close();
     chain.close();
     stream.log().setOwned(false);
   }
@@ -246,7 +217,7 @@ public final class Owner implements StreamRole {
   }
 
   private String describeRefusal() {
-    if (serving == null) {
+    if (!(state instanceof Serving)) {
       return "is taking over";
     }
     return canCommit()
@@ -254,46 +225,86 @@ public final class Owner implements StreamRole {
         : "reaches no two storage zones";
   }
 
-  /**
-   * Starts the offload after a delay, in which the takeover and the producers' backlog have the
-   * loop. It does not wait for the takeover's end, which may need the space that it frees.
-   */
-  private void updateOffload() {
-    offloadDue =
-        offloadDue
-            || (stream.broker().clock().hasElapsed(OFFLOAD_DELAY_NANOS, startNanos)
-                && stream.broker().pacer().tryAcquire());
-    if (offloadDue || !maintenance.isStreamDescribed()) {
-      maintenance.update();
+  /** Returns nothing if the log is complete, as that of a new stream is. */
+  private Optional<LogRecovery> createRecovery() {
+    if (ArchiveRecovery.isNeeded(stream)) {
+      return Optional.of(new ArchiveRecovery(stream, proposer, this::handleRecovered));
     }
-    if (offloader == null) {
-      if (!offloadDue || !maintenance.isStreamDescribed()) {
-        return;
-      }
-      offloader = new Offloader(stream, proposer);
-    }
-    if (serving == null) {
-      offloader.includeClosedSegments();
-    }
-    offloader.update(serving == null ? Long.MAX_VALUE : serving.sequencer.getObjectEndIndex());
+    return stream
+        .getMetadata()
+        .findOpenSegment()
+        .map(segment -> new TailRecovery(stream, segment, this::handleRecovered));
   }
 
   private void handleRecovered() {
-    recovery = null;
-    archiveRecovery = null;
+    if (!(state instanceof Recovering)) {
+      throw createViolation("the end of a recovery");
+    }
+    state = new OpeningSegment();
     update();
+  }
+
+  private Serving startServing() {
+    if (Segment.getEpoch(stream.getMetadata().getOpenSegmentId()) != epoch
+        || stream.log().getCommitIndex() != stream.log().getLastIndex()) {
+      throw createViolation("the end of a takeover");
+    }
+    Sequencer sequencer = new Sequencer(stream, this::sendEntries);
+    SessionTimeouts timeouts = new SessionTimeouts(sequencer, stream.broker().clock());
+    Serving serving =
+        new Serving(
+            sequencer,
+            new CommandExecutor(stream, sequencer, timeouts),
+            timeouts,
+            new ChainRepair(stream, proposer),
+            new RetentionClock(stream, proposer, sequencer));
+    state = serving;
+    return serving;
+  }
+
+  private void updateServing(Serving serving) {
+    long newFullMemberCount = chain.countFullMembers();
+    if (newFullMemberCount > fullMemberCount) {
+      // Offload can free that member's space only up to a checkpoint.
+      serving.sequencer.orderCheckpoint();
+    }
+    fullMemberCount = newFullMemberCount;
+    serving.timeouts.update(canOrderControlEntries());
+    serving.sequencer.update();
+    serving.repair.update();
+    if (canOrderControlEntries()) {
+      serving.retentionClock.update();
+      if (archiver.needsNewEntry()) {
+        serving.sequencer.orderBarrier();
+      }
+    }
+    publishCommit();
+    feeds.values().forEach(FollowerFeed::sendCommitIndex);
+    setAvailability(chain.getAvailability());
+  }
+
+  private InvariantViolationError createViolation(String event) {
+    return new InvariantViolationError(
+        "%s is invalid with state=%s, epoch=%d, commitIndex=%d, lastIndex=%d: %s"
+            .formatted(
+                event,
+                state.getClass().getSimpleName(),
+                epoch,
+                stream.log().getCommitIndex(),
+                stream.log().getLastIndex(),
+                stream.getMetadata()));
   }
 
   private void publishCommit() {
     sendToFollowers();
-    if (serving != null) {
+    if (state instanceof Serving serving) {
       serving.sequencer.handleCommit();
     }
   }
 
   /** Sends nothing during the takeover, in which a failed attempt can still discard entries. */
   private void sendToFollowers() {
-    if (serving != null) {
+    if (state instanceof Serving) {
       feeds.values().forEach(FollowerFeed::sendEntries);
     }
   }

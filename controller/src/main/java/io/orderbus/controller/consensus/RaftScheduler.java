@@ -2,6 +2,7 @@ package io.orderbus.controller.consensus;
 
 import io.microraft.executor.RaftNodeExecutor;
 import io.microraft.impl.task.LeaderElectionTimeoutTask;
+import io.orderbus.transport.Backoff;
 import io.orderbus.transport.EventLoop;
 import java.time.Clock;
 import java.time.Duration;
@@ -28,10 +29,13 @@ final class RaftScheduler implements RaftNodeExecutor {
   private final EventLoop eventLoop;
   private final LogStore store;
   private final double clockRate;
+
+  /** The election timeout for each nanosecond that MicroRaft asks for. */
+  private final Backoff electionBackoff = new Backoff(1, MAX_ELECTION_TIMEOUT_FACTOR);
+
   private final DoubleSupplier timeoutFactor;
   private long clockReadNanos;
   private double clockMillis;
-  private int electionTimeoutFactor = 1;
 
   RaftScheduler(
       EventLoop eventLoop,
@@ -57,7 +61,7 @@ final class RaftScheduler implements RaftNodeExecutor {
   }
 
   void resetElectionTimeout() {
-    electionTimeoutFactor = 1;
+    electionBackoff.reset();
   }
 
   @Override
@@ -91,8 +95,7 @@ final class RaftScheduler implements RaftNodeExecutor {
    * slow, and doubles with each failed election in case the voter is slower.
    */
   private void scheduleElectionTimeout(Runnable task, long delayNanos) {
-    long timeoutNanos = delayNanos * electionTimeoutFactor;
-    electionTimeoutFactor = Math.min(2 * electionTimeoutFactor, MAX_ELECTION_TIMEOUT_FACTOR);
+    long timeoutNanos = delayNanos * electionBackoff.increaseDelay();
     long electionStartNanos = eventLoop.getTimeNanos();
     store.runWhenSynced(
         () -> {

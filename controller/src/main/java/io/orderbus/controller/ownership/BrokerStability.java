@@ -1,6 +1,7 @@
 package io.orderbus.controller.ownership;
 
 import io.orderbus.node.NodeConfig;
+import io.orderbus.transport.Backoff;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Set;
@@ -31,7 +32,7 @@ final class BrokerStability {
   /**
    * {@code bootId} is the last run that was healthy, and has its state since {@code sinceNanos}.
    */
-  private record History(long bootId, boolean healthy, long sinceNanos, long holdDownNanos) {}
+  private record History(long bootId, boolean healthy, long sinceNanos, Backoff holdDown) {}
 
   private final Map<String, History> historiesById = new TreeMap<>();
   private final Set<Long> bootIdsBeforeStartup = new TreeSet<>();
@@ -82,7 +83,7 @@ final class BrokerStability {
         && !uploads.isSuspect(broker)
         && history.healthy()
         && history.bootId() == broker.info().bootId()
-        && nowNanos - history.sinceNanos() >= history.holdDownNanos();
+        && nowNanos - history.sinceNanos() >= history.holdDown().getDelayNanos();
   }
 
   boolean isStarting() {
@@ -95,8 +96,11 @@ final class BrokerStability {
 
   private History recordHealthyRun(@Nullable History history, long bootId) {
     if (history == null || (isStarting() && bootIdsBeforeStartup.contains(history.bootId()))) {
-      return new History(
-          bootId, /* healthy= */ true, nowNanos, isStarting() ? 0 : MIN_HOLD_DOWN_NANOS);
+      Backoff holdDown = new Backoff(MIN_HOLD_DOWN_NANOS, MAX_HOLD_DOWN_NANOS);
+      if (!isStarting()) {
+        holdDown.increaseDelay();
+      }
+      return new History(bootId, /* healthy= */ true, nowNanos, holdDown);
     }
     return history.healthy() && history.bootId() == bootId
         ? history
@@ -105,16 +109,13 @@ final class BrokerStability {
 
   private History restartHoldDown(History history, long bootId, boolean healthy) {
     long healthyNanos = history.healthy() ? nowNanos - history.sinceNanos() : 0;
-    long holdDownNanos = history.holdDownNanos();
-    if (healthyNanos > holdDownNanos + MAX_RECURRENCE_INTERVAL_NANOS) {
-      holdDownNanos = 0;
-    } else if (healthyNanos >= MIN_RECURRENCE_INTERVAL_NANOS) {
-      holdDownNanos *= 2;
+    Backoff holdDown = history.holdDown();
+    if (healthyNanos > holdDown.getDelayNanos() + MAX_RECURRENCE_INTERVAL_NANOS) {
+      holdDown.reset();
     }
-    return new History(
-        bootId,
-        healthy,
-        nowNanos,
-        Math.clamp(holdDownNanos, MIN_HOLD_DOWN_NANOS, MAX_HOLD_DOWN_NANOS));
+    if (healthyNanos >= MIN_RECURRENCE_INTERVAL_NANOS || holdDown.getDelayNanos() == 0) {
+      holdDown.increaseDelay();
+    }
+    return new History(bootId, healthy, nowNanos, holdDown);
   }
 }

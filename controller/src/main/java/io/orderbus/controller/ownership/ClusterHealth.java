@@ -4,6 +4,7 @@ import io.orderbus.controller.ownership.HealthReport.Observation;
 import io.orderbus.node.ZoneAdmission;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.FenceEvidence;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
@@ -109,11 +110,11 @@ public final class ClusterHealth {
   boolean canFence(NodeHealth broker, StreamMetadata stream) {
     List<Member> ensemble = stream.findOpenSegment().map(Segment::ensemble).orElse(List.of());
     List<String> reachableIds = getReachableTargetIds(broker);
-    List<Member> reachable =
-        ensemble.stream().filter(member -> reachableIds.contains(member.targetId())).toList();
-    return ensemble.stream()
-            .allMatch(member -> reachable.contains(member) || metadata.isLost(member.targetId()))
-        || reachable.stream().filter(this::isAuthoritative).count() >= ensemble.size() - 1;
+    List<FenceEvidence> evidence =
+        ensemble.stream().map(member -> predictEvidence(member, reachableIds)).toList();
+    // Without a silent member, no broker can do better. The owner then reports or assesses the
+    // loss.
+    return FenceEvidence.isSufficient(evidence) || !evidence.contains(FenceEvidence.SILENT);
   }
 
   private boolean isDrained(NodeInfo run) {
@@ -123,10 +124,15 @@ public final class ClusterHealth {
         .isPresent();
   }
 
-  private boolean isAuthoritative(Member member) {
+  private FenceEvidence predictEvidence(Member member, List<String> reachableTargetIds) {
+    if (!reachableTargetIds.contains(member.targetId())) {
+      return metadata.isLost(member.targetId()) ? FenceEvidence.DAMAGED : FenceEvidence.SILENT;
+    }
     return findNode(member.targetId())
-        .filter(target -> target.info().bootId() == member.bootId())
-        .isPresent();
+            .filter(target -> target.info().bootId() == member.bootId())
+            .isPresent()
+        ? FenceEvidence.AUTHORITATIVE
+        : FenceEvidence.RESTARTED;
   }
 
   private static List<String> getReachableTargetIds(NodeHealth broker) {

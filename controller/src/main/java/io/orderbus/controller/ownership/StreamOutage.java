@@ -1,11 +1,12 @@
 package io.orderbus.controller.ownership;
 
+import io.orderbus.transport.Backoff;
 import java.util.Map;
 import java.util.TreeMap;
 
 /** The leader's record of a stream that has been unavailable since it last worked. */
 final class StreamOutage {
-  private static final int MAX_GRACE_DOUBLINGS = 4;
+  private static final int MAX_GRACE_PERIOD_FACTOR = 16;
   private static final int NO_EPOCH = -1;
 
   private final Map<String, Integer> failureCountsByBroker = new TreeMap<>();
@@ -37,7 +38,8 @@ final class StreamOutage {
   }
 
   long getGracePeriodNanos(long initialGracePeriodNanos) {
-    return initialGracePeriodNanos << Math.min(failureCount, MAX_GRACE_DOUBLINGS);
+    return new Backoff(initialGracePeriodNanos, MAX_GRACE_PERIOD_FACTOR * initialGracePeriodNanos)
+        .computeDelayNanos(failureCount);
   }
 
   void recordFailure(String brokerId) {

@@ -3,6 +3,7 @@ package io.orderbus.protocol.health;
 import io.orderbus.protocol.health.NodeCondition.Replica;
 import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.FenceEvidence;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
@@ -18,16 +19,6 @@ import java.util.stream.Collectors;
 
 /** Diagnoses the streams. It applies the takeover's rule for enough replies to the metadata. */
 final class StreamChecks {
-  /** What a member of the open ensemble can tell a takeover. */
-  private enum Evidence {
-    /** It has run since the segment was opened. */
-    AUTHORITATIVE,
-    RESTARTED,
-    DOWN,
-    /** Its disk is lost, replaced or corrupt. */
-    NONE
-  }
-
   private final ClusterMetadata metadata;
   private final Findings findings;
   private final Set<Integer> unavailableStreamIds = new HashSet<>();
@@ -145,18 +136,18 @@ final class StreamChecks {
   }
 
   private void checkTakeover(StreamMetadata stream, List<Member> ensemble) {
-    int requiredCount = ensemble.size() - 1;
     boolean lossAccepted = stream.isLossAccepted();
     // The assessment of a loss asks the members of the closed segments too.
     List<Member> awaited =
         lossAccepted
             ? stream.chain().stream().flatMap(segment -> segment.ensemble().stream()).toList()
             : ensemble;
-    List<String> downIds = getTargetIds(stream, awaited, Evidence.DOWN);
-    List<String> lostIds = getTargetIds(stream, ensemble, Evidence.NONE);
+    List<String> downIds = getTargetIds(stream, awaited, FenceEvidence.SILENT);
+    List<String> lostIds = getTargetIds(stream, ensemble, FenceEvidence.DAMAGED);
     boolean provable =
         !lossAccepted
-            && getTargetIds(stream, ensemble, Evidence.AUTHORITATIVE).size() >= requiredCount;
+            && FenceEvidence.isSufficient(
+                ensemble.stream().map(member -> getEvidence(stream, member)).toList());
     if (!provable && !downIds.isEmpty()) {
       findings.add(
           Kind.STREAM_WAITS_FOR_TARGETS,
@@ -164,7 +155,7 @@ final class StreamChecks {
           "the takeover waits for %s, which may have the only proof of the last acknowledged records."
               .formatted(String.join(", ", downIds)),
           "Start each, with its disk. If a disk is lost for good, run: orderbus node declare-lost TARGET");
-    } else if (!lossAccepted && ensemble.size() - lostIds.size() < requiredCount) {
+    } else if (!lossAccepted && !provable) {
       findings.add(
           Kind.STREAM_DATA_MISSING,
           stream.name(),
@@ -187,7 +178,7 @@ final class StreamChecks {
   }
 
   private List<String> getTargetIds(
-      StreamMetadata stream, List<Member> ensemble, Evidence evidence) {
+      StreamMetadata stream, List<Member> ensemble, FenceEvidence evidence) {
     return ensemble.stream()
         .filter(member -> getEvidence(stream, member) == evidence)
         .map(Member::targetId)
@@ -195,18 +186,20 @@ final class StreamChecks {
         .toList();
   }
 
-  private Evidence getEvidence(StreamMetadata stream, Member member) {
+  private FenceEvidence getEvidence(StreamMetadata stream, Member member) {
     if (metadata.isLost(member.targetId())) {
-      return Evidence.NONE;
+      return FenceEvidence.DAMAGED;
     }
     NodeMetadata target = metadata.findNode(member.targetId()).orElse(null);
     if (target == null || target.status() == NodeStatus.DOWN) {
-      return Evidence.DOWN;
+      return FenceEvidence.SILENT;
     }
     if (metadata.hasLostDisk(member)
         || damagedReplicas.contains(new Replica(stream.streamId(), member.targetId()))) {
-      return Evidence.NONE;
+      return FenceEvidence.DAMAGED;
     }
-    return target.info().bootId() == member.bootId() ? Evidence.AUTHORITATIVE : Evidence.RESTARTED;
+    return target.info().bootId() == member.bootId()
+        ? FenceEvidence.AUTHORITATIVE
+        : FenceEvidence.RESTARTED;
   }
 }

@@ -5,6 +5,7 @@ import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -13,50 +14,51 @@ import org.jspecify.annotations.Nullable;
  * Applies a stream's metadata to the bucket: stores its descriptor, and deletes the objects below
  * its retained start. The start only grows, so a deposed owner can do no harm.
  */
-public final class ArchiveMaintenance {
+final class ArchiveMaintenance {
   /**
    * A run that takes longer yields to a newer start, which may not need the object it waits for.
    */
   private static final long RUN_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
-
-  /** A run is repeated after this time, and then at doubling intervals, for late uploads. */
-  private static final long FIRST_REPEAT_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   /** A run is also repeated after an offload, so that no lifecycle rule expires the name first. */
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final StreamContext stream;
   private final TickClock clock;
+
+  /** The interval at which a run is repeated, for late uploads. */
+  private final Backoff repeatBackoff = new Backoff(TimeUnit.SECONDS.toNanos(10), Long.MAX_VALUE);
+
   private @Nullable Cancellable run;
   private @Nullable LogPosition runStart;
   private long runOffloadedIndex;
   private long runNanos;
-  private long repeatNanos = FIRST_REPEAT_NANOS;
   private boolean hasFinishedRun;
 
-  public ArchiveMaintenance(StreamContext stream) {
+  ArchiveMaintenance(StreamContext stream) {
     this.stream = stream;
     this.clock = stream.broker().clock();
   }
 
   /** Returns whether the bucket names the stream, which must precede its first object. */
-  public boolean isStreamDescribed() {
+  boolean isStreamDescribed() {
     return hasFinishedRun || stream.getMetadata().offloadedIndex() > 0;
   }
 
   /** Call it once the takeover has recovered the log. */
-  public void update() {
+  void update() {
     StreamMetadata metadata = stream.getMetadata();
     LogPosition start = metadata.getRetainedStart();
     if (!start.equals(runStart)) {
       if (run == null || clock.hasElapsed(RUN_TIMEOUT_NANOS, runNanos)) {
-        repeatNanos = FIRST_REPEAT_NANOS;
+        repeatBackoff.reset();
+        repeatBackoff.increaseDelay();
         startRun(metadata);
       }
     } else if (run == null
         && !start.equals(LogPosition.FIRST)
-        && clock.hasElapsed(repeatNanos, runNanos)) {
-      repeatNanos *= 2;
+        && clock.hasElapsed(repeatBackoff.getDelayNanos(), runNanos)) {
+      repeatBackoff.increaseDelay();
       startRun(metadata);
     } else if (run == null
         && metadata.offloadedIndex() > runOffloadedIndex
@@ -65,7 +67,7 @@ public final class ArchiveMaintenance {
     }
   }
 
-  public void close() {
+  void close() {
     if (run != null) {
       run.cancel();
     }

@@ -24,7 +24,7 @@ import java.util.concurrent.TimeUnit;
  * the objects that are stored. It holds one of the broker's upload permits for each object in
  * memory, so a backlog stays on the targets.
  */
-public final class Offloader {
+final class Offloader {
   private static final class Upload {
     final LogPosition end;
     Cancellable operation = Cancellable.NONE;
@@ -37,7 +37,7 @@ public final class Offloader {
 
   private static final int MAX_UPLOAD_COUNT = 16;
   private static final int CHUNK_BYTES = 128 << 10;
-  private static final long PROPOSAL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long CONFIRMATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final StreamContext stream;
   private final ChangeProposer proposer;
@@ -79,9 +79,8 @@ public final class Offloader {
   private boolean confirming;
   private boolean closed;
   private long confirmationNanos;
-  private long proposalNanos;
 
-  public Offloader(StreamContext stream, ChangeProposer proposer) {
+  Offloader(StreamContext stream, ChangeProposer proposer) {
     this.stream = stream;
     this.proposer = proposer;
     this.permits = stream.broker().uploadPermits();
@@ -90,8 +89,7 @@ public final class Offloader {
     storedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
     confirmedEnd = storedEnd;
     objectStart = storedEnd;
-    proposalNanos = stream.broker().clock().getTimeNanos() - PROPOSAL_INTERVAL_NANOS;
-    confirmationNanos = proposalNanos;
+    confirmationNanos = stream.broker().clock().getTimeNanos() - CONFIRMATION_INTERVAL_NANOS;
     searchEndIndex = stream.log().getCommitIndex();
     repeatedIndex = searchEndIndex > metadata.offloadedIndex() ? searchEndIndex : 0;
     cursor = stream.reader().openCursor(objectStart, this::addEntry);
@@ -101,30 +99,28 @@ public final class Offloader {
    * Returns whether the log must grow, so that the latest object, which identifies the bucket, is
    * one that was uploaded only once.
    */
-  public boolean needsNewEntry() {
+  boolean needsNewEntry() {
     return repeatedIndex > 0 && stream.log().getLastIndex() <= repeatedIndex;
   }
 
   /** Offloads up to the checkpoint at {@code objectEndIndex}, or else the last committed one. */
-  public void update(long objectEndIndex) {
+  void update(long objectEndIndex) {
     dueIndex = Math.max(dueIndex, Math.min(objectEndIndex, stream.log().getCheckpointIndex()));
     requestObject();
     confirmStoredObjects();
-    if (stream.broker().clock().hasElapsed(PROPOSAL_INTERVAL_NANOS, proposalNanos)) {
-      proposeWatermark();
-    }
+    proposeWatermark();
   }
 
   /**
    * Offloads all closed segments, although no checkpoint in the log may follow them, and none may
    * fit on the targets. The open segment's header is the checkpoint that a takeover starts from.
    */
-  public void includeClosedSegments() {
+  void includeClosedSegments() {
     headerIndex =
         stream.getMetadata().findOpenSegment().map(open -> open.startIndex() - 1).orElse(0L);
   }
 
-  public void close() {
+  void close() {
     closed = true;
     cancelUploads();
   }
@@ -134,7 +130,7 @@ public final class Offloader {
     if (confirming
         || end.equals(confirmedEnd)
         || !BucketRecorder.isBucketRecorded(stream)
-        || !stream.broker().clock().hasElapsed(PROPOSAL_INTERVAL_NANOS, confirmationNanos)) {
+        || !stream.broker().clock().hasElapsed(CONFIRMATION_INTERVAL_NANOS, confirmationNanos)) {
       return;
     }
     confirming = true;
@@ -177,7 +173,6 @@ public final class Offloader {
 
   private void proposeWatermark() {
     if (confirmedEnd.index() - 1 > stream.getMetadata().offloadedIndex()) {
-      proposalNanos = stream.broker().clock().getTimeNanos();
       proposer.propose(new AdvanceWatermark(confirmedEnd.index() - 1, confirmedEnd.offset()));
     }
   }

@@ -10,6 +10,7 @@ import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.EventLoop;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advances a stream's retention clock by intervals of monotonic time. Each interval starts when
@@ -20,8 +21,6 @@ public final class RetentionClock {
   /** Bounds the time that a change of owner leaves uncounted. */
   private static final long MAX_INTERVAL_MILLIS = TimeUnit.MINUTES.toMillis(5);
 
-  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
   private final StreamContext stream;
   private final EventLoop eventLoop;
   private final ChangeProposer proposer;
@@ -30,6 +29,7 @@ public final class RetentionClock {
   private Retention retention;
   private long intervalStartNanos;
   private long nextProposalNanos;
+  private @Nullable AdvanceRetentionClock proposal;
 
   public RetentionClock(StreamContext stream, ChangeProposer proposer, Sequencer sequencer) {
     this.stream = stream;
@@ -55,24 +55,29 @@ public final class RetentionClock {
       return;
     }
     pageCopier.update();
-    if (eventLoop.getTimeNanos() - nextProposalNanos < 0) {
-      return;
+    if (eventLoop.getTimeNanos() - nextProposalNanos >= 0) {
+      proposal = createProposal(log);
+      scheduleProposal();
     }
+    if (proposal != null) {
+      proposer.propose(proposal);
+    }
+  }
+
+  public void close() {
+    pageCopier.close();
+  }
+
+  private AdvanceRetentionClock createProposal(StreamLog log) {
     if (log.getCheckpointPosition().offset() < log.getCommitOffset()
         && sequencer.hasBarrierCapacity()) {
       // The log of an idle stream may name no checkpoint. One follows any new entry.
       sequencer.awaitBarrier(() -> {});
     }
-    long nowNanos = eventLoop.getTimeNanos();
-    nextProposalNanos = nowNanos + RETRY_INTERVAL_NANOS;
-    long elapsedMillis = TimeUnit.NANOSECONDS.toMillis(nowNanos - intervalStartNanos);
-    proposer.propose(
-        new AdvanceRetentionClock(
-            retention.clockMillis(), elapsedMillis, pageCopier.getExpirableCheckpoint()));
-  }
-
-  public void close() {
-    pageCopier.close();
+    long elapsedMillis =
+        TimeUnit.NANOSECONDS.toMillis(eventLoop.getTimeNanos() - intervalStartNanos);
+    return new AdvanceRetentionClock(
+        retention.clockMillis(), elapsedMillis, pageCopier.getExpirableCheckpoint());
   }
 
   /**
@@ -86,7 +91,12 @@ public final class RetentionClock {
 
   private void startInterval() {
     intervalStartNanos = eventLoop.getTimeNanos();
+    proposal = null;
+    scheduleProposal();
+  }
+
+  private void scheduleProposal() {
     long intervalMillis = Math.min(retention.getStepMillis(), MAX_INTERVAL_MILLIS);
-    nextProposalNanos = intervalStartNanos + TimeUnit.MILLISECONDS.toNanos(intervalMillis);
+    nextProposalNanos = eventLoop.getTimeNanos() + TimeUnit.MILLISECONDS.toNanos(intervalMillis);
   }
 }

@@ -1,13 +1,25 @@
 package io.orderbus.broker.owner.proposal;
 
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.TickClock;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.StreamChange;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.transport.Backoff;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
 
 /** Allocates an owner's segment ids, and sends its metadata changes to the controllers. */
 public final class ChangeProposer {
+  private record Proposal(StreamChange change, long sendNanos, Backoff backoff) {}
+
+  private static final Duration MIN_RETRY_DELAY = Duration.ofMillis(50);
+  private static final Duration MAX_RETRY_DELAY = Duration.ofMillis(400);
+
+  private final Map<Class<?>, Proposal> lastProposalsByType = new HashMap<>();
+  private final TickClock clock;
   private final ControllerClient controllers;
   private final int streamId;
   private final int epoch;
@@ -15,6 +27,7 @@ public final class ChangeProposer {
   private long firstActiveSegmentId;
 
   public ChangeProposer(StreamContext stream) {
+    clock = stream.broker().clock();
     controllers = stream.broker().controllers();
     streamId = stream.getStreamId();
     epoch = stream.getMetadata().epoch();
@@ -34,8 +47,23 @@ public final class ChangeProposer {
     return segmentId < firstActiveSegmentId;
   }
 
-  /** Sends {@code change} once. The caller repeats it until the metadata shows it. */
+  /**
+   * Sends {@code change} if it differs from the last one of its type, or if a retry of it is due.
+   * Call it at each tick until the metadata shows the change.
+   */
   public void propose(StreamChange change) {
+    Proposal last = lastProposalsByType.get(change.getClass());
+    if (last == null || !last.change.equals(change)) {
+      sendProposal(change, new Backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
+    } else if (clock.hasElapsed(last.backoff.getDelayNanos(), last.sendNanos)
+        && controllers.tryAcquireRepetition()) {
+      sendProposal(change, last.backoff);
+    }
+  }
+
+  private void sendProposal(StreamChange change, Backoff backoff) {
+    backoff.increaseDelay();
+    lastProposalsByType.put(change.getClass(), new Proposal(change, clock.getTimeNanos(), backoff));
     controllers.broadcast(new ProposeChange(streamId, epoch, change));
   }
 }

@@ -6,6 +6,7 @@ import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
@@ -13,9 +14,10 @@ import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.transport.Backoff;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,10 +43,6 @@ public final class ChainWriter {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ChainWriter.class);
-  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
-
-  /** Each roll that a member rejects for lack of space uses the space of the other members. */
-  private static final long MAX_ROLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(800);
 
   private final StreamContext stream;
   private final StreamLog log;
@@ -52,6 +50,10 @@ public final class ChainWriter {
   private final TickClock clock;
 
   private final ReplacedDisks replacedDisks = new ReplacedDisks();
+
+  /** Grows while members lack space, since each rejected roll uses the space of the others. */
+  private final Backoff rollBackoff = new Backoff(Duration.ofMillis(50), Duration.ofMillis(800));
+
   private @Nullable SegmentWriter current;
   private @Nullable SegmentWriter next;
   private Phase phase = Phase.COPYING;
@@ -64,9 +66,8 @@ public final class ChainWriter {
   private long copyEndIndex;
 
   private long rollStartNanos;
-  private long rollIntervalNanos = RETRY_INTERVAL_NANOS;
   private boolean rollLackedSpace;
-  private long proposalNanos;
+  private int consecutiveRollCount;
 
   /**
    * Whether a target knows a newer epoch. A roll would then only resend the tail to be rejected.
@@ -78,7 +79,7 @@ public final class ChainWriter {
     this.log = stream.log();
     this.proposer = proposer;
     this.clock = stream.broker().clock();
-    this.rollStartNanos = clock.getTimeNanos() - RETRY_INTERVAL_NANOS;
+    this.rollStartNanos = clock.getTimeNanos() - rollBackoff.computeDelayNanos(0);
   }
 
   /** Returns whether the chain has a segment of this owner. */
@@ -142,10 +143,7 @@ public final class ChainWriter {
       if (stream.getMetadata().getOpenSegmentId() == next.getSegmentId()) {
         completeRoll(next);
       } else {
-        if (clock.hasElapsed(RETRY_INTERVAL_NANOS, proposalNanos)
-            && stream.broker().controllers().tryAcquireRepetition()) {
-          propose(next);
-        }
+        propose(next);
         return;
       }
     }
@@ -157,9 +155,8 @@ public final class ChainWriter {
       next = null;
       advanceCommitIndex();
     }
-    if (next == null && !rollLackedSpace) {
-      rollIntervalNanos = RETRY_INTERVAL_NANOS;
-    }
+    long rollIntervalNanos =
+        rollBackoff.computeDelayNanos(rollLackedSpace ? consecutiveRollCount : 0);
     if (next == null
         && !deposed
         && !ensemble.isEmpty()
@@ -168,7 +165,7 @@ public final class ChainWriter {
             || !current.isHealthyOn(ensemble))
         && clock.hasElapsed(rollIntervalNanos, rollStartNanos)
         && (isRollUrgent() || stream.broker().pacer().tryAcquire())) {
-      rollIntervalNanos = Math.min(2 * rollIntervalNanos, MAX_ROLL_INTERVAL_NANOS);
+      consecutiveRollCount = rollLackedSpace ? consecutiveRollCount + 1 : 1;
       startRoll(ensemble);
     }
   }
@@ -222,11 +219,31 @@ public final class ChainWriter {
   }
 
   private void propose(SegmentWriter writer) {
-    proposalNanos = clock.getTimeNanos();
+    checkHoldsAcknowledgedEntries(writer);
     proposer.propose(new OpenSegment(stream.getMetadata().getOpenSegmentId(), writer.getSegment()));
   }
 
+  /** A takeover fences only the open segment, so it would lose what a quorum of that lacks. */
+  private void checkHoldsAcknowledgedEntries(SegmentWriter writer) {
+    if (writer.getQuorumIndex() < Math.max(copyEndIndex, log.getCommitIndex())) {
+      throw new InvariantViolationError(
+          "quorumIndex=%d is below copyEndIndex=%d or commitIndex=%d: streamId=%d, %s"
+              .formatted(
+                  writer.getQuorumIndex(),
+                  copyEndIndex,
+                  log.getCommitIndex(),
+                  log.getStreamId(),
+                  writer.getSegment()));
+    }
+  }
+
   private void completeRoll(SegmentWriter writer) {
+    checkHoldsAcknowledgedEntries(writer);
+    if (!stream.getMetadata().chain().getLast().equals(writer.getSegment())) {
+      throw new InvariantViolationError(
+          "the open segment is not the proposed %s: %s"
+              .formatted(writer.getSegment(), stream.getMetadata()));
+    }
     if (current != null) {
       current.close();
     }

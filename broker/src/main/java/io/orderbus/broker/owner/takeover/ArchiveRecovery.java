@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * checkpoint at the watermark. After an accepted loss, the watermark is still at the origin's end,
  * so it first stores the {@link Continuation}. Every owner derives the same one.
  */
-public final class ArchiveRecovery {
+public final class ArchiveRecovery implements LogRecovery {
   private static final int LOOKBACK_GROWTH_FACTOR = 16;
 
   private final StreamContext stream;
@@ -63,6 +63,7 @@ public final class ArchiveRecovery {
         && stream.log().getCommitIndex() < metadata.getOrigins().getLast().getNextStart().index();
   }
 
+  @Override
   public void update() {
     if (isUnconfirmed) {
       isUnconfirmed = false;
@@ -80,6 +81,7 @@ public final class ArchiveRecovery {
     }
   }
 
+  @Override
   public void cancel() {
     request.cancel();
   }

@@ -1,6 +1,7 @@
 package io.orderbus.broker.owner.takeover;
 
 import io.orderbus.protocol.message.Result.SegmentStatus;
+import io.orderbus.protocol.metadata.FenceEvidence;
 import io.orderbus.protocol.metadata.Member;
 import java.util.HashSet;
 import java.util.List;
@@ -49,24 +50,9 @@ final class FenceReplies {
         .toList();
   }
 
-  /**
-   * Returns whether every committed entry is in some reply, and no further entry can commit.
-   *
-   * <p>A committed entry is on two members. So one member may stay silent if all others still run
-   * and therefore remember what they acknowledged. A restarted member may have an old disk, which
-   * cannot be detected: its reply is evidence of what it has, never of what it lacks. Then all must
-   * reply, and the fault model's one bad disk leaves one good copy.
-   */
+  /** Returns whether every committed entry is in some reply, and no further entry can commit. */
   boolean isSufficient() {
-    long authoritativeCount = ensemble.stream().filter(this::isAuthoritative).count();
-    long intactCount = ensemble.stream().filter(this::isIntact).count();
-    return authoritativeCount >= ensemble.size() - 1
-        || (isComplete() && intactCount >= ensemble.size() - 1);
-  }
-
-  /** Returns whether all members have replied. A lost one counts as a reply from a new disk. */
-  private boolean isComplete() {
-    return getMissingMembers().stream().map(Member::targetId).allMatch(isLost);
+    return FenceEvidence.isSufficient(ensemble.stream().map(this::getEvidence).toList());
   }
 
   /** Returns the members that have replied, and have a new disk or found corruption. */
@@ -98,9 +84,16 @@ final class FenceReplies {
     return repliesByTargetId.values().stream().mapToLong(field).max().orElse(-1);
   }
 
-  private boolean isAuthoritative(Member member) {
-    return isIntact(member)
-        && findReply(member).filter(reply -> reply.bootId() == member.bootId()).isPresent();
+  private FenceEvidence getEvidence(Member member) {
+    SegmentStatus reply = repliesByTargetId.get(member.targetId());
+    if (reply == null) {
+      return isLost.test(member.targetId()) ? FenceEvidence.DAMAGED : FenceEvidence.SILENT;
+    }
+    if (!isIntact(member)) {
+      return FenceEvidence.DAMAGED;
+    }
+    boolean isSameRun = reply.bootId() == member.bootId();
+    return isSameRun ? FenceEvidence.AUTHORITATIVE : FenceEvidence.RESTARTED;
   }
 
   private boolean isIntact(Member member) {

@@ -7,6 +7,7 @@ import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.TickClock;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
+import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.FenceSegment;
@@ -35,7 +36,7 @@ import org.slf4j.LoggerFactory;
  * Afterwards the log holds every entry that an earlier owner can have committed. Those that are not
  * known to be committed stay uncommitted until a new segment that holds them is in the chain.
  */
-public final class TailRecovery {
+public final class TailRecovery implements LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(TailRecovery.class);
   private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -72,6 +73,7 @@ public final class TailRecovery {
   }
 
   /** Fences each member that has not replied and has no request pending. */
+  @Override
   public void update() {
     // An operator may have declared the missing members lost.
     readTailIfProven();
@@ -92,10 +94,12 @@ public final class TailRecovery {
     warnIfBlocked();
   }
 
+  @Override
   public List<String> getDamagedTargetIds() {
     return replies.getDamagedTargetIds();
   }
 
+  @Override
   public void cancel() {
     pendingFences.values().forEach(Cancellable::cancel);
     pendingFences.clear();
@@ -127,7 +131,8 @@ public final class TailRecovery {
   }
 
   private void readTail() {
-    if (log.getLastIndex() == lastIndex) {
+    if (log.getLastIndex() >= lastIndex) {
+      checkRecoveredLog();
       cancel();
       onRecovered.run();
       return;
@@ -148,6 +153,20 @@ public final class TailRecovery {
       sources.sort(Comparator.comparing(source -> !completeSources.contains(source)));
     }
     readFromNext(sources.iterator(), request);
+  }
+
+  private void checkRecoveredLog() {
+    if (log.getLastIndex() != lastIndex || log.getCommitIndex() != commitIndex) {
+      throw new InvariantViolationError(
+          "the recovered log has commitIndex=%d and lastIndex=%d, but the fence proved %d and %d: streamId=%d, %s"
+              .formatted(
+                  log.getCommitIndex(),
+                  log.getLastIndex(),
+                  commitIndex,
+                  lastIndex,
+                  log.getStreamId(),
+                  segment));
+    }
   }
 
   private void readFromNext(Iterator<Target> sources, ReadEntries request) {

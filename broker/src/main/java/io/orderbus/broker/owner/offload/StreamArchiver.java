@@ -1,0 +1,75 @@
+package io.orderbus.broker.owner.offload;
+
+import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.role.StreamContext;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts and drives an owner's use of the object store. It does not wait for the end of the
+ * takeover, which may need the space that offload frees.
+ */
+public final class StreamArchiver {
+  /** Leaves the event loop to the takeover and the producers' backlog. */
+  private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
+  private final StreamContext stream;
+  private final ChangeProposer proposer;
+  private final ArchiveMaintenance maintenance;
+  private final long takeoverStartNanos;
+  private @Nullable Offloader offloader;
+  private boolean started;
+
+  public StreamArchiver(StreamContext stream, ChangeProposer proposer) {
+    this.stream = stream;
+    this.proposer = proposer;
+    this.maintenance = new ArchiveMaintenance(stream);
+    this.takeoverStartNanos = stream.broker().clock().getTimeNanos();
+  }
+
+  /** Call it at each tick between the recovery of the log and the end of the takeover. */
+  public void offloadClosedSegments() {
+    updateMaintenance();
+    if (offloader != null) {
+      offloader.includeClosedSegments();
+      offloader.update(Long.MAX_VALUE);
+    }
+  }
+
+  /**
+   * Offloads up to the checkpoint at {@code objectEndIndex}. Call it at each tick after the
+   * takeover.
+   */
+  public void offloadEntries(long objectEndIndex) {
+    updateMaintenance();
+    if (offloader != null) {
+      offloader.update(objectEndIndex);
+    }
+  }
+
+  /** See {@link Offloader#needsNewEntry}. */
+  public boolean needsNewEntry() {
+    return offloader != null && offloader.needsNewEntry();
+  }
+
+  public void close() {
+    maintenance.close();
+    if (offloader != null) {
+      offloader.close();
+    }
+  }
+
+  /** Creates {@code offloader} once the bucket has the stream's descriptor. */
+  private void updateMaintenance() {
+    started =
+        started
+            || (stream.broker().clock().hasElapsed(START_DELAY_NANOS, takeoverStartNanos)
+                && stream.broker().pacer().tryAcquire());
+    if (started || !maintenance.isStreamDescribed()) {
+      maintenance.update();
+    }
+    if (offloader == null && started && maintenance.isStreamDescribed()) {
+      offloader = new Offloader(stream, proposer);
+    }
+  }
+}

@@ -1,0 +1,18 @@
+package io.orderbus.broker.owner.takeover;
+
+import io.orderbus.transport.Cancellable;
+import java.util.List;
+
+/**
+ * The first half of a takeover: brings the log to the end of what earlier owners can have
+ * committed.
+ */
+public sealed interface LogRecovery extends Cancellable permits ArchiveRecovery, TailRecovery {
+  /** Starts or repeats the requests that are due. */
+  void update();
+
+  /** Returns the targets whose copy of the open segment cannot be trusted. */
+  default List<String> getDamagedTargetIds() {
+    return List.of();
+  }
+}
