@@ -49,6 +49,10 @@ class MainTest {
           consume orders --local DIR --count -1        | must not be negative
           outcome a --stream-id 1 --producer p --epoch 0 --sequence 1 | must be positive
           outcome a --producer p --epoch 1 --sequence 1 | --stream-id
+          outcome a --stream-id 1 --producer p --epoch 1 --sequence 1 --count 0 | must be positive
+          stream create a b/c --local DIR              | stream name must be
+          stream set-retention 30d --local DIR         | NAME... DURATION
+          cluster status --ignore s3_down --local DIR  | OBJECT_STORE_FAILING
           broker --config DIR/absent.yaml              | absent.yaml: file does not exist
           storage --config DIR                         | Is a directory
           """)

@@ -1,5 +1,11 @@
 package io.orderbus.systemtests;
 
+import java.util.List;
+import io.orderbus.cli.local.ClusterDirectory;
+import io.orderbus.client.AppendResult;
+import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.Producer;
+import io.orderbus.client.RejectReason;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -16,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 /** The runbook's commands on real processes. */
 class OperationsIT {
   private static final String LONG_WAIT = "--wait 150s";
+  private static final String IGNORE_OUTAGE = "--ignore object_store_failing,offload_stalled";
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   @TempDir Path directory;
   private LocalCluster cluster;
@@ -55,6 +63,66 @@ class OperationsIT {
       assertThat(runCommand(3, "node remove storage-a")).contains("is running");
       runCommand(0, "stream delete orders --force");
     }
+  }
+
+  /** The section "Object store down", after every target has become full. */
+  @Test
+  void raisesTheSpillLimitAndRestartsBrokersWhileTheObjectStoreIsDown() throws IOException {
+    List<String> targets = List.of("storage-a", "storage-b", "storage-c");
+    ClusterDirectory.openOrCreate(directory);
+    for (String target : targets) {
+      editConfig(target, "wal_size: 128MiB", "wal_size: 64MiB\nspill_limit: 1MiB");
+    }
+    try (LocalCluster started = LocalCluster.start(directory);
+        OrderbusClient client = started.createClientBuilder().writeTimeout(TIMEOUT).requestTimeout(TIMEOUT).build()) {
+      cluster = started;
+      runCommand(0, "stream create orders");
+      runCommand(0, "cluster status " + LONG_WAIT);
+      cluster.killNodes("s3");
+      long recordCount = appendUntilFull(client);
+      waitForStatus("[target_full]");
+
+      for (String target : targets) {
+        editConfig(target, "spill_limit: 1MiB", "spill_limit: 1GB");
+        restartNode(target);
+        runCommand(0, "cluster status %s %s,target_full,no_space,stream_under_replicated".formatted(LONG_WAIT, IGNORE_OUTAGE));
+      }
+      restartNode("broker-a");
+      runCommand(0, "cluster status %s %s".formatted(LONG_WAIT, IGNORE_OUTAGE));
+      waitForStatus("[object_store_failing]");
+      try (Producer producer = client.openProducer("orders", "p")) {
+        assertThat(producer.appendRecordAsync(new byte[1]).join()).isEqualTo(new AppendResult.Committed(recordCount));
+      }
+
+      cluster.launchNode("s3");
+      runCommand(0, "cluster status " + LONG_WAIT);
+      await().atMost(TIMEOUT).until(() -> client.getAdmin().describeStream("orders").offloadedOffset() == recordCount + 1);
+    }
+  }
+
+  /** Returns the number of committed records. */
+  private static long appendUntilFull(OrderbusClient client) {
+    byte[] payload = new byte[256 << 10];
+    try (Producer producer = client.openProducer("orders", "p")) {
+      for (long recordCount = 0; ; recordCount++) {
+        AppendResult result = producer.appendRecordAsync(payload).join();
+        if (!(result instanceof AppendResult.Committed)) {
+          assertThat(result).isEqualTo(new AppendResult.Rejected(RejectReason.NO_SPACE));
+          return recordCount;
+        }
+      }
+    }
+  }
+
+  private void restartNode(String name) throws IOException {
+    cluster.terminateNodes(name);
+    cluster.launchNode(name);
+  }
+
+  private void editConfig(String name, String original, String replacement) throws IOException {
+    Path file = directory.resolve(name).resolve("config.yaml");
+    assertThat(file).content().contains(original);
+    Files.writeString(file, Files.readString(file).replace(original, replacement));
   }
 
   /** Starts the controller with an empty directory on another port, while the other nodes run. */

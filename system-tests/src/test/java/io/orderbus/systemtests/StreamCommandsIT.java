@@ -1,5 +1,7 @@
 package io.orderbus.systemtests;
 
+import java.nio.ByteBuffer;
+import io.orderbus.client.RecordBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
@@ -78,6 +80,29 @@ class StreamCommandsIT {
                 json -> !json.contains("\"state\":\"recovering\""));
     assertThat(description)
         .contains("\"name\":\"orders\"", "\"state\":\"open\"", "\"end_offset\":0");
+  }
+
+  @Test
+  void changesManyStreamsInOneCommandAndContinuesAfterARefusal() {
+    List<String> shards = IntStream.rangeClosed(1, 48).mapToObj(index -> "shard-" + index).toList();
+    String names = String.join(" ", shards);
+
+    Result created = cluster.runCommand(("stream create " + stream + " " + names).split(" "));
+    assertThat(created.exitCode()).isEqualTo(3);
+    assertThat(created.stderr()).contains(stream, "already exists").hasLineCount(1);
+    assertThat(created.stdout()).hasLineCount(48);
+    cluster.runCommand(("stream set-retention " + names + " 30d --force").split(" ")).assertSuccess();
+    cluster.runCommand(("stream prefer-zone " + names + " --in b").split(" ")).assertSuccess();
+    assertThat(client.getAdmin().listStreams())
+        .filteredOn(description -> shards.contains(description.name()))
+        .hasSize(48)
+        .allSatisfy(description -> {
+          assertThat(description.retention()).contains(Duration.ofDays(30));
+          assertThat(description.preferredZone()).isEqualTo("b");
+        });
+
+    cluster.runCommand(("stream delete " + names + " --force").split(" ")).assertSuccess();
+    assertThat(client.getAdmin().listStreams()).noneMatch(description -> shards.contains(description.name()));
   }
 
   @Test
@@ -246,6 +271,48 @@ class StreamCommandsIT {
             cluster.runCommand(
                 "outcome", stream, idOption, "--producer=p", epochOption, "--sequence=2"))
         .isEqualTo(new Result(3, "rejected\n", ""));
+  }
+
+  @Test
+  void resolvesAllUnknownBatchesOfAProduceWithOneQuery() throws IOException {
+    Execution producer = startProducerWithOneCommittedLine("--timeout=5s");
+    String line = "x".repeat(999) + "\n";
+    Result result;
+    cluster.pauseNodes("storage-a", "storage-b");
+    try {
+      producer.writeInput(line.repeat(500));
+      result = producer.waitForResult();
+    } finally {
+      cluster.resumeNodes("storage-a", "storage-b");
+    }
+    cluster.restartStoppedNodes();
+
+    // There is no query if the client learned of the fault before it read the lines.
+    List<String> queries = Pattern.compile("query: ./orderbus (.*)").matcher(result.stderr()).results().map(match -> match.group(1)).toList();
+    assertThat(queries).as(result.stderr()).hasSize(result.exitCode() == 4 ? 1 : 0);
+    for (String query : queries) {
+      assertThat(Launcher.runCommand((query + " --json").split(" ")).stdout())
+          .contains("\"next_record\":%d}".formatted(client.getEndOffset(stream) + 1));
+    }
+  }
+
+  @Test
+  void findsTheCommittedPrefixOfARange() {
+    String query;
+    try (Producer producer = client.openProducer(stream, "p")) {
+      RecordBatch batch = new RecordBatch();
+      IntStream.range(0, 70).forEach(_ -> batch.addRecord(Producer.NO_TAG, ByteBuffer.allocate(1)));
+      producer.appendBatchAsync(batch).join();
+      query = "outcome %s --stream-id %d --producer p --epoch %d --first-record 101 "
+          .formatted(stream, producer.getStreamId(), producer.getInitialPosition().producerEpoch());
+    }
+
+    assertThat(cluster.runCommand((query + "--sequence 11 --count 117").split(" ")))
+        .isEqualTo(new Result(17, "committed: records 101 to 160, last offset 69\nrejected: records 161 to 217\n", ""));
+    assertThat(cluster.runCommand((query + "--sequence 11 --count 10").split(" ")))
+        .isEqualTo(new Result(0, "committed: records 101 to 110, last offset 19\n", ""));
+    assertThat(cluster.runCommand((query + "--sequence 71 --count 10").split(" ")))
+        .isEqualTo(new Result(3, "rejected: records 101 to 110\n", ""));
   }
 
   @Test

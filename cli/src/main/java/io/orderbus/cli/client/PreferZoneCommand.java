@@ -1,5 +1,7 @@
 package io.orderbus.cli.client;
 
+import java.util.List;
+import io.orderbus.server.process.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusClient;
@@ -30,8 +32,8 @@ final class PreferZoneCommand implements Callable<Integer> {
     boolean none;
   }
 
-  @Parameters(paramLabel = "NAME", description = "The stream.")
-  String streamName;
+  @Parameters(paramLabel = "NAME", arity = "1..*", description = "The streams.")
+  List<String> streamNames;
 
   @ArgGroup(multiplicity = "1")
   Preference preference;
@@ -40,12 +42,13 @@ final class PreferZoneCommand implements Callable<Integer> {
   @Mixin Output output;
 
   @Override
-  public Integer call() throws IOException {
-    try (OrderbusClient client = cluster.createClient()) {
-      Admin admin = client.getAdmin();
+  public Integer call() throws IOException, InterruptedException {
+    return StreamActions.applyToEach(streamNames, cluster, output, this::setPreference);
+  }
+
+  private ExitCode setPreference(Admin admin, String streamName) {
       admin.setPreferredZone(streamName, preference.zone == null ? "" : preference.zone);
       output.printFields(StreamCommand.Summary.of(admin.describeStream(streamName)));
-      return ExitCode.SUCCESS.getValue();
-    }
+      return ExitCode.SUCCESS;
   }
 }

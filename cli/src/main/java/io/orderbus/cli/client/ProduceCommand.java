@@ -90,20 +90,24 @@ public final class ProduceCommand implements Callable<Integer> {
             ? "committed: no " + unitName
             : "committed: %ss 1 to %d, last offset %d"
                 .formatted(unitName, lastRecord, report.lastOffset()));
-    for (RecordPublisher.UnknownRange range : report.unknown()) {
+    if (!report.unknown().isEmpty()) {
+      // A halting producer stops at its first failure, so the ranges are consecutive in one epoch.
+      RecordPublisher.UnknownRange first = report.unknown().getFirst();
+      lastRecord = report.unknown().getLast().lastRecord();
       errors.printf(
           "unknown: %ss %d to %d; query: ./orderbus outcome %s --producer %s --epoch %d"
-              + " --sequence %d --stream-id %d %s%n",
+              + " --sequence %d --count %d --first-record %d --stream-id %d %s%n",
           unitName,
-          range.firstRecord(),
-          range.lastRecord(),
+          first.firstRecord(),
+          lastRecord,
           streamName,
           producerName,
-          range.epoch(),
-          range.sequence(),
-          range.streamId(),
+          first.epoch(),
+          first.sequence(),
+          lastRecord - first.firstRecord() + 1,
+          first.firstRecord(),
+          first.streamId(),
           cluster.formatArguments());
-      lastRecord = range.lastRecord();
     }
     if (report.error() != null) {
       errors.printf("not committed: %s %d and all later %ss%n", unitName, lastRecord + 1, unitName);

@@ -1,5 +1,6 @@
 package io.orderbus.cli.client;
 
+import io.orderbus.server.process.ExitCode;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.OrderbusClient;
@@ -61,17 +62,18 @@ public final class StreamCommand {
 
   @Command(
       name = "create",
-      description = "Create a stream.",
-      footer = "%nExample:%n  ./orderbus stream create orders --local /tmp/bus")
-  void createStream(
-      @Parameters(paramLabel = "NAME", description = "The stream.") String name,
+      description = "Create streams.",
+      footer = "%nExample:%n  ./orderbus stream create orders shard-{1..48} --local /tmp/bus")
+  int createStreams(
+      @Parameters(paramLabel = "NAME", arity = "1..*", description = "The streams.") List<String> names,
       @Mixin ClusterOptions cluster,
       @Mixin Output output)
-      throws IOException {
-    try (OrderbusClient client = cluster.createClient()) {
-      client.getAdmin().createStream(name);
+      throws IOException, InterruptedException {
+    return StreamActions.applyToEach(names, cluster, output, (admin, name) -> {
+      admin.createStream(name);
       output.printResult(new Created(name), "created stream " + name);
-    }
+      return ExitCode.SUCCESS;
+    });
   }
 
   @Command(

@@ -1,5 +1,8 @@
 package io.orderbus.cli.client;
 
+import java.util.List;
+import io.orderbus.server.process.ExitCode;
+import io.orderbus.client.Admin;
 import io.orderbus.cli.console.ForceOption;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.OrderbusClient;
@@ -14,31 +17,33 @@ import picocli.CommandLine.Parameters;
 @Command(
     name = "delete",
     description = {
-      "Delete a stream and its whole history.",
-      "Its producers close, and its readers fail."
+      "Delete streams and their whole history.",
+      "Their producers close, and their readers fail."
     },
     footer = "%nExample:%n  ./orderbus stream delete orders --force --local /tmp/bus")
-final class StreamDeleteCommand implements Callable<Void> {
+final class StreamDeleteCommand implements Callable<Integer> {
   record Deleted(String name, int streamId) {}
 
-  @Parameters(paramLabel = "NAME", description = "The stream.")
-  String streamName;
+  @Parameters(paramLabel = "NAME", arity = "1..*", description = "The streams.")
+  List<String> streamNames;
 
   @Mixin ForceOption force;
   @Mixin ClusterOptions cluster;
   @Mixin Output output;
 
   @Override
-  public @Nullable Void call() throws IOException {
-    try (OrderbusClient client = cluster.createClient()) {
-      StreamDescription stream = client.getAdmin().describeStream(streamName);
+  public Integer call() throws IOException, InterruptedException {
+    return StreamActions.applyToEach(streamNames, cluster, output, this::deleteStream);
+  }
+
+  private ExitCode deleteStream(Admin admin, String streamName) {
+      StreamDescription stream = admin.describeStream(streamName);
       force.requireConfirmation(
           "Every record of stream %s would be deleted, in the object store too."
               .formatted(streamName));
-      client.getAdmin().deleteStream(streamName);
+      admin.deleteStream(streamName);
       output.printResult(
           new Deleted(streamName, stream.streamId()), "deleted stream " + streamName);
-    }
-    return null;
+    return ExitCode.SUCCESS;
   }
 }

@@ -1,5 +1,7 @@
 package io.orderbus.cli.client;
 
+import java.util.List;
+import io.orderbus.server.process.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.cli.console.WaitOption;
 import io.orderbus.client.Admin;
@@ -33,8 +35,8 @@ final class StreamMoveCommand implements Callable<Integer> {
     boolean unpin;
   }
 
-  @Parameters(paramLabel = "NAME", description = "The stream.")
-  String streamName;
+  @Parameters(paramLabel = "NAME", arity = "1..*", description = "The streams.")
+  List<String> streamNames;
 
   @ArgGroup(multiplicity = "1")
   Destination destination;
@@ -45,8 +47,10 @@ final class StreamMoveCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    try (OrderbusClient client = cluster.createClient()) {
-      Admin admin = client.getAdmin();
+    return StreamActions.applyToEach(streamNames, cluster, output, this::moveStream);
+  }
+
+  private ExitCode moveStream(Admin admin, String streamName) throws InterruptedException {
       if (destination.brokerId == null) {
         admin.unpinStream(streamName);
       } else {
@@ -56,9 +60,8 @@ final class StreamMoveCommand implements Callable<Integer> {
           wait.pollUntilDone(
               output, () -> admin.describeStream(streamName), StreamMoveCommand::findPendingWork);
       output.printFields(StreamCommand.Summary.of(stream));
-      return (findPendingWork(stream).isEmpty() ? ExitCode.SUCCESS : ExitCode.IN_PROGRESS)
-          .getValue();
-    }
+      return findPendingWork(stream).isEmpty() ? ExitCode.SUCCESS : ExitCode.IN_PROGRESS
+          ;
   }
 
   private static Optional<String> findPendingWork(StreamDescription stream) {

@@ -1,5 +1,9 @@
 package io.orderbus.cli.client;
 
+import java.util.ArrayList;
+import java.util.List;
+import io.orderbus.server.process.ExitCode;
+import io.orderbus.server.config.Units;
 import io.orderbus.cli.console.ForceOption;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.Admin;
@@ -21,19 +25,16 @@ import picocli.CommandLine.Parameters;
       "Records that exist when a limit is first set count as new. A shorter limit needs --force."
     },
     footer = "%nExample:%n  ./orderbus stream set-retention orders 90d --force --local /tmp/bus")
-final class StreamRetentionCommand implements Callable<Void> {
+final class StreamRetentionCommand implements Callable<Integer> {
   record Changed(String name, String retention) {}
 
   private static final String FOREVER = "forever";
 
-  @Parameters(index = "0", paramLabel = "NAME", description = "The stream.")
-  String streamName;
-
   @Parameters(
-      index = "1",
-      paramLabel = "DURATION|forever",
-      description = "The age at which a record expires; at least 1s.")
-  String retention;
+      paramLabel = "NAME... DURATION|forever",
+      hideParamSyntax = true,
+      description = "The streams, and then the age at which a record expires: at least 1s.")
+  List<String> arguments = new ArrayList<>();
 
   @Mixin ForceOption force;
   @Mixin ClusterOptions cluster;
@@ -44,12 +45,19 @@ final class StreamRetentionCommand implements Callable<Void> {
   }
 
   @Override
-  public @Nullable Void call() throws IOException {
+  public Integer call() throws IOException, InterruptedException {
+    if (arguments.size() < 2) {
+      throw new IllegalArgumentException("expected the parameters NAME... DURATION|forever");
+    }
+    String retention = arguments.getLast();
     Optional<Duration> maxAge =
-        retention.equals(FOREVER) ? Optional.empty() : Optional.of(Units.parseDuration(retention));
+        retention.equalsIgnoreCase(FOREVER) ? Optional.empty() : Optional.of(Units.parseDuration(retention));
+    return StreamActions.applyToEach(arguments.subList(0, arguments.size() - 1), cluster, output,
+        (admin, streamName) -> setRetention(admin, streamName, maxAge));
+  }
+
+  private ExitCode setRetention(Admin admin, String streamName, Optional<Duration> maxAge) {
     String text = formatRetention(maxAge);
-    try (OrderbusClient client = cluster.createClient()) {
-      Admin admin = client.getAdmin();
       if (maxAge.isEmpty()) {
         admin.clearRetention(streamName);
       } else {
@@ -64,10 +72,9 @@ final class StreamRetentionCommand implements Callable<Void> {
           admin.extendRetention(streamName, maxAge.get());
         }
       }
-    }
     output.printResult(
         new Changed(streamName, text),
         "the retention of stream %s is %s".formatted(streamName, text));
-    return null;
+    return ExitCode.SUCCESS;
   }
 }

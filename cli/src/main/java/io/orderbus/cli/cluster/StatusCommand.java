@@ -1,5 +1,8 @@
 package io.orderbus.cli.cluster;
 
+import java.util.Comparator;
+import java.util.EnumSet;
+import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.cli.client.ClusterOptions;
 import io.orderbus.cli.console.Output;
 import io.orderbus.cli.console.WaitOption;
@@ -35,6 +38,13 @@ final class StatusCommand implements Callable<Integer> {
       description = "Wait up to this long until the cluster is healthy.")
   Duration timeout = Duration.ZERO;
 
+  @Option(
+      names = "--ignore",
+      paramLabel = "KIND",
+      split = ",",
+      description = "Problems that do not count for --wait and the exit code, such as object_store_failing.")
+  Set<Kind> ignoredKinds = EnumSet.noneOf(Kind.class);
+
   @Mixin ClusterOptions cluster;
   @Mixin Output output;
 
@@ -47,14 +57,14 @@ final class StatusCommand implements Callable<Integer> {
               timeout,
               output,
               client.getAdmin()::getClusterStatus,
-              StatusCommand::findWorstProblem);
+              current -> findWorstProblem(current).map(StatusCommand::formatProblem));
     }
     output.printResult(status, formatSummary(status));
     if (!output.isJson()) {
       output.printTable(status.nodes());
     }
     ExitCode exitCode =
-        switch (status.verdict()) {
+        switch (findWorstProblem(status).map(Problem::verdict).orElse(ClusterStatus.Verdict.HEALTHY)) {
           case HEALTHY -> ExitCode.SUCCESS;
           case DEGRADED -> ExitCode.DEGRADED;
           case UNAVAILABLE -> ExitCode.UNAVAILABLE;
@@ -92,10 +102,10 @@ final class StatusCommand implements Callable<Integer> {
             problem.description());
   }
 
-  private static Optional<String> findWorstProblem(ClusterStatus status) {
+  Optional<Problem> findWorstProblem(ClusterStatus status) {
     return status.problems().stream()
         .filter(problem -> problem.verdict() != ClusterStatus.Verdict.HEALTHY)
-        .findFirst()
-        .map(StatusCommand::formatProblem);
+        .filter(problem -> ignoredKinds.stream().map(Kind::name).noneMatch(problem.kind()::equalsIgnoreCase))
+        .max(Comparator.comparing(Problem::verdict));
   }
 }

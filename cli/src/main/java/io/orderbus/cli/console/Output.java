@@ -55,6 +55,11 @@ public final class Output {
     }
   }
 
+  /** Prints the message of a failure that does not end the command, on standard error. */
+  public void printError(Exception failure) {
+    command.commandLine().getErr().println("orderbus: " + failure.getMessage());
+  }
+
   /** Prints one line for each component of {@code result}, or a JSON object. */
   public void printFields(Record result) {
     if (json) {

@@ -1,5 +1,7 @@
 package io.orderbus.cli.cluster;
 
+import io.orderbus.protocol.health.Problem.Kind;
+import static picocli.CommandLine.populateCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.client.ClusterStatus;
@@ -9,6 +11,20 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StatusCommandTest {
+  @Test
+  void judgesByTheWorstProblemThatIsNotIgnored() {
+    var noSpace = new Problem("no_space", Verdict.UNAVAILABLE, List.of(), "", "");
+    var nodeDown = new Problem("node_down", Verdict.DEGRADED, List.of(), "", "");
+    var status = new ClusterStatus(Verdict.UNAVAILABLE, List.of(noSpace, nodeDown), List.of(), 1);
+    StatusCommand command = new StatusCommand();
+
+    assertThat(command.findWorstProblem(status)).contains(noSpace);
+    command.ignoredKinds.add(Kind.NO_SPACE);
+    assertThat(command.findWorstProblem(status)).contains(nodeDown);
+    command.ignoredKinds.add(Kind.NODE_DOWN);
+    assertThat(command.findWorstProblem(status)).isEmpty();
+  }
+
   @Test
   void printsTheCountsOfAClusterWithALeader() {
     var status = new ClusterStatus(Verdict.HEALTHY, List.of(), List.of(), 1);

@@ -35,7 +35,9 @@ public enum ExitCode {
   /** The request would exceed a limit of the cluster. */
   LIMIT_EXCEEDED(15),
   /** Retained records are missing, corrupt or archived. */
-  UNREADABLE(16);
+  UNREADABLE(16),
+  /** Of the records of {@code outcome --count}, the first are committed and the rest rejected. */
+  PARTLY_COMMITTED(17);
 
   private final int value;
 
