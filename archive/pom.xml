@@ -26,6 +26,12 @@
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>apache5-client</artifactId>
     </dependency>
+    <!-- The SDK loads this for a web identity, and for a profile with a role. -->
+    <dependency>
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>sts</artifactId>
+      <scope>runtime</scope>
+    </dependency>
     <dependency>
       <groupId>io.orderbus</groupId>
       <artifactId>orderbus-transport</artifactId>

@@ -19,10 +19,12 @@ server_flags+=(-XX:-CrashOnOutOfMemoryError -XX:+ExitOnOutOfMemoryError -XX:-Sup
 resident_heap_flags=(-XX:+AlwaysPreTouch -XX:-ZUncommit)
 # The warm-up waits for C2, so it gets a second thread, which exists only while the queue is long.
 compiler_flags=(-XX:CICompilerCount=3)
+# cluster check compares cache_size with its own limit, so it gets that of a broker.
+broker_memory_flag=-XX:MaxDirectMemorySize=8g
 case ${1:-} in
   storage) jvm_flags+=("${server_flags[@]}" "${compiler_flags[@]}" "${resident_heap_flags[@]}" -Xms256m -XX:SoftMaxHeapSize=256m -Xmx2g -XX:MaxDirectMemorySize=4g) ;;
   broker)
-    jvm_flags+=("${server_flags[@]}" "${compiler_flags[@]}" "${resident_heap_flags[@]}" -Xms512m -XX:SoftMaxHeapSize=512m -Xmx4g -XX:MaxDirectMemorySize=8g)
+    jvm_flags+=("${server_flags[@]}" "${compiler_flags[@]}" "${resident_heap_flags[@]}" -Xms512m -XX:SoftMaxHeapSize=512m -Xmx4g "$broker_memory_flag")
     # A killed process closes its sockets only after freeing its pages, so the buffers use huge ones.
     # malloc requests those only for a separate mapping, and 32 MiB chunks lose little to alignment.
     jvm_flags+=(-Dio.netty.allocator.maxOrder=12)
@@ -33,7 +35,7 @@ case ${1:-} in
   demo) jvm_flags+=(-XX:+UseZGC -Xms256m -Xmx4g -XX:TieredStopAtLevel=1) ;; # Leaves the cores to the cluster.
   produce | consume) jvm_flags+=(-XX:+UseSerialGC -Xms64m -Xmx1g) ;;
   verify | restore) jvm_flags+=(-XX:+UseParallelGC -Xms256m -Xmx2g) ;;
-  *) jvm_flags+=(-XX:+UseSerialGC -Xms32m -Xmx1g -XX:TieredStopAtLevel=1) ;;
+  *) jvm_flags+=(-XX:+UseSerialGC -Xms32m -Xmx1g -XX:TieredStopAtLevel=1 "$broker_memory_flag") ;;
 esac
 
 # These come last, so they override the defaults. Without a NUL, read reports the end of its input.

@@ -107,7 +107,7 @@ public final class Main {
     return root.setOut(CommandNameWriter.wrapWriter(root.getOut()))
         .setErr(CommandNameWriter.wrapWriter(root.getErr()))
         .setExpandAtFiles(false)
-.setCaseInsensitiveEnumValuesAllowed(true)
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .registerConverter(Duration.class, Main::convertDuration)
         .registerConverter(URI.class, Main::convertUrl)
         .setParameterExceptionHandler((failure, _) -> reportUsageError(failure))

@@ -29,6 +29,7 @@ public record NodeConfig(
   public static final Duration DEFAULT_FAILURE_TIMEOUT = Duration.ofMillis(200);
 
   private static final Duration MIN_FAILURE_TIMEOUT = Duration.ofMillis(100);
+  private static final Duration MAX_FAILURE_TIMEOUT = Duration.ofSeconds(10);
   private static final int HEARTBEATS_PER_FAILURE_TIMEOUT = 8;
 
   public NodeConfig {
@@ -46,6 +47,11 @@ public record NodeConfig(
       throw new IllegalArgumentException(
           "failure_timeout=%dms is below %dms"
               .formatted(failureTimeout.toMillis(), MIN_FAILURE_TIMEOUT.toMillis()));
+    }
+    if (failureTimeout.compareTo(MAX_FAILURE_TIMEOUT) > 0) {
+      throw new IllegalArgumentException(
+          "failure_timeout=%dms is above %ds: writes would stall that long after a failure"
+              .formatted(failureTimeout.toMillis(), MAX_FAILURE_TIMEOUT.toSeconds()));
     }
   }
 

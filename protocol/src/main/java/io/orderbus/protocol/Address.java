@@ -4,7 +4,9 @@ import java.util.regex.Pattern;
 
 /** The host and TCP port at which a node listens. */
 public record Address(String host, int port) {
-  private static final Pattern HOST_AND_PORT = Pattern.compile("(.+):([0-9]{1,5})");
+  private static final Pattern HOST_AND_PORT =
+      Pattern.compile(
+          "([\\w.-]+|\\[[\\w:.%-]+]|[\\p{XDigit}:]*:[\\p{XDigit}]*:[\\w.%-]*):([0-9]{1,5})");
 
   public Address {
     if (host.isEmpty() || port < 1 || port > 65_535) {

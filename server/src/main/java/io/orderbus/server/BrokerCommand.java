@@ -4,6 +4,7 @@ import io.orderbus.archive.s3.S3ObjectStore;
 import io.orderbus.broker.BrokerNode;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.BrokerMemory;
 import io.orderbus.server.config.ConfigFiles;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,8 @@ public final class BrokerCommand extends ServerCommand {
   @Override
   public Void call() throws IOException, InterruptedException {
     ConfigFiles.BrokerFile config = ConfigFiles.readBroker(configFile, nodeId);
+    BrokerMemory.checkJvmLimit(config.broker());
+    BrokerMemory.checkHostLimit(config.broker());
     return runNode(
         Role.BROKER,
         config.broker().node(),

@@ -1,21 +1,21 @@
 package io.orderbus.systemtests;
 
-import java.util.List;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
+
 import io.orderbus.cli.local.ClusterDirectory;
+import io.orderbus.cli.local.LocalNode;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
 import io.orderbus.client.RejectReason;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.awaitility.Awaitility.await;
-
-import io.orderbus.cli.local.LocalNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -74,7 +74,8 @@ class OperationsIT {
       editConfig(target, "wal_size: 128MiB", "wal_size: 64MiB\nspill_limit: 1MiB");
     }
     try (LocalCluster started = LocalCluster.start(directory);
-        OrderbusClient client = started.createClientBuilder().writeTimeout(TIMEOUT).requestTimeout(TIMEOUT).build()) {
+        OrderbusClient client =
+            started.createClientBuilder().writeTimeout(TIMEOUT).requestTimeout(TIMEOUT).build()) {
       cluster = started;
       runCommand(0, "stream create orders");
       runCommand(0, "cluster status " + LONG_WAIT);
@@ -85,18 +86,26 @@ class OperationsIT {
       for (String target : targets) {
         editConfig(target, "spill_limit: 1MiB", "spill_limit: 1GB");
         restartNode(target);
-        runCommand(0, "cluster status %s %s,target_full,no_space,stream_under_replicated".formatted(LONG_WAIT, IGNORE_OUTAGE));
+        runCommand(
+            0,
+            "cluster status %s %s,target_full,no_space,stream_under_replicated"
+                .formatted(LONG_WAIT, IGNORE_OUTAGE));
       }
       restartNode("broker-a");
       runCommand(0, "cluster status %s %s".formatted(LONG_WAIT, IGNORE_OUTAGE));
       waitForStatus("[object_store_failing]");
       try (Producer producer = client.openProducer("orders", "p")) {
-        assertThat(producer.appendRecordAsync(new byte[1]).join()).isEqualTo(new AppendResult.Committed(recordCount));
+        assertThat(producer.appendRecordAsync(new byte[1]).join())
+            .isEqualTo(new AppendResult.Committed(recordCount));
       }
 
       cluster.launchNode("s3");
       runCommand(0, "cluster status " + LONG_WAIT);
-      await().atMost(TIMEOUT).until(() -> client.getAdmin().describeStream("orders").offloadedOffset() == recordCount + 1);
+      await()
+          .atMost(TIMEOUT)
+          .until(
+              () ->
+                  client.getAdmin().describeStream("orders").offloadedOffset() == recordCount + 1);
     }
   }
 

@@ -1,15 +1,15 @@
 package io.orderbus.systemtests;
 
-import java.nio.ByteBuffer;
-import io.orderbus.client.RecordBatch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
 
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
+import io.orderbus.client.RecordBatch;
 import io.orderbus.systemtests.Launcher.Execution;
 import io.orderbus.systemtests.Launcher.Result;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -91,18 +91,22 @@ class StreamCommandsIT {
     assertThat(created.exitCode()).isEqualTo(3);
     assertThat(created.stderr()).contains(stream, "already exists").hasLineCount(1);
     assertThat(created.stdout()).hasLineCount(48);
-    cluster.runCommand(("stream set-retention " + names + " 30d --force").split(" ")).assertSuccess();
+    cluster
+        .runCommand(("stream set-retention " + names + " 30d --force").split(" "))
+        .assertSuccess();
     cluster.runCommand(("stream prefer-zone " + names + " --in b").split(" ")).assertSuccess();
     assertThat(client.getAdmin().listStreams())
         .filteredOn(description -> shards.contains(description.name()))
         .hasSize(48)
-        .allSatisfy(description -> {
-          assertThat(description.retention()).contains(Duration.ofDays(30));
-          assertThat(description.preferredZone()).isEqualTo("b");
-        });
+        .allSatisfy(
+            description -> {
+              assertThat(description.retention()).contains(Duration.ofDays(30));
+              assertThat(description.preferredZone()).isEqualTo("b");
+            });
 
     cluster.runCommand(("stream delete " + names + " --force").split(" ")).assertSuccess();
-    assertThat(client.getAdmin().listStreams()).noneMatch(description -> shards.contains(description.name()));
+    assertThat(client.getAdmin().listStreams())
+        .noneMatch(description -> shards.contains(description.name()));
   }
 
   @Test
@@ -288,7 +292,12 @@ class StreamCommandsIT {
     cluster.restartStoppedNodes();
 
     // There is no query if the client learned of the fault before it read the lines.
-    List<String> queries = Pattern.compile("query: ./orderbus (.*)").matcher(result.stderr()).results().map(match -> match.group(1)).toList();
+    List<String> queries =
+        Pattern.compile("query: ./orderbus (.*)")
+            .matcher(result.stderr())
+            .results()
+            .map(match -> match.group(1))
+            .toList();
     assertThat(queries).as(result.stderr()).hasSize(result.exitCode() == 4 ? 1 : 0);
     for (String query : queries) {
       assertThat(Launcher.runCommand((query + " --json").split(" ")).stdout())
@@ -303,12 +312,18 @@ class StreamCommandsIT {
       RecordBatch batch = new RecordBatch();
       IntStream.range(0, 70).forEach(_ -> batch.addRecord(Producer.NO_TAG, ByteBuffer.allocate(1)));
       producer.appendBatchAsync(batch).join();
-      query = "outcome %s --stream-id %d --producer p --epoch %d --first-record 101 "
-          .formatted(stream, producer.getStreamId(), producer.getInitialPosition().producerEpoch());
+      query =
+          "outcome %s --stream-id %d --producer p --epoch %d --first-record 101 "
+              .formatted(
+                  stream, producer.getStreamId(), producer.getInitialPosition().producerEpoch());
     }
 
     assertThat(cluster.runCommand((query + "--sequence 11 --count 117").split(" ")))
-        .isEqualTo(new Result(17, "committed: records 101 to 160, last offset 69\nrejected: records 161 to 217\n", ""));
+        .isEqualTo(
+            new Result(
+                17,
+                "committed: records 101 to 160, last offset 69\nrejected: records 161 to 217\n",
+                ""));
     assertThat(cluster.runCommand((query + "--sequence 11 --count 10").split(" ")))
         .isEqualTo(new Result(0, "committed: records 101 to 110, last offset 19\n", ""));
     assertThat(cluster.runCommand((query + "--sequence 71 --count 10").split(" ")))

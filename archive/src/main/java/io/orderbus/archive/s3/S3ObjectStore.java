@@ -37,6 +37,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 
 /**
  * An {@link ObjectStore} on the S3 API. Uploads, reads and deletions have separate threads, so that
@@ -75,6 +76,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private final String bucket;
   private final String location;
+  private final @Nullable String kmsKeyId;
   private final S3Client client;
   private final RequestPool uploads;
   private final RequestPool reads;
@@ -95,6 +97,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   public S3ObjectStore(S3Config config, Executor callbackExecutor) {
     this.bucket = config.bucket();
     this.location = config.formatLocation();
+    this.kmsKeyId = config.kmsKeyId();
     this.uploads = new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, callbackExecutor);
     this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, callbackExecutor);
     this.deletions = new RequestPool("s3-delete-", DELETION_THREAD_COUNT, callbackExecutor);
@@ -161,6 +164,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       boolean signsPayload = isPlaintext && !confirmsChecksums;
       PutObjectResponse response = sendPut(key, content, checksum, signsPayload);
       String entityTag = requireField("PutObject", "ETag", response.eTag());
+      if (kmsKeyId != null && response.serverSideEncryption() != ServerSideEncryption.AWS_KMS) {
+        throw new IllegalStateException(
+            "object_store.kms_key_id is set, but the server did not confirm SSE-KMS for key="
+                + key);
+      }
       boolean isConfirmed = checksum.equals(response.checksumCRC32C());
       confirmsChecksums = isConfirmed;
       if (isPlaintext && !signsPayload && !isConfirmed) {
@@ -186,6 +194,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .bucket(bucket)
             .key(key)
             .checksumCRC32C(checksum)
+            .serverSideEncryption(kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS)
+            .ssekmsKeyId(kmsKeyId)
             .overrideConfiguration(options.build())
             .build(),
         RequestBody.fromContentProvider(
@@ -290,8 +300,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .defaultsMode(DefaultsMode.STANDARD)
             .region(Region.of(config.region()))
             .credentialsProvider(
-                StaticCredentialsProvider.create(
-                    AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
+                config.accessKey() == null
+                    ? new CredentialsChain()
+                    : StaticCredentialsProvider.create(
+                        AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
             .putAuthScheme(new UnsignedPayloadAuthScheme())
             .httpClientBuilder(
                 Apache5HttpClient.builder()

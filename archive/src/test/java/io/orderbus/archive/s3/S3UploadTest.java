@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.orderbus.archive.ObjectStore.Summary;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -20,16 +22,20 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 
 class S3UploadTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final String CHECKSUM_HEADER = "x-amz-checksum-crc32c";
+  private static final String ENCRYPTION_HEADER = "x-amz-server-side-encryption";
 
   private enum Response {
     CONFIRM_CHECKSUM,
     IGNORE_CHECKSUM,
+    ENCRYPT,
     BAD_DIGEST,
     NONE
   }
@@ -38,7 +44,8 @@ class S3UploadTest {
   private final List<Boolean> signedPayloads = new CopyOnWriteArrayList<>();
   private final List<byte[]> bodies = new CopyOnWriteArrayList<>();
   private final HttpServer server;
-  private final S3ObjectStore store;
+  private final List<String> encryptionHeaders = new CopyOnWriteArrayList<>();
+  private S3ObjectStore store;
   private volatile Response response = Response.CONFIRM_CHECKSUM;
 
   S3UploadTest() throws IOException {
@@ -46,10 +53,7 @@ class S3UploadTest {
     server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/", this::handleRequest);
     server.start();
-    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
-    Executor directExecutor = Runnable::run;
-    store =
-        new S3ObjectStore(new S3Config("bucket", "us-east-1", endpoint, "a", "b"), directExecutor);
+    store = createStore(null);
   }
 
   @AfterEach
@@ -70,6 +74,41 @@ class S3UploadTest {
     assertThat(putObject()).succeedsWithin(TIMEOUT);
     assertThat(signedPayloads).containsExactly(true, false, false, true, true);
     assertThat(bodies).allSatisfy(body -> assertThat(body).isEqualTo(content));
+  }
+
+  /**
+   * Under SSE-KMS, an ETag looks like the content's MD5, but differs from it and between uploads.
+   */
+  @ParameterizedTest
+  @CsvSource({"alias/orders, aws:kms alias/orders", ", null null"})
+  void storesAndReadsAnObjectUnderSseKms(String kmsKeyId, String expectedHeaders) {
+    store.close();
+    store = createStore(kmsKeyId);
+    response = Response.ENCRYPT;
+    var download = new CompletableFuture<byte[]>();
+
+    assertThat(putObject()).succeedsWithin(TIMEOUT);
+    assertThat(putObject()).succeedsWithin(TIMEOUT);
+    store.get(
+        new Summary("key", content.length),
+        ByteBufUtil::getBytes,
+        download::complete,
+        download::completeExceptionally);
+
+    assertThat(download).succeedsWithin(TIMEOUT).isEqualTo(content);
+    assertThat(encryptionHeaders).containsExactly(expectedHeaders, expectedHeaders, "null null");
+    assertThat(signedPayloads).containsExactly(true, false);
+  }
+
+  @Test
+  void failsAnUploadThatTheServerDoesNotEncrypt() {
+    store.close();
+    store = createStore("alias/orders");
+
+    assertThat(putObject())
+        .failsWithin(TIMEOUT)
+        .withThrowableOfType(ExecutionException.class)
+        .withMessageContaining("did not confirm SSE-KMS");
   }
 
   @Test
@@ -93,6 +132,13 @@ class S3UploadTest {
         .withCauseInstanceOf(ApiCallTimeoutException.class);
   }
 
+  private S3ObjectStore createStore(String kmsKeyId) {
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    Executor directExecutor = Runnable::run;
+    return new S3ObjectStore(
+        new S3Config("bucket", "us-east-1", endpoint, "a", "b", kmsKeyId), directExecutor);
+  }
+
   private CompletableFuture<Boolean> putObject() {
     var result = new CompletableFuture<Boolean>();
     store.put(
@@ -105,6 +151,21 @@ class S3UploadTest {
 
   private void handleRequest(HttpExchange exchange) throws IOException {
     Headers headers = exchange.getRequestHeaders();
+    encryptionHeaders.add(
+        headers.getFirst(ENCRYPTION_HEADER)
+            + " "
+            + headers.getFirst(ENCRYPTION_HEADER + "-aws-kms-key-id"));
+    exchange.getResponseHeaders().set("ETag", "\"%032x\"".formatted(encryptionHeaders.size()));
+    if (response == Response.ENCRYPT) {
+      exchange.getResponseHeaders().set(ENCRYPTION_HEADER, "aws:kms");
+    }
+    if (exchange.getRequestMethod().equals("GET")) {
+      try (exchange) {
+        exchange.sendResponseHeaders(206, bodies.getLast().length);
+        exchange.getResponseBody().write(bodies.getLast());
+      }
+      return;
+    }
     signedPayloads.add(!"UNSIGNED-PAYLOAD".equals(headers.getFirst("x-amz-content-sha256")));
     bodies.add(exchange.getRequestBody().readAllBytes());
     if (response == Response.NONE) {
@@ -117,10 +178,9 @@ class S3UploadTest {
         exchange.getResponseBody().write(xml.getBytes(StandardCharsets.UTF_8));
         return;
       }
-      if (response == Response.CONFIRM_CHECKSUM) {
+      if (response != Response.IGNORE_CHECKSUM) {
         exchange.getResponseHeaders().set(CHECKSUM_HEADER, headers.getFirst(CHECKSUM_HEADER));
       }
-      exchange.getResponseHeaders().set("ETag", "\"1\"");
       exchange.sendResponseHeaders(200, -1);
     }
   }

@@ -11,12 +11,13 @@ import org.jspecify.annotations.Nullable;
  */
 record CommittedPrefix(long recordCount, @Nullable Long lastOffset) {
   /**
-   * Finds the prefix of {@code totalCount} records by binary search. The first query is for the last
-   * record: it is committed, or else that query ends the epoch, so the prefix cannot grow.
+   * Finds the prefix of {@code totalCount} records by binary search. The first query is for the
+   * last record: it is committed, or else that query ends the epoch, so the prefix cannot grow.
    *
    * @param outcomeByIndex returns the final outcome of a record, counted from 0
    */
-  static CommittedPrefix search(long totalCount, LongFunction<AppendResult.Outcome> outcomeByIndex) {
+  static CommittedPrefix search(
+      long totalCount, LongFunction<AppendResult.Outcome> outcomeByIndex) {
     CommittedPrefix prefix = new CommittedPrefix(0, null);
     long firstRejectedIndex = totalCount;
     long index = totalCount - 1;

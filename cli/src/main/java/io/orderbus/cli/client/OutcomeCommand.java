@@ -1,14 +1,13 @@
 package io.orderbus.cli.client;
 
-import java.util.StringJoiner;
-import java.util.Locale;
-import io.orderbus.server.process.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.WriteId;
 import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
+import java.util.Locale;
+import java.util.StringJoiner;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -32,7 +31,8 @@ public final class OutcomeCommand implements Callable<Integer> {
   record Result(String outcome, @Nullable Long offset) {}
 
   /** {@code nextRecord} is the number of the first input record that is not committed. */
-  record RangeResult(String outcome, long committedCount, @Nullable Long lastOffset, long nextRecord) {}
+  record RangeResult(
+      String outcome, long committedCount, @Nullable Long lastOffset, long nextRecord) {}
 
   @Parameters(paramLabel = "NAME", description = "The stream.")
   String streamName;
@@ -60,7 +60,8 @@ public final class OutcomeCommand implements Callable<Integer> {
   @Option(
       names = "--count",
       paramLabel = "N",
-      description = "Query N records from that sequence on, and print where the committed ones end.")
+      description =
+          "Query N records from that sequence on, and print where the committed ones end.")
   @Nullable Long recordCount;
 
   @Option(
@@ -79,17 +80,18 @@ public final class OutcomeCommand implements Callable<Integer> {
       throw new IllegalArgumentException("--count and --first-record must be positive");
     }
     try (OrderbusClient client = cluster.createClient()) {
-      return (recordCount == null ? queryWrite(client, writeId) : queryRange(client, recordCount)).getValue();
+      return (recordCount == null ? queryWrite(client, writeId) : queryRange(client, recordCount))
+          .getValue();
     }
   }
 
   private ExitCode queryWrite(OrderbusClient client, WriteId writeId) {
-      if (client.getAppendOutcome(writeId) instanceof AppendResult.Committed(long offset)) {
-        output.printResult(new Result("committed", offset), "committed at offset " + offset);
-        return ExitCode.SUCCESS;
-      }
-      output.printResult(new Result("rejected", null), "rejected");
-      return ExitCode.REJECTED;
+    if (client.getAppendOutcome(writeId) instanceof AppendResult.Committed(long offset)) {
+      output.printResult(new Result("committed", offset), "committed at offset " + offset);
+      return ExitCode.SUCCESS;
+    }
+    output.printResult(new Result("rejected", null), "rejected");
+    return ExitCode.REJECTED;
   }
 
   private ExitCode queryRange(OrderbusClient client, long totalCount) {
@@ -100,14 +102,21 @@ public final class OutcomeCommand implements Callable<Integer> {
     boolean hasRejected = prefix.recordCount() < totalCount;
     StringJoiner text = new StringJoiner("\n");
     if (hasCommitted) {
-      text.add("committed: records %d to %d, last offset %d".formatted(firstRecord, nextRecord - 1, prefix.lastOffset()));
+      text.add(
+          "committed: records %d to %d, last offset %d"
+              .formatted(firstRecord, nextRecord - 1, prefix.lastOffset()));
     }
     if (hasRejected) {
       text.add("rejected: records %d to %d".formatted(nextRecord, firstRecord + totalCount - 1));
     }
-    ExitCode exitCode = !hasRejected ? ExitCode.SUCCESS : hasCommitted ? ExitCode.PARTLY_COMMITTED : ExitCode.REJECTED;
+    ExitCode exitCode =
+        !hasRejected
+            ? ExitCode.SUCCESS
+            : hasCommitted ? ExitCode.PARTLY_COMMITTED : ExitCode.REJECTED;
     String outcome = hasRejected ? exitCode.name().toLowerCase(Locale.ROOT) : "committed";
-    output.printResult(new RangeResult(outcome, prefix.recordCount(), prefix.lastOffset(), nextRecord), text.toString());
+    output.printResult(
+        new RangeResult(outcome, prefix.recordCount(), prefix.lastOffset(), nextRecord),
+        text.toString());
     return exitCode;
   }
 

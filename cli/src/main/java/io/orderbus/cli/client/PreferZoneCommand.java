@@ -1,12 +1,10 @@
 package io.orderbus.cli.client;
 
-import java.util.List;
-import io.orderbus.server.process.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.Admin;
-import io.orderbus.client.OrderbusClient;
 import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ArgGroup;
@@ -47,8 +45,8 @@ final class PreferZoneCommand implements Callable<Integer> {
   }
 
   private ExitCode setPreference(Admin admin, String streamName) {
-      admin.setPreferredZone(streamName, preference.zone == null ? "" : preference.zone);
-      output.printFields(StreamCommand.Summary.of(admin.describeStream(streamName)));
-      return ExitCode.SUCCESS;
+    admin.setPreferredZone(streamName, preference.zone == null ? "" : preference.zone);
+    output.printFields(StreamCommand.Summary.of(admin.describeStream(streamName)));
+    return ExitCode.SUCCESS;
   }
 }

@@ -1,12 +1,12 @@
 package io.orderbus.cli.client;
 
-import io.orderbus.server.process.CommandException;
-import io.orderbus.server.process.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.protocol.Limits;
+import io.orderbus.server.process.CommandException;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,11 +1,11 @@
 package io.orderbus.cli.client;
 
-import io.orderbus.server.process.ExitCode;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.StreamDescription;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -65,15 +65,20 @@ public final class StreamCommand {
       description = "Create streams.",
       footer = "%nExample:%n  ./orderbus stream create orders shard-{1..48} --local /tmp/bus")
   int createStreams(
-      @Parameters(paramLabel = "NAME", arity = "1..*", description = "The streams.") List<String> names,
+      @Parameters(paramLabel = "NAME", arity = "1..*", description = "The streams.")
+          List<String> names,
       @Mixin ClusterOptions cluster,
       @Mixin Output output)
       throws IOException, InterruptedException {
-    return StreamActions.applyToEach(names, cluster, output, (admin, name) -> {
-      admin.createStream(name);
-      output.printResult(new Created(name), "created stream " + name);
-      return ExitCode.SUCCESS;
-    });
+    return StreamActions.applyToEach(
+        names,
+        cluster,
+        output,
+        (admin, name) -> {
+          admin.createStream(name);
+          output.printResult(new Created(name), "created stream " + name);
+          return ExitCode.SUCCESS;
+        });
   }
 
   @Command(

@@ -1,15 +1,13 @@
 package io.orderbus.cli.client;
 
-import java.util.List;
-import io.orderbus.server.process.ExitCode;
-import io.orderbus.client.Admin;
 import io.orderbus.cli.console.ForceOption;
 import io.orderbus.cli.console.Output;
-import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.Admin;
 import io.orderbus.client.StreamDescription;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
+import java.util.List;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -37,13 +35,12 @@ final class StreamDeleteCommand implements Callable<Integer> {
   }
 
   private ExitCode deleteStream(Admin admin, String streamName) {
-      StreamDescription stream = admin.describeStream(streamName);
-      force.requireConfirmation(
-          "Every record of stream %s would be deleted, in the object store too."
-              .formatted(streamName));
-      admin.deleteStream(streamName);
-      output.printResult(
-          new Deleted(streamName, stream.streamId()), "deleted stream " + streamName);
+    StreamDescription stream = admin.describeStream(streamName);
+    force.requireConfirmation(
+        "Every record of stream %s would be deleted, in the object store too."
+            .formatted(streamName));
+    admin.deleteStream(streamName);
+    output.printResult(new Deleted(streamName, stream.streamId()), "deleted stream " + streamName);
     return ExitCode.SUCCESS;
   }
 }

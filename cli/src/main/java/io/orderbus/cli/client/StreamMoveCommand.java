@@ -1,14 +1,12 @@
 package io.orderbus.cli.client;
 
-import java.util.List;
-import io.orderbus.server.process.ExitCode;
 import io.orderbus.cli.console.Output;
 import io.orderbus.cli.console.WaitOption;
 import io.orderbus.client.Admin;
-import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.StreamDescription;
 import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -51,17 +49,16 @@ final class StreamMoveCommand implements Callable<Integer> {
   }
 
   private ExitCode moveStream(Admin admin, String streamName) throws InterruptedException {
-      if (destination.brokerId == null) {
-        admin.unpinStream(streamName);
-      } else {
-        admin.moveStream(streamName, destination.brokerId);
-      }
-      StreamDescription stream =
-          wait.pollUntilDone(
-              output, () -> admin.describeStream(streamName), StreamMoveCommand::findPendingWork);
-      output.printFields(StreamCommand.Summary.of(stream));
-      return findPendingWork(stream).isEmpty() ? ExitCode.SUCCESS : ExitCode.IN_PROGRESS
-          ;
+    if (destination.brokerId == null) {
+      admin.unpinStream(streamName);
+    } else {
+      admin.moveStream(streamName, destination.brokerId);
+    }
+    StreamDescription stream =
+        wait.pollUntilDone(
+            output, () -> admin.describeStream(streamName), StreamMoveCommand::findPendingWork);
+    output.printFields(StreamCommand.Summary.of(stream));
+    return findPendingWork(stream).isEmpty() ? ExitCode.SUCCESS : ExitCode.IN_PROGRESS;
   }
 
   private static Optional<String> findPendingWork(StreamDescription stream) {

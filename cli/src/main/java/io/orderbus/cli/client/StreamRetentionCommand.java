@@ -1,19 +1,16 @@
 package io.orderbus.cli.client;
 
-import java.util.ArrayList;
-import java.util.List;
-import io.orderbus.server.process.ExitCode;
-import io.orderbus.server.config.Units;
 import io.orderbus.cli.console.ForceOption;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.Admin;
-import io.orderbus.client.OrderbusClient;
 import io.orderbus.server.config.Units;
+import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -51,27 +48,32 @@ final class StreamRetentionCommand implements Callable<Integer> {
     }
     String retention = arguments.getLast();
     Optional<Duration> maxAge =
-        retention.equalsIgnoreCase(FOREVER) ? Optional.empty() : Optional.of(Units.parseDuration(retention));
-    return StreamActions.applyToEach(arguments.subList(0, arguments.size() - 1), cluster, output,
+        retention.equalsIgnoreCase(FOREVER)
+            ? Optional.empty()
+            : Optional.of(Units.parseDuration(retention));
+    return StreamActions.applyToEach(
+        arguments.subList(0, arguments.size() - 1),
+        cluster,
+        output,
         (admin, streamName) -> setRetention(admin, streamName, maxAge));
   }
 
   private ExitCode setRetention(Admin admin, String streamName, Optional<Duration> maxAge) {
     String text = formatRetention(maxAge);
-      if (maxAge.isEmpty()) {
-        admin.clearRetention(streamName);
+    if (maxAge.isEmpty()) {
+      admin.clearRetention(streamName);
+    } else {
+      Optional<Duration> current = admin.describeStream(streamName).retention();
+      if (current.isEmpty() || maxAge.get().compareTo(current.get()) < 0) {
+        force.requireConfirmation(
+            "The records of stream %s would be deleted at an age of %s. Its retention is %s."
+                .formatted(streamName, text, formatRetention(current)));
+        admin.setRetention(streamName, maxAge.get());
       } else {
-        Optional<Duration> current = admin.describeStream(streamName).retention();
-        if (current.isEmpty() || maxAge.get().compareTo(current.get()) < 0) {
-          force.requireConfirmation(
-              "The records of stream %s would be deleted at an age of %s. Its retention is %s."
-                  .formatted(streamName, text, formatRetention(current)));
-          admin.setRetention(streamName, maxAge.get());
-        } else {
-          // Another operator may have raised the limit since it was read.
-          admin.extendRetention(streamName, maxAge.get());
-        }
+        // Another operator may have raised the limit since it was read.
+        admin.extendRetention(streamName, maxAge.get());
       }
+    }
     output.printResult(
         new Changed(streamName, text),
         "the retention of stream %s is %s".formatted(streamName, text));

@@ -1,17 +1,17 @@
 package io.orderbus.cli.cluster;
 
-import java.util.Comparator;
-import java.util.EnumSet;
-import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.cli.client.ClusterOptions;
 import io.orderbus.cli.console.Output;
 import io.orderbus.cli.console.WaitOption;
 import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.ClusterStatus.Problem;
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Comparator;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -42,7 +42,8 @@ final class StatusCommand implements Callable<Integer> {
       names = "--ignore",
       paramLabel = "KIND",
       split = ",",
-      description = "Problems that do not count for --wait and the exit code, such as object_store_failing.")
+      description =
+          "Problems that do not count for --wait and the exit code, such as object_store_failing.")
   Set<Kind> ignoredKinds = EnumSet.noneOf(Kind.class);
 
   @Mixin ClusterOptions cluster;
@@ -64,7 +65,9 @@ final class StatusCommand implements Callable<Integer> {
       output.printTable(status.nodes());
     }
     ExitCode exitCode =
-        switch (findWorstProblem(status).map(Problem::verdict).orElse(ClusterStatus.Verdict.HEALTHY)) {
+        switch (findWorstProblem(status)
+            .map(Problem::verdict)
+            .orElse(ClusterStatus.Verdict.HEALTHY)) {
           case HEALTHY -> ExitCode.SUCCESS;
           case DEGRADED -> ExitCode.DEGRADED;
           case UNAVAILABLE -> ExitCode.UNAVAILABLE;
@@ -105,7 +108,9 @@ final class StatusCommand implements Callable<Integer> {
   Optional<Problem> findWorstProblem(ClusterStatus status) {
     return status.problems().stream()
         .filter(problem -> problem.verdict() != ClusterStatus.Verdict.HEALTHY)
-        .filter(problem -> ignoredKinds.stream().map(Kind::name).noneMatch(problem.kind()::equalsIgnoreCase))
+        .filter(
+            problem ->
+                ignoredKinds.stream().map(Kind::name).noneMatch(problem.kind()::equalsIgnoreCase))
         .max(Comparator.comparing(Problem::verdict));
   }
 }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.bouncycastle.util.IPAddress;
+import org.jspecify.annotations.Nullable;
 
 /** The nodes of a new cluster: one of each role in each zone. */
 record ClusterLayout(List<Node> nodes) {
@@ -88,11 +89,7 @@ record ClusterLayout(List<Node> nodes) {
           nodes:
         %sbroker:
           object_store:
-        %s    region: %s
-            bucket: %s
-            access_key: %s
-            secret_key: %s
-          nodes:
+        %s  nodes:
         %s"""
         .formatted(
             quoteYamlValue(clusterId),
@@ -100,14 +97,21 @@ record ClusterLayout(List<Node> nodes) {
             DeploymentDirectory.RIGHTS_FILE,
             formatNodes(Role.CONTROLLER, dataDirectory),
             formatNodes(Role.STORAGE, dataDirectory),
-            store.endpoint() == null
-                ? ""
-                : "    endpoint: " + quoteYamlValue(store.endpoint()) + "\n",
-            quoteYamlValue(store.region()),
-            quoteYamlValue(store.bucket()),
-            quoteYamlValue(store.accessKey()),
-            quoteYamlValue(store.secretKey()),
+            formatObjectStore(store),
             formatNodes(Role.BROKER, dataDirectory));
+  }
+
+  private static String formatObjectStore(S3Config store) {
+    return formatOptionalKey("endpoint", store.endpoint())
+        + formatOptionalKey("region", store.region())
+        + formatOptionalKey("bucket", store.bucket())
+        + formatOptionalKey("kms_key_id", store.kmsKeyId())
+        + formatOptionalKey("access_key", store.accessKey())
+        + formatOptionalKey("secret_key", store.secretKey());
+  }
+
+  private static String formatOptionalKey(String key, @Nullable Object value) {
+    return value == null ? "" : "    %s: %s\n".formatted(key, quoteYamlValue(value));
   }
 
   private String formatNodes(Role role, Path dataDirectory) {

@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
     description = {
       "Create a new cluster's configuration, certificate authority, node certificates and the"
           + " client admin. Starts nothing.",
-      "Takes the object store's keys from AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY."
+      "Copies AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY to cluster.yaml, unless they are temporary. Otherwise each broker uses its own AWS role, profile or variables."
     },
     sortOptions = false,
     footer = {
@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
       "    --bucket orders --region eu-west-2"
     })
 public final class InitCommand implements Callable<Void> {
-  /** {@code hasObjectStoreKeys} is false if the cluster file has placeholders instead. */
+  /** {@code hasObjectStoreKeys} is whether the cluster file holds static keys. */
   record Result(
       String clusterId,
       String clusterFile,
@@ -41,7 +41,6 @@ public final class InitCommand implements Callable<Void> {
       boolean hasObjectStoreKeys) {}
 
   static final String CLUSTER_FILE = "cluster.yaml";
-  private static final String KEY_PLACEHOLDER = "change-me";
 
   @Mixin DeploymentOptions options;
 
@@ -70,6 +69,12 @@ public final class InitCommand implements Callable<Void> {
   @Nullable URI endpoint;
 
   @Option(
+      names = "--kms-key-id",
+      paramLabel = "KEY",
+      description = "Encrypt objects with this KMS key. Default: the bucket's own setting.")
+  @Nullable String kmsKeyId;
+
+  @Option(
       names = "--cluster-id",
       paramLabel = "ID",
       description = "An id that no earlier cluster had. Default: a random one.")
@@ -94,13 +99,19 @@ public final class InitCommand implements Callable<Void> {
   public Void call() throws IOException, GeneralSecurityException {
     Instant expiry = options.computeExpiry();
     ClusterLayout layout = ClusterLayout.parse(zones, basePort);
+    // A secret on the command line would be visible to other users. A temporary one would expire.
+    boolean hasKeys =
+        hasVariable("AWS_ACCESS_KEY_ID")
+            && hasVariable("AWS_SECRET_ACCESS_KEY")
+            && !hasVariable("AWS_SESSION_TOKEN");
     S3Config store =
         new S3Config(
             bucket,
             region,
             endpoint,
-            readKey("AWS_ACCESS_KEY_ID"),
-            readKey("AWS_SECRET_ACCESS_KEY"));
+            hasKeys ? System.getenv("AWS_ACCESS_KEY_ID") : null,
+            hasKeys ? System.getenv("AWS_SECRET_ACCESS_KEY") : null,
+            kmsKeyId);
     String clusterId =
         givenClusterId != null
             ? givenClusterId
@@ -121,7 +132,7 @@ public final class InitCommand implements Callable<Void> {
             layout.formatBootstrap(),
             deployment.getCredentialsDirectory(DeploymentDirectory.ADMIN_NAME).toString(),
             layout.nodes().stream().map(ClusterLayout.Node::nodeId).toList(),
-            !List.of(store.accessKey(), store.secretKey()).contains(KEY_PLACEHOLDER));
+            hasKeys);
     output.printResult(result, formatNextSteps(result));
     return null;
   }
@@ -129,7 +140,8 @@ public final class InitCommand implements Callable<Void> {
   private String formatNextSteps(Result result) {
     return """
         Created cluster %s in %s. Keep authority/ off the nodes, and back it up.
-        %sCopy cluster.yaml, rights.yaml and credentials/NODE to each node's host, and start it:
+        %s
+        Copy cluster.yaml, rights.yaml and credentials/NODE to each node's host, and start it:
           ./orderbus ROLE --config cluster.yaml --node NODE
         where NODE is one of: %s
         Then:
@@ -138,14 +150,23 @@ public final class InitCommand implements Callable<Void> {
         .formatted(
             result.clusterId,
             options.directory,
-            result.hasObjectStoreKeys ? "" : "Set access_key and secret_key in cluster.yaml.\n",
+            describeKeys(result.hasObjectStoreKeys),
             String.join(", ", result.nodeIds),
             result.bootstrap,
             result.adminCredentials);
   }
 
-  /** A secret on the command line would be visible to other users. */
-  private static String readKey(String variable) {
-    return System.getenv().getOrDefault(variable, KEY_PLACEHOLDER);
+  private static String describeKeys(boolean hasKeys) {
+    if (hasKeys) {
+      return "cluster.yaml holds your AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. To use roles instead, delete access_key and secret_key.";
+    }
+    return (hasVariable("AWS_SESSION_TOKEN")
+            ? "Your AWS keys are temporary (AWS_SESSION_TOKEN is set), so they were not copied.\n"
+            : "")
+        + "cluster.yaml holds no secret: each broker uses its own AWS role, profile or variables.";
+  }
+
+  private static boolean hasVariable(String name) {
+    return !System.getenv().getOrDefault(name, "").isBlank();
   }
 }

@@ -39,12 +39,18 @@ final class ZoneLayout {
         NodeConfig::advertise);
   }
 
-  /** Requires that no two zones share a host, except for loopback in a trial. */
+  /** Requires that no two zones share a host, unless all nodes are on loopback. */
   static <N> void checkHosts(
       List<N> nodes, Function<N, String> getZone, Function<N, Address> getAddress) {
     Map<String, String> zonesByHost = new HashMap<>();
     for (N node : nodes) {
       String host = getAddress.apply(node).host();
+      String firstHost = getAddress.apply(nodes.getFirst()).host();
+      if (isLoopback(host) != isLoopback(firstHost)) {
+        throw new IllegalArgumentException(
+            "the nodes at %s and %s cannot both be reached: only one host is a loopback address"
+                .formatted(firstHost, host));
+      }
       String zone = getZone.apply(node);
       String firstZone = zonesByHost.computeIfAbsent(host, _ -> zone);
       if (!firstZone.equals(zone) && !isLoopback(host)) {
@@ -56,7 +62,7 @@ final class ZoneLayout {
   }
 
   /** Resolves no name. */
-  private static boolean isLoopback(String host) {
+  static boolean isLoopback(String host) {
     InetAddress address = NetUtil.createInetAddressFromIpAddressString(host);
     return address == null ? host.equals("localhost") : address.isLoopbackAddress();
   }

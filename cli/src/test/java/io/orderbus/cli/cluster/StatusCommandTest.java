@@ -1,12 +1,11 @@
 package io.orderbus.cli.cluster;
 
-import io.orderbus.protocol.health.Problem.Kind;
-import static picocli.CommandLine.populateCommand;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.ClusterStatus.Problem;
 import io.orderbus.client.ClusterStatus.Verdict;
+import io.orderbus.protocol.health.Problem.Kind;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

@@ -120,6 +120,14 @@ class SecurityFilesTest {
           cluster.yaml | (controller-b:[^']*)'b' | $1'a' | controller-a and controller-b both have zone=a
           cluster.yaml | (storage-c:[^']*)'c'    | $1'a' | storage targets are in the zones [a, b]
           cluster.yaml | (broker-.:[^']*)'.'     | $1'a' | brokers are in the zones [a]
+          cluster.yaml | (\\n  )object_store      | $1cache_size: 8GiB$0 | broker-a: cache_size=8192MiB needs
+          cluster.yaml | ( listen: (.*)[^h]*http_listen:) .* | $1 $2 | of controller-a use the same port
+          cluster.yaml | (?s)( listen: \\S+)(.*) listen: \\S+ | $1$2$1 | of broker-c use the same port
+          cluster.yaml | broker-.:(\\n +)         | $0advertise: 127.0.0.1:1$1 | of broker-b are the same address
+          cluster.yaml | /storage-a              | /controller-a | of storage-a are the same directory
+          cluster.yaml | \\nstorage:(\\n  )        | $0spill_directory: /spill$1 | of storage-b are the same directory
+          cluster.yaml | /var/lib                | ~     | ~ is not expanded
+          cluster.yaml | (broker-c:[^1]*)127.0.0.1 | $1host-c | only one host is a loopback address
           rights.yaml  | administer | admin      | unknown key admin.admin
           """)
   void checkFindsWhatANodeWouldRefuse(
@@ -132,6 +140,17 @@ class SecurityFilesTest {
 
     assertThat(result.output()).contains(expectedCause);
     assertThat(result.exitCode()).isEqualTo(2);
+  }
+
+  @Test
+  void checkAcceptsEqualPortsAndDirectoriesOnDifferentHosts() throws IOException {
+    TestDeployment hosts = new TestDeployment(directory.resolve("hosts"));
+    hosts.runSuccessfully("init --zone a=h --zone b=i --zone c=j --bucket b --region r");
+    editFile(hosts.getClusterFile(), "(/controller|/storage)-.", "$1");
+    editFile(hosts.getClusterFile(), "(\n +)listen: '.(:.*)", "$1listen: '0.0.0.0$2$0");
+    editFile(hosts.getClusterFile(), " listen: ('[hij])", " advertise: $1");
+
+    assertThat(hosts.runSuccessfully("check")).contains("all 9 nodes");
   }
 
   @Test

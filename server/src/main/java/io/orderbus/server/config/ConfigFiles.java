@@ -116,6 +116,11 @@ public final class ConfigFiles {
                 parseObjectStore(root.getSection("object_store"))));
   }
 
+  /** Returns whether a listener at {@code address} binds every interface. */
+  public static boolean isWildcard(Address address) {
+    return WILDCARD_HOSTS.contains(address.host());
+  }
+
   private static <T> T readFile(
       Path file,
       @Nullable String nodeId,
@@ -140,7 +145,7 @@ public final class ConfigFiles {
   static Address parseAdvertisedAddress(ConfigSection root) {
     Address listen = root.getValue("listen", Address::parse);
     Address advertise = root.findValue("advertise", Address::parse).orElse(listen);
-    if (WILDCARD_HOSTS.contains(advertise.host())) {
+    if (isWildcard(advertise)) {
       throw root.createError(
           "other nodes cannot connect to %s; set advertise to this node's HOST:PORT"
               .formatted(advertise));
@@ -184,12 +189,14 @@ public final class ConfigFiles {
   }
 
   private static S3Config parseObjectStore(ConfigSection section) {
-    section.checkKeys(List.of("bucket", "region", "endpoint", "access_key", "secret_key"));
+    section.checkKeys(
+        List.of("bucket", "region", "endpoint", "access_key", "secret_key", "kms_key_id"));
     return new S3Config(
         section.getString("bucket"),
         section.getString("region"),
         section.findValue("endpoint", URI::create).orElse(null),
-        section.getString("access_key"),
-        section.getString("secret_key"));
+        section.findValue("access_key", Function.identity()).orElse(null),
+        section.findValue("secret_key", Function.identity()).orElse(null),
+        section.findValue("kms_key_id", Function.identity()).orElse(null));
   }
 }

@@ -10,10 +10,12 @@ import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.snakeyaml.engine.v2.api.LoadSettings;
 import org.snakeyaml.engine.v2.api.lowlevel.Compose;
 import org.snakeyaml.engine.v2.common.FlowStyle;
@@ -34,6 +36,9 @@ import org.snakeyaml.engine.v2.nodes.Tag;
  * file's other lines, which may hold a secret.
  */
 final class ConfigSection {
+  private static final Pattern VARIABLE =
+      Pattern.compile("\\$\\{.+}|(^|/)\\$[A-Z_][A-Z0-9_]*([/:]|$)");
+
   private final Path file;
   private final String keyPrefix;
   private final Map<String, NodeTuple> entriesByKey = new LinkedHashMap<>();
@@ -132,7 +137,7 @@ final class ConfigSection {
       throw createError(entry, keyPrefix + key + " has no value");
     }
     try {
-      return parser.apply(value.getValue());
+      return parser.apply(getLiteral(value));
     } catch (IllegalArgumentException e) {
       throw createError(entry, keyPrefix + key + ": " + e.getMessage());
     }
@@ -154,7 +159,7 @@ final class ConfigSection {
     }
     try {
       return sequence.getValue().stream()
-          .map(item -> parser.apply(((ScalarNode) item).getValue()))
+          .map(item -> parser.apply(getLiteral((ScalarNode) item)))
           .toList();
     } catch (IllegalArgumentException e) {
       throw createError(entry, keyPrefix + key + ": " + e.getMessage());
@@ -166,7 +171,7 @@ final class ConfigSection {
     return findValue(
             key,
             text ->
-                switch (text) {
+                switch (text.toLowerCase(Locale.ROOT)) {
                   case "true" -> true;
                   case "false" -> false;
                   default -> throw new IllegalArgumentException("expected true or false");
@@ -184,11 +189,23 @@ final class ConfigSection {
 
   /** Resolves {@code path} against the file's directory. */
   Path resolvePath(String path) {
+    if (path.startsWith("~")) {
+      throw new IllegalArgumentException("~ is not expanded; write the full path");
+    }
     return file.toAbsolutePath().resolveSibling(path).normalize();
   }
 
   CommandException createError(String message) {
     return createError(file, Optional.empty(), message);
+  }
+
+  private static String getLiteral(ScalarNode value) {
+    if (VARIABLE.matcher(value.getValue()).find()) {
+      throw new IllegalArgumentException(
+          "variables are not expanded; write the value. For the bucket's keys, omit access_key and"
+              + " secret_key, and give the broker AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY.");
+    }
+    return value.getValue();
   }
 
   private static ScalarNode createScalar(String text) {

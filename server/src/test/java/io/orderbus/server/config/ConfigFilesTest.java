@@ -3,6 +3,7 @@ package io.orderbus.server.config;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orderbus.archive.s3.S3Config;
 import io.orderbus.broker.BrokerConfig;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.server.process.CommandException;
@@ -56,6 +57,23 @@ class ConfigFilesTest {
   }
 
   @Test
+  void needsNoSecret() throws IOException {
+    Path file = writeFile(NODE_KEYS + "object_store: {region: r, bucket: b, kms_key_id: alias/k}");
+
+    assertThat(ConfigFiles.readBroker(file, null).objectStore())
+        .isEqualTo(new S3Config("b", "r", null, null, null, "alias/k"));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"[::1]", "::1", "fe80::1%eth0", "2001:db8:0:0:0:0:0:1", "broker_a.venue-1.test."})
+  void acceptsEachFormOfAHost(String host) throws IOException {
+    Path file = writeFile(BROKER_FILE + "advertise: '%s:7100'".formatted(host));
+
+    assertThat(ConfigFiles.readBroker(file, null).broker().node().advertise().host())
+        .isEqualTo(host);
+  }
+
+  @Test
   void parsesUnitsAndResolvesPathsAgainstTheFile() throws IOException {
     StorageConfig config =
         ConfigFiles.readStorage(
@@ -94,7 +112,15 @@ class ConfigFilesTest {
           zone: no          | zone: a;data_directory: x        | :4: unknown key data_directory
           zone: no          | zone: a;failure_timeout: 200     | :4: failure_timeout: "200" must be a number with
           zone: no          | zone: a;failure_timeout: 20ms    | : failure_timeout=20ms is below 100ms
-          zone: no          | zone: a;cache_size: 1GB          | :4: cache_size: "1GB" must be a number with
+          zone: no          | zone: a;cache_size: 1,5GB        | :4: cache_size: "1,5GB" must be a number with
+          zone: no          | zone: a;failure_timeout: 200m    | : failure_timeout=12000000ms is above 10s
+          1e500             | ${NAME}                          | :13: object_store.secret_key: variables are not
+          127.0.0.1:7100    | $HOST:7100                       | :4: listen: variables are not expanded
+          127.0.0.1:7100    | tcp://127.0.0.1:7100             | :4: listen: address must be HOST:PORT
+          127.0.0.1:7100    | 127.0.0.1:7100:7100              | :4: listen: address must be HOST:PORT
+          access_key:       | '#'                              | needs both access_key and secret_key, or neither
+          bucket: orderbus  | bucket: orderbus/venue           | must be the bucket's name, not a URL or a path
+          us-east-1         | US East                          | must be a region's code
           zone: no          | zone: a;cache_size: 99999999TiB  | :4: cache_size: "99999999TiB" is too large
           127.0.0.1:7100    | 7100                             | :4: listen: address must be HOST:PORT
           127.0.0.1:7100    | 0.0.0.0:7100                     | set advertise
