@@ -13,3 +13,13 @@ A model tried 0.1.0 from the manual alone. The data path was right, and these po
 | A failed `produce` printed 117 queries. | Querying each batch in one process needs the list of batches. | The committed records are a prefix, so `outcome --count` bisects: at most 8 requests for 128 records. It asks for the last record first, which ends the epoch. |
 
 A partly committed range has its own exit code. With 3, a script for 0.1.0 would have sent the committed part again.
+
+## The sizing formula
+
+It said that framing adds a few percent. With 0.28 MB/s of 20-byte records, the trial saw 5.5 MB/s of WAL. The formula now has the headers and the padding of
+each synced write. These counts are from one target's WAL files, after one run of 10 s each, with one producer on a local cluster:
+
+| Records | Payloads | Entries | Stored | Synced writes | WAL | The formula's bound |
+|---|---|---|---|---|---|---|
+| 140,000 of 20 bytes | 2.8 MB | 13,164 | 4.9 MB | 6,028 | 24.8 MB | 30.2 MB |
+| 1,000,000 of 200 bytes | 200 MB | 19,261 | 205.6 MB | 13,973 | 235.8 MB | 263.9 MB |

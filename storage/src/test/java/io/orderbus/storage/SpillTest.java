@@ -39,6 +39,22 @@ class SpillTest {
         .isGreaterThan(2 * target.config.walBytes());
   }
 
+  /** The formula of docs/sizing.md at its worst case: one synced write for each small entry. */
+  @Test
+  void padsEachWalWriteButSpillsOnlyTheStoredBytes() throws IOException {
+    TargetFixture target = TargetFixture.createStarted();
+    int entryCount = 1000;
+    long storedBytes = 0;
+    for (int index = 0; index < entryCount; index++) {
+      target.storeEntries(segment, index, index);
+      storedBytes += segment.createEntry(index).bytes().readableBytes();
+    }
+
+    assertThat(target.node.collectStatistics().writtenBytes())
+        .isBetween(4096L * entryCount, storedBytes + (28L + 4132) * entryCount);
+    assertThat(target.getTotalBytes("spill-")).isBetween(storedBytes / 2, storedBytes * 3 / 2);
+  }
+
   @Test
   void servesBacklogBeyondWalAndDeletesItOnTrim() throws IOException {
     TargetFixture target = TargetFixture.createStarted();
