@@ -51,6 +51,7 @@
         <include>LICENSE</include>
         <include>NOTICE</include>
         <include>docs/**</include>
+        <include>journal/**</include>
         <include>monitoring/alerts.yml</include>
       </includes>
     </fileSet>

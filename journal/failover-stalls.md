@@ -34,7 +34,7 @@ stream a kill stalled for 352 ms, a pause for 441 ms and a graceful stop for 160
 
 One of 100,000 seeds (14823) stalled with every target at its spill limit. A target left the ensemble when it was full,
 returned as soon as one file was free, and the copy of the tail filled it again: eight rolls in 0.8 s. A full target now
-gets the same hold-down as a slow one. A review noted that this helps only while two other targets are healthy: when all
+gets the same hold-down as a slow one. A model's review noted that this helps only while two other targets are healthy: when all
 are held down, they tie, and the flapping can recur. So the seed may pass only because its trace changed.
 
 ## A process test failed in CI

@@ -1,6 +1,6 @@
 # Review of the features since cb7a11d
 
-By a reviewer who wrote none of them. The method was to read the code for interactions between features, and to write a
+By a model that wrote none of them. The method was to read the code for interactions between features, and to write a
 failing simulation test for each suspicion before the fix.
 
 ## An accepted loss reused indexes

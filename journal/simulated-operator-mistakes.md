@@ -1,6 +1,6 @@
 # Operator mistakes and the status in the random simulation
 
-**Problem.** Independent trials lost data through a wrong spill directory and a wrong bucket, while the status said
+**Problem.** Independent trials by models lost data through a wrong spill directory and a wrong bucket, while the status said
 `HEALTHY`. The random simulation could find neither: it never changed a node's configuration, and never judged the status.
 
 ## Faults

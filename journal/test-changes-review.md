@@ -1,6 +1,6 @@
 # Review of changed fault tests
 
-A fault test that changes after it failed needs a check by a reviewer who did not write the change. Where possible, the
+A fault test that changes after it failed needs a check by a reviewer who did not write the change. Every author and reviewer here was a model. Where possible, the
 original form was run again. Most originals were never committed, so they were rebuilt from the journals. Figures are from
 one simulated seed. No real-process test was run for this review.
 
@@ -67,7 +67,7 @@ Targets do not use the counting allocator, and heap objects are not counted.
 
 ## Second review
 
-By a reviewer who wrote none of these changes, from the code and the journals. Nothing was run.
+By a model that wrote none of these changes, from the code and the journals. Nothing was run.
 
 **`ContentionIT` runs alone (2b5be5c): less strict, and it can hide needless backpressure.** The workload, seed and
 assertions are the same, and still check F3 without faults. But the other clusters caused the short delays that exposed a
@@ -98,7 +98,7 @@ check of the defect that `ContentionIT` had exposed. It fails without the minimu
 
 ## Third review
 
-By a reviewer who did not write the change, from the diff. The new test was run; the original was not run again.
+By a model that did not write the change, from the diff. The new test was run; the original was not run again.
 
 **`commitsDuringObjectStoreOutageAlthoughLostAcksAreOffloaded` replaces
 `stallsOnlyProducerWhoseLostAckIsOffloadedUntilObjectStoreReturns` (120225e): the original was wrong, and the replacement
@@ -117,7 +117,7 @@ Both restored checks pass, so the gap hid no defect.
 
 ## Fourth review
 
-By a reviewer who wrote none of the changes from 7ee1864 to 596ceb5, from the diff. No test was run.
+By a model that wrote none of the changes from 7ee1864 to 596ceb5, from the diff. No test was run.
 
 **Three process tests at once instead of four (b3f3e32): less strict, and not justified under the rules.** It followed the
 failure of `OffloadIT`, and removes part of the load under which that test failed. Workloads, seeds and assertions are the
@@ -139,7 +139,7 @@ The change to three process tests at a time was reverted after this review. Four
 
 ## Fifth review
 
-By a reviewer who wrote none of the changes from cb7a11d to 809d16d, from the diff of every test that existed at cb7a11d.
+By a model that wrote none of the changes from cb7a11d to 809d16d, from the diff of every test that existed at cb7a11d.
 
 | Less strict | Lost check | Now |
 |---|---|---|
@@ -169,7 +169,7 @@ are deleted, since they are now ignored, which a new case checks.
 
 ## Sixth review
 
-By a reviewer who wrote neither 1049a03, the rewrite of `stream accept-loss`, nor a6b79e5.
+By a model that wrote neither 1049a03, the rewrite of `stream accept-loss`, nor a6b79e5.
 
 **The rewrite is sound, but the assessment lost records that it should keep.** The defect is older than the rewrite. `ChainSurvey`
 ignored a whole replica once its target had found any corruption, or had failed one read. That is right for a takeover, which needs a
@@ -248,7 +248,7 @@ fault that those workloads do not declare, and the rig does not detect it.
 
 ## Seventh review
 
-By a reviewer who wrote none of the changes from 8eb68b7 to 3414ffc, nor 46c8a02, b34c310 and 33e8de8. It covers the section above. The
+By a model that wrote none of the changes from 8eb68b7 to 3414ffc, nor 46c8a02, b34c310 and 33e8de8. It covers the section above. The
 verdicts are from the diff; only the simulated and unit tests that this review changed were run.
 
 | Less strict | Lost check | Now |
@@ -297,7 +297,7 @@ prefix stored a claim of -1, which locks out the cluster. Such requests now wait
 
 ## Review of 48de082 to 597815e
 
-By a reviewer who wrote none of these changes. Each was compared with 48de082 and with the release, e377bc5. Nobody else has checked the
+By a model that wrote none of these changes. Each was compared with 48de082 and with the release, e377bc5. Nobody else has checked the
 reviewer's own changes, which are in the last column.
 
 | Less strict | Lost check | Now |
@@ -339,7 +339,7 @@ warm-up's server came first. A real server starts them in the other order.
 
 ## Review of 105d879 to 97193e6
 
-By a reviewer who wrote none of these changes. The verdicts are from reading, and no test was changed for them. The failed seeds are in
+By a model that wrote none of these changes. The verdicts are from reading, and no test was changed for them. The failed seeds are in
 [simulation.md](simulation.md#planted-bugs-after-bucket-identity-and-the-recovery-reserve).
 
 | Change | Verdict |

@@ -45,7 +45,7 @@ The switch between the two sources was the expected difficulty, and took three a
 1. After a relay timeout of 10 ms, the owner sent entries for 1 s. On a saturated machine 9% of a broker's time went to
    such entries: overload made followers ask for more bytes. The hold-down is now 100 ms.
 2. A gap in the relay waited for the timeout. A roll to another local target always makes one, so it now switches at once.
-3. A review found that a steady delay of 8 ms to the local target never reached the timeout, and slowed that zone for
+3. A model's review found that a steady delay of 8 ms to the local target never reached the timeout, and slowed that zone for
    good. A relay that is late for 100 ms is now left too.
 
 Its gain alone was not measured on a quiet host: the first quiet run with it, and without polling, gave p50 3.06 ms at a

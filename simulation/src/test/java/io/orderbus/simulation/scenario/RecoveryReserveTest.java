@@ -85,7 +85,7 @@ final class RecoveryReserveTest {
     cluster.verifyHistories();
   }
 
-  /** The limit in guarantees.md: this tail exceeds the free files of the full targets. */
+  /** The weakness in limits.md: this tail exceeds the free files of the full targets. */
   @Test
   void reportsTailThatDoesNotFitAndResumesWithMoreSpace() {
     failOverWithTailOnOneTarget(/* producerCount= */ 24, /* restartsTargets= */ true);

@@ -1,0 +1,112 @@
+# Journal
+
+Each entry records one design decision: the problem, the options with their numbers, wrong guesses, and the choice. An entry describes the code
+of its time, and [the manual](../README.md#documentation) that of today. Every author, reviewer and trial user in these entries was a language model.
+
+## Log and replication
+
+- [The protocol model](protocol-model.md)
+- [Segment headers, takeover and roll](segment-header-and-roll.md)
+- [Zone-local commit](zone-local-commit.md)
+- [Acknowledgements come from the log](acknowledgements-from-the-log.md)
+- [Evicting producer rows](producer-eviction.md)
+- [Cluster time](cluster-time.md)
+- [A broker that has missed the end of a stream](stale-brokers.md)
+
+## Storage targets
+
+- [The WAL](wal.md)
+- [Spill](spill.md)
+- [Reads of trimmed entries](trimmed-reads.md)
+- [Catch-up reads](catch-up-reads.md)
+- [Finding bad copies, and records with no copy](scrub-and-gaps.md)
+- [Directories that are not what was recorded](directory-identity.md)
+
+## Object store
+
+- [Object layout and cold reads](object-layout.md)
+- [Seeking by time](seek-by-time.md)
+- [Retention without a wall clock](retention.md)
+- [Restore and verify](restore.md)
+- [The bucket's identity](bucket-identity.md)
+- [Unreadable history](unreadable-history.md)
+- [The state of the object store](object-store-state.md)
+- [One fault must not take the space of all streams](upload-handover.md)
+- [Object Lock, versioning, tiers and late uploads](s3-bucket-features.md)
+- [AWS credentials and SSE-KMS](aws-credentials.md)
+- [Compression of objects](compression.md)
+
+## Controllers and failure detection
+
+- [Consensus in the controller](controller-consensus.md)
+- [Failure detection and assignment](ownership.md)
+- [Placement by load](placement.md)
+- [Timeouts on starved machines](adaptive-timeouts.md)
+- [The cluster's zones](zones.md)
+- [Two clusters with one `cluster_id`](cluster-incarnation.md)
+- [Operators' commands that race](deletion-fence.md)
+
+## Client and commands
+
+- [Client](client.md)
+- [Overload](overload.md)
+- [Final outcomes can follow later results](late-outcomes.md)
+- [Producer events and session timeouts](producer-events.md)
+- [Filtering by tag](tag-filter.md)
+- [Record formats and exit codes](record-formats-and-exit-codes.md)
+- [The demo and the example matcher](demo.md)
+
+## Operations and security
+
+- [Operating a cluster](operations.md)
+- [Observability](observability.md)
+- [What healthy means](progress-checks.md)
+- [Security](security.md)
+- [Revocation that takes effect](revocation.md)
+- [Packaging and the format references](packaging.md)
+
+## Speed
+
+- [Transport: one Netty thread, one read and one write per connection per iteration](transport.md)
+- [Wire codec: Java records with a derived encoding](wire-codec.md)
+- [Where the latency goes](latency.md)
+- [Episodes in the hot stream's tail](latency-episodes.md)
+- [Trade-offs of the append path](trade-offs.md)
+- [Pacing the event loops](loop-pacing.md)
+- [Background threads and the tail](background-threads.md)
+- [The warm-up](warm-up.md)
+- [The time of a failover](failover-time.md)
+- [Stalls after a failover or a heal](failover-stalls.md)
+- [The CPU time of uploads](upload-cost.md)
+- [The CPU time of an idle controller](controller-idle-cost.md)
+- [2,000 streams](many-streams.md)
+
+## Measurements
+
+- [The rig's environment](rig-environment.md)
+- [A rig that measures the product](rig-overhead.md)
+- [Peers on the rig, and the floor](peers.md)
+- [The baseline](baseline.md)
+- [Every run of the comparison](comparison.md)
+- [Performance of 0.1.0](performance-of-0.1.0.md)
+- [Separate machines](separate-machines.md)
+- [Figures of single components](component-figures.md)
+
+## Testing
+
+- [Deterministic simulation](simulation.md)
+- [Failure scenarios as simulation tests](failure-scenarios.md)
+- [Operator mistakes and the status in the random simulation](simulated-operator-mistakes.md)
+- [Fault tests on real processes](real-process-faults.md)
+- [The history, its checker and the load generator](history-checker.md)
+- [The independent check](independent-check.md)
+
+## Reviews and trials by models
+
+- [Review of changed fault tests](test-changes-review.md)
+- [Review of the features since cb7a11d](feature-review.md)
+- [Design audit](design-audit.md)
+- [Audit of the assumptions about libraries and services](assumptions-audit.md)
+- [A deployment from the docs alone](deployment-trial.md)
+- [The known faults of 0.1.0, and their tests](known-faults.md)
+- [Obstacles for a new user](new-user-obstacles.md)
