@@ -66,6 +66,7 @@ final class NettyConnection implements Connection {
   private @Nullable TlsSession tls;
   private @Nullable Identity peer;
   private int wireVersion;
+  private HopTrace trace = HopTrace.of("none");
   private int ticksSinceRead;
   private int ticksSinceWrite;
   private boolean flushRequested;
@@ -243,6 +244,8 @@ final class NettyConnection implements Connection {
   private boolean handleFrame(int type, ByteBuf body) {
     if (state == State.OPEN && type == WireFormat.MESSAGE) {
       handler.handleMessage(this, Message.CODEC.decode(body));
+    } else if (state == State.OPEN && type == 4) {
+      trace.record(System.nanoTime() - body.readLong(), body.readInt());
     } else if (state == State.OPEN && type == WireFormat.CLOSE) {
       abort(body.toString(StandardCharsets.UTF_8));
     } else if (state == State.OPENING && type == WireFormat.HELLO) {
@@ -259,6 +262,7 @@ final class NettyConnection implements Connection {
     }
     WireFormat.checkCluster(identity, peerIdentity);
     peer = peerIdentity;
+    trace = HopTrace.of("from-" + peerIdentity.role());
     if (!outbound && !getChannel().parent().isOpen()) {
       close("the listener has closed");
       return;
