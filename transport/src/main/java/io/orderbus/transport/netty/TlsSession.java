@@ -45,6 +45,9 @@ final class TlsSession {
 
   private static final int MIN_READ_BYTES = 32 << 10;
 
+  /** Encryption pauses while the socket has not accepted this much of its output. */
+  private static final int MAX_ENCRYPTED_BYTES = 512 << 10;
+
   private final EventLoop eventLoop;
   private final CredentialStore store;
   private final boolean outbound;
@@ -84,6 +87,10 @@ final class TlsSession {
             .getNettyContext(outbound)
             .newHandler(eventLoop.getAllocator(), store.getHandshakeExecutor());
     handler.setHandshakeTimeoutMillis(0); // The connection's timeout applies.
+    // The frames are already in large buffers. By default, SslHandler allocates for each 16 KiB of
+    // them, and makes a system call for each 64 KiB.
+    handler.setWrapDataSize(0);
+    channel.config().setWriteBufferHighWaterMark(MAX_ENCRYPTED_BYTES);
     if (!outbound) {
       channel.pipeline().addLast(new PlaintextRefuser());
     }
