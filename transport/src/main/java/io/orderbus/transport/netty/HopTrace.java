@@ -35,6 +35,33 @@ public final class HopTrace {
     printer.start();
   }
 
+  static volatile long minPeriodNanos;
+  public static volatile boolean alwaysPolls;
+
+  static {
+    String command = System.getProperty("sun.java.command");
+    int column = command.contains("Main broker") ? 0 : command.contains("Main storage") ? 1 : 2;
+    Thread reader =
+        new Thread(
+            () -> {
+              while (true) {
+                java.util.concurrent.locks.LockSupport.parkNanos(200_000_000L);
+                try {
+                  String[] values =
+                      java.nio.file.Files.readString(java.nio.file.Path.of(System.getenv("PACING_FILE")))
+                          .trim()
+                          .split(" ", -1);
+                  minPeriodNanos = 1000 * Long.parseLong(values[column]);
+                  alwaysPolls = minPeriodNanos < 0;
+                } catch (java.io.IOException | RuntimeException e) {
+                  minPeriodNanos = 0;
+                }
+              }
+            });
+    reader.setDaemon(true);
+    reader.start();
+  }
+
   public static HopTrace of(String name) {
     return TRACES.computeIfAbsent(name, unused -> new HopTrace());
   }

@@ -216,6 +216,7 @@ final class NettyEventLoop implements EventLoop {
       long workNanos = System.nanoTime() - workStartNanos;
       ITERATIONS.record(workNanos, workNanos);
       long pauseNanos = pacer.finishIteration(workStartNanos, System.nanoTime());
+      pauseNanos = Math.max(pauseNanos, HopTrace.minPeriodNanos - workNanos);
       // Neither a packet nor a task ends the pause, so their senders pay for no wake-up.
       LockSupport.parkNanos(pauseNanos - TIMER_SLACK_NANOS);
       busyPoll.startIdlePeriod();
