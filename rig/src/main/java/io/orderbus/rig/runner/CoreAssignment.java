@@ -37,35 +37,33 @@ record CoreAssignment(CoreSet cores, int delayLineCoreCount) {
   CoreSet getClientCores(Zone zone) {
     CoreSet zoneCores = getZoneCores(zone).sortByNumber();
     return isDivided()
-        ? zoneCores.getRange(getServerCoreCount(zoneCores), zoneCores.getCount())
+        ? zoneCores.getRange(Math.ceilDiv(zoneCores.getCount(), 2), zoneCores.getCount())
         : cores;
   }
 
   /**
-   * Returns the cores of {@code server} during the traffic. A zone's servers share the cores that
-   * its clients leave, except that each broker has its first core to itself, if enough remain.
+   * Returns the cores of {@code server} during the traffic. A zone's servers have the first two
+   * thirds of its cores, so they share their last with the clients. Each server on the append path
+   * has its first core to itself, if enough remain. See journal/background-threads.md.
    */
   CoreSet getServerCores(ServerPlan server, List<ServerPlan> servers) {
     if (!isDivided()) {
       return cores;
     }
     CoreSet zoneCores = getZoneCores(server.zone()).sortByNumber();
-    int coreCount = getServerCoreCount(zoneCores);
-    List<ServerPlan> brokers =
+    int coreCount = Math.ceilDiv(2 * zoneCores.getCount(), 3);
+    List<ServerPlan> exclusiveServers =
         servers.stream()
-            .filter(
-                other -> other.zone() == server.zone() && other.kind() == ServerPlan.Kind.BROKER)
+            .filter(other -> other.zone() == server.zone())
+            .filter(other -> other.kind() != ServerPlan.Kind.COORDINATOR)
             .toList();
-    int reservedCount = brokers.size() <= coreCount - MIN_SHARED_CORE_COUNT ? brokers.size() : 0;
+    int reservedCount =
+        exclusiveServers.size() <= coreCount - MIN_SHARED_CORE_COUNT ? exclusiveServers.size() : 0;
     return new CoreSet(
         IntStream.range(0, coreCount)
-            .filter(index -> index >= reservedCount || index == brokers.indexOf(server))
+            .filter(index -> index >= reservedCount || index == exclusiveServers.indexOf(server))
             .mapToObj(zoneCores.numbers()::get)
             .toList());
-  }
-
-  private static int getServerCoreCount(CoreSet zoneCores) {
-    return Math.ceilDiv(zoneCores.getCount(), 2);
   }
 
   private boolean isDivided() {
