@@ -65,7 +65,7 @@ public sealed interface Permission {
       return switch (role) {
         case CLIENT, BROKER -> true;
         case CONTROLLER -> action != Action.APPEND && action != Action.READ;
-        case STORAGE -> false;
+        case STORAGE -> action == Action.MONITOR;
       };
     }
 
