@@ -47,8 +47,8 @@ final class NettyEventLoop implements EventLoop {
   private final BusyPoll busyPoll;
   private final LoopPacer pacer;
   private final IoLoop ioLoop;
-  private volatile boolean working;
-  private volatile long workStartNanos;
+  private boolean working;
+  private long workStartNanos;
   private volatile boolean stopped;
 
   NettyEventLoop(
@@ -268,29 +268,6 @@ final class NettyEventLoop implements EventLoop {
 
     @Override
     protected void run() {
-      Thread loop = Thread.currentThread();
-      Thread watchdog =
-          new Thread(
-              () -> {
-                long reportedNanos = 0;
-                while (!stopped) {
-                  LockSupport.parkNanos(2_000_000);
-                  long startNanos = workStartNanos;
-                  long nowNanos = System.nanoTime();
-                  if (working && nowNanos - startNanos > 3_000_000 && nowNanos - reportedNanos > 3_000_000) {
-                    reportedNanos = nowNanos;
-                    StringBuilder text = new StringBuilder("SLOW ").append(nowNanos / 1_000_000).append(' ').append((nowNanos - startNanos) / 1_000_000);
-                    for (StackTraceElement frame : loop.getStackTrace()) {
-                      text.append(' ').append(frame.getClassName()).append('.').append(frame.getMethodName());
-                    }
-                    System.err.println(text);
-                  }
-                }
-              });
-      watchdog.setDaemon(true);
-      if (loop.getName().matches("(broker|storage).*")) {
-        watchdog.start();
-      }
       try {
         super.run();
       } catch (Throwable error) {
