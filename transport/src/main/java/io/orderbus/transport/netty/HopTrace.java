@@ -35,6 +35,7 @@ public final class HopTrace {
     printer.start();
   }
 
+  static volatile int flushBytes = 60 << 10;
   static volatile long minPeriodNanos;
   public static volatile boolean alwaysPolls;
 
@@ -52,6 +53,7 @@ public final class HopTrace {
                           .trim()
                           .split(" ", -1);
                   minPeriodNanos = 1000 * Long.parseLong(values[column]);
+                  flushBytes = values.length > 3 ? 1024 * Integer.parseInt(values[3]) : Integer.MAX_VALUE;
                   alwaysPolls = minPeriodNanos < 0;
                 } catch (java.io.IOException | RuntimeException e) {
                   minPeriodNanos = 0;

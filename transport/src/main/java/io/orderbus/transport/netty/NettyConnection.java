@@ -124,6 +124,9 @@ final class NettyConnection implements Connection {
     } else if (getQueuedBytes() > MAX_QUEUED_BYTES) {
       reset("the send queue exceeds %d bytes".formatted(MAX_QUEUED_BYTES), /* timedOut= */ false);
     } else {
+      if (writer.getQueuedBytes() >= HopTrace.flushBytes) {
+        writeFrames();
+      }
       writableEventPending |= !isWritable();
       requestFlush();
     }
@@ -302,6 +305,10 @@ final class NettyConnection implements Connection {
 
   private void flush() {
     flushRequested = false;
+    writeFrames();
+  }
+
+  private void writeFrames() {
     if (inFlightBytes == 0 && writer.getQueuedBytes() > 0) {
       ticksSinceWrite = 0;
       inFlightBytes = writer.getQueuedBytes();
