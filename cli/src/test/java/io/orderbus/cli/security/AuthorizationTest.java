@@ -142,6 +142,16 @@ class AuthorizationTest {
     assertRefused("controller-b", "controller-a", ControllerMessage.Heartbeat.class);
   }
 
+  /** A target that warms up joins early if the metadata shows an outage. */
+  @Test
+  void targetCanReadTheMetadataBeforeItRegisters() throws Exception {
+    try (TestPeer peer = cluster.connectPeer("storage-b", "controller-a")) {
+      peer.send(new Message.Request(1, new Command.DescribeCluster(0)));
+
+      assertThat(peer.takeEvent()).isInstanceOf(Message.Response.class);
+    }
+  }
+
   @Test
   void gatewayCannotWriteOrFenceAsTheMatcher() throws Exception {
     try (OrderbusClient matcher = cluster.createClient("matcher");
