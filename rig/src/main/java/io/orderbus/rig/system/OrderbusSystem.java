@@ -24,6 +24,7 @@ public final class OrderbusSystem implements SystemUnderTest {
   private static final int PORT = 7000;
   private static final long MEBIBYTE = 1 << 20;
   private static final long MIN_WAL_MEBIBYTES = 64;
+  private static final int MAX_CORES_WITHOUT_WARM_UP = 4;
 
   private @Nullable RigCredentials credentials;
 
@@ -68,7 +69,10 @@ public final class OrderbusSystem implements SystemUnderTest {
   public List<String> configureServer(Deployment deployment, Server server) {
     Path file = deployment.configurationDirectory().resolve(server.plan().name() + ".yaml");
     new YAMLMapper().writeValue(file, buildConfiguration(deployment, server));
-    return buildCommand(getRoleName(server.plan().kind()), "--config", file.toString());
+    // The product's default for this machine. A restarted server sees only its share of the cores.
+    boolean warmsUp = Runtime.getRuntime().availableProcessors() > MAX_CORES_WITHOUT_WARM_UP;
+    return buildCommand(
+        getRoleName(server.plan().kind()), "--warm-up=" + warmsUp, "--config", file.toString());
   }
 
   static String getRoleName(Kind kind) {

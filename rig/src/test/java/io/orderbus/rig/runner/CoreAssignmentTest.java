@@ -44,18 +44,19 @@ class CoreAssignmentTest {
   }
 
   @Test
-  void separatesClientsFromServersAndReservesOneCoreForEachBroker() {
+  void reservesOneCoreForEachBrokerAndTarget() {
     var assignment = new CoreAssignment(new CoreSet(IntStream.range(0, 32).boxed().toList()), 3);
     List<ServerPlan> servers =
         List.of(
             new ServerPlan("broker-a1", Zone.A, ServerPlan.Kind.BROKER, false),
             new ServerPlan("broker-a2", Zone.A, ServerPlan.Kind.BROKER, false),
             new ServerPlan("storage-a1", Zone.A, ServerPlan.Kind.STORAGE, true),
+            new ServerPlan("controller-a", Zone.A, ServerPlan.Kind.COORDINATOR, true),
             new ServerPlan("broker-b1", Zone.B, ServerPlan.Kind.BROKER, true));
 
     assertThat(servers)
         .map(server -> assignment.getServerCores(server, servers).toString())
-        .containsExactly("3,5,6,7", "4,5,6,7", "5,6,7", "12,13,14,15,16");
+        .containsExactly("3,6,7,8", "4,6,7,8", "5,6,7,8", "6,7,8", "12,13,14,15,16,17");
     assertThat(assignment.getClientCores(Zone.A)).hasToString("8,9,10,11");
   }
 }
