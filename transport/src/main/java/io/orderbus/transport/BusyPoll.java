@@ -39,7 +39,7 @@ public final class BusyPoll {
     long intervalNanos = idleStartNanos - intervalStartNanos;
     if (isLoaded() && intervalNanos >= CONTENTION_INTERVAL_NANOS) {
       long waitNanos = readWaitNanos() - totalWaitNanos;
-      contended = (hasFewCores() && !(maxPollNanos > 200_000 && io.orderbus.transport.netty.HopTrace.alwaysPolls)) || waitNanos > intervalNanos / 100 * MAX_WAIT_PERCENT;
+      contended = hasFewCores() || waitNanos > intervalNanos / 100 * MAX_WAIT_PERCENT;
       totalWaitNanos += waitNanos;
       intervalStartNanos = idleStartNanos;
     }

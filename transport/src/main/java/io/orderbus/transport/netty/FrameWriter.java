@@ -28,7 +28,6 @@ final class FrameWriter {
   private final ByteBufAllocator allocator;
   private final Deque<ByteBuf> buffers = new ArrayDeque<>(2);
   private int queuedBytes;
-  private long firstNanos;
   private @Nullable ByteBuf spareBuffer;
 
   FrameWriter(ByteBufAllocator allocator) {
@@ -50,9 +49,6 @@ final class FrameWriter {
 
   /** Adds nothing and returns false if the frame would exceed {@link Limits#MAX_FRAME_BYTES}. */
   boolean addMessage(Message message) {
-    if (firstNanos == 0) {
-      firstNanos = System.nanoTime();
-    }
     ByteBuf output = getOutput();
     int start = beginFrame(output, WireFormat.MESSAGE);
     boolean added = false;
@@ -83,12 +79,6 @@ final class FrameWriter {
 
   /** Passes all queued frames, at least one, to {@code channel} for one gathering write. */
   ChannelFuture writeTo(Channel channel) {
-    if (firstNanos != 0) {
-      ByteBuf output = getOutput();
-      int start = beginFrame(output, 4);
-      finishFrame(output.writeLong(System.nanoTime()).writeInt(queuedBytes), start);
-      firstNanos = 0;
-    }
     queuedBytes = 0;
     while (buffers.size() > 1) {
       channel.write(buffers.removeFirst());

@@ -66,7 +66,6 @@ final class NettyConnection implements Connection {
   private @Nullable TlsSession tls;
   private @Nullable Identity peer;
   private int wireVersion;
-  private HopTrace trace = HopTrace.of("none");
   private int ticksSinceRead;
   private int ticksSinceWrite;
   private boolean flushRequested;
@@ -124,9 +123,6 @@ final class NettyConnection implements Connection {
     } else if (getQueuedBytes() > MAX_QUEUED_BYTES) {
       reset("the send queue exceeds %d bytes".formatted(MAX_QUEUED_BYTES), /* timedOut= */ false);
     } else {
-      if (writer.getQueuedBytes() >= HopTrace.flushBytes) {
-        writeFrames();
-      }
       writableEventPending |= !isWritable();
       requestFlush();
     }
@@ -247,8 +243,6 @@ final class NettyConnection implements Connection {
   private boolean handleFrame(int type, ByteBuf body) {
     if (state == State.OPEN && type == WireFormat.MESSAGE) {
       handler.handleMessage(this, Message.CODEC.decode(body));
-    } else if (state == State.OPEN && type == 4) {
-      trace.record(System.nanoTime() - body.readLong(), body.readInt());
     } else if (state == State.OPEN && type == WireFormat.CLOSE) {
       abort(body.toString(StandardCharsets.UTF_8));
     } else if (state == State.OPENING && type == WireFormat.HELLO) {
@@ -265,7 +259,6 @@ final class NettyConnection implements Connection {
     }
     WireFormat.checkCluster(identity, peerIdentity);
     peer = peerIdentity;
-    trace = HopTrace.of("from-" + peerIdentity.role());
     if (!outbound && !getChannel().parent().isOpen()) {
       close("the listener has closed");
       return;
@@ -305,10 +298,6 @@ final class NettyConnection implements Connection {
 
   private void flush() {
     flushRequested = false;
-    writeFrames();
-  }
-
-  private void writeFrames() {
     if (inFlightBytes == 0 && writer.getQueuedBytes() > 0) {
       ticksSinceWrite = 0;
       inFlightBytes = writer.getQueuedBytes();

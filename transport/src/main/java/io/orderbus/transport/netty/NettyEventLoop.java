@@ -27,7 +27,6 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
  * socket that has output once. Then the loop pauses, polls or sleeps; see {@link LoopPacer}.
  */
 final class NettyEventLoop implements EventLoop {
-  private static final HopTrace ITERATIONS = HopTrace.of("iteration");
   private static final Runnable END_OF_TASKS = () -> {};
 
   /** Linux ends a sleep this much late. */
@@ -213,10 +212,7 @@ final class NettyEventLoop implements EventLoop {
     runAll(flushTasks);
     if (working) {
       working = false;
-      long workNanos = System.nanoTime() - workStartNanos;
-      ITERATIONS.record(workNanos, workNanos);
       long pauseNanos = pacer.finishIteration(workStartNanos, System.nanoTime());
-      pauseNanos = Math.max(pauseNanos, HopTrace.minPeriodNanos - workNanos);
       // Neither a packet nor a task ends the pause, so their senders pay for no wake-up.
       LockSupport.parkNanos(pauseNanos - TIMER_SLACK_NANOS);
       busyPoll.startIdlePeriod();
