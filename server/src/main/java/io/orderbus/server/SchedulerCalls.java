@@ -28,12 +28,12 @@ public final class SchedulerCalls {
     long call(long number, long threadId, MemorySegment attributes, long sizeOrFlags, long flags);
   }
 
-  private record Numbers(int setAffinity, int getAffinity, int setAttributes, int getAttributes) {}
+  private record Numbers(int setAffinity, int getAffinity, int setAttributes, int getAttributes, int getThreadId) {}
 
   private static final Map<String, Numbers> NUMBERS_BY_PLATFORM =
       Map.of(
-          "Linux amd64", new Numbers(203, 204, 314, 315),
-          "Linux aarch64", new Numbers(122, 123, 274, 275));
+          "Linux amd64", new Numbers(203, 204, 314, 315, 186),
+          "Linux aarch64", new Numbers(122, 123, 274, 275, 178));
   private static final int MASK_WORD_COUNT = 64;
 
   // The layout of struct sched_attr.
@@ -61,6 +61,10 @@ public final class SchedulerCalls {
   static Optional<SchedulerCalls> find() {
     String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
     return Optional.ofNullable(NUMBERS_BY_PLATFORM.get(platform)).map(SchedulerCalls::new);
+  }
+
+  int getCurrentThreadId() {
+    return (int) affinityCall.call(numbers.getThreadId, 0, 0, MemorySegment.NULL);
   }
 
   BitSet getCores(int threadId) {

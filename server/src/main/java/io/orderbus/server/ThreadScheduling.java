@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +16,8 @@ import java.util.regex.Pattern;
 /**
  * Keeps Linux from queueing the append path behind a thread that runs for milliseconds. Those
  * background threads get a lower priority, and may not use the first core of the process. All
- * others get a short time slice, with which they preempt when they wake. See
+ * others get a short time slice, with which they preempt when they wake. If the operator has
+ * assigned a few cores to the process, a loaded append path is pinned to the first. See
  * journal/background-threads.md.
  */
 final class ThreadScheduling {
@@ -26,30 +28,58 @@ final class ThreadScheduling {
   /** Background threads that keep their priority, because they take part in pauses. */
   private static final String COLLECTOR_NAME_PREFIX = "ZWorker";
 
+  private static final String WAL_WRITER_NAME = "wal-writer";
+
   /** A safepoint or a lock can make the loop wait for such a thread, so it must not starve. */
   private static final int BACKGROUND_NICE_VALUE = 10;
 
+  /** With fewer, the background threads need the first core too. */
+  private static final int MIN_CORE_COUNT = 3;
+
+  /** One server cannot use more, so it probably shares a larger set with other processes. */
+  private static final int MAX_ASSIGNED_CORE_COUNT = 8;
+
   private static final int MIN_NICE_VALUE = -20;
   private static final long SHORT_SLICE_NANOS = 200_000;
+  private static final long UPDATE_INTERVAL_MILLIS = 100;
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
 
   private final SchedulerCalls scheduler;
+  private final String loopThreadId;
   private final Set<String> knownThreadIds = new HashSet<>();
   private BitSet processCores = new BitSet();
+  private boolean pinned;
 
-  ThreadScheduling(SchedulerCalls scheduler) {
+  ThreadScheduling(SchedulerCalls scheduler, int loopThreadId) {
     this.scheduler = scheduler;
+    this.loopThreadId = Integer.toString(loopThreadId);
   }
 
-  /** Updates the threads every second, since the JVM starts some on demand. */
-  static void startUpdating() {
-    SchedulerCalls.find().map(ThreadScheduling::new).ifPresent(ThreadScheduling::scheduleUpdates);
+  /**
+   * Updates the threads periodically, since the JVM starts some on demand.
+   *
+   * @param isOnAppendPath whether the loop may be pinned
+   */
+  void startUpdating(boolean isOnAppendPath) {
+    var policy = new PinningPolicy(new PinningPolicy.Sample(System.nanoTime(), 0, 0));
+    long maxCoreCount = Math.min(MAX_ASSIGNED_CORE_COUNT, countMachineCores() - 1);
+    Runnable update =
+        () ->
+            updateThreads(
+                isOnAppendPath
+                    && processCores.cardinality() <= maxCoreCount
+                    && sampleLoop().map(policy::shouldPin).orElse(false));
+    var _ =
+        Executors.newSingleThreadScheduledExecutor(
+                Thread.ofPlatform().name("thread-scheduling").daemon().factory())
+            .scheduleWithFixedDelay(update, 0, UPDATE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
-  void updateThreads() {
+  void updateThreads(boolean pinsAppendPath) {
     BitSet cores = scheduler.getCores((int) ProcessHandle.current().pid());
-    if (!cores.equals(processCores)) {
+    if (!cores.equals(processCores) || pinned != pinsAppendPath) {
       processCores = cores;
+      pinned = pinsAppendPath;
       knownThreadIds.clear();
     }
     Set<String> threadIds =
@@ -60,39 +90,48 @@ final class ThreadScheduling {
     threadIds.stream().filter(knownThreadIds::add).forEach(this::updateThread);
   }
 
-  private void scheduleUpdates() {
-    var _ =
-        Executors.newSingleThreadScheduledExecutor(
-                Thread.ofPlatform().name("thread-scheduling").daemon().factory())
-            .scheduleWithFixedDelay(this::updateThreads, 0, 1, TimeUnit.SECONDS);
-  }
-
+  /** Sets the cores of every thread, because a new one inherits those of its creator. */
   private void updateThread(String threadId) {
     int id = Integer.parseInt(threadId);
-    String name = readThreadName(threadId);
-    if (BACKGROUND_NAMES.matcher(name).matches()) {
+    String name = readFile(THREAD_DIRECTORY.resolve(threadId, "comm")).orElse("");
+    boolean isBackground = BACKGROUND_NAMES.matcher(name).matches();
+    if (isBackground) {
       scheduler.setPriority(id, BACKGROUND_NICE_VALUE, 0);
-      excludeFirstCore(id);
-    } else if (name.startsWith(COLLECTOR_NAME_PREFIX)) {
-      excludeFirstCore(id);
     } else {
-      scheduler.setPriority(id, MIN_NICE_VALUE, SHORT_SLICE_NANOS);
+      scheduler.setPriority(id, MIN_NICE_VALUE, name.startsWith(COLLECTOR_NAME_PREFIX) ? 0 : SHORT_SLICE_NANOS);
     }
+    if (processCores.cardinality() < MIN_CORE_COUNT) {
+      return;
+    }
+    BitSet cores = (BitSet) processCores.clone();
+    int firstCore = cores.nextSetBit(0);
+    if (isBackground || name.startsWith(COLLECTOR_NAME_PREFIX)) {
+      cores.clear(firstCore);
+    } else if (pinned && (threadId.equals(loopThreadId) || name.equals(WAL_WRITER_NAME))) {
+      cores.clear(firstCore + 1, cores.length());
+    }
+    scheduler.setCores(id, cores);
   }
 
-  private void excludeFirstCore(int threadId) {
-    if (processCores.cardinality() > 2) {
-      BitSet cores = (BitSet) processCores.clone();
-      cores.clear(cores.nextSetBit(0));
-      scheduler.setCores(threadId, cores);
-    }
+  private Optional<PinningPolicy.Sample> sampleLoop() {
+    return readFile(THREAD_DIRECTORY.resolve(loopThreadId, "schedstat"))
+        .map(line -> line.split(" ", -1))
+        .map(
+            fields ->
+                new PinningPolicy.Sample(
+                    System.nanoTime(), Long.parseLong(fields[0]), Long.parseLong(fields[1])));
   }
 
-  private static String readThreadName(String threadId) {
+  private static long countMachineCores() {
+    return readFile(Path.of("/proc/stat")).orElse("").lines().filter(line -> line.matches("cpu\\d.*")).count();
+  }
+
+  /** Returns nothing if the file's thread has exited. */
+  private static Optional<String> readFile(Path file) {
     try {
-      return Files.readString(THREAD_DIRECTORY.resolve(threadId, "comm")).strip();
+      return Optional.of(Files.readString(file).strip());
     } catch (IOException _) {
-      return ""; // The thread has exited.
+      return Optional.empty();
     }
   }
 }

@@ -18,7 +18,7 @@ class ThreadSchedulingTest {
   void lowersPriorityOfBackgroundThreadAndTakesOneCore() throws Exception {
     int coreCount = readScheduling().coreCount();
 
-    assertThat(getSchedulingAfterUpdate("scrub"))
+    assertThat(getSchedulingAfterUpdate("scrub", false))
         .isEqualTo(
             new Scheduling(
                 Math.max(10, readScheduling().niceValue()),
@@ -27,16 +27,28 @@ class ThreadSchedulingTest {
 
   @Test
   void keepsPriorityAndCoresOfWalWriter() throws Exception {
-    assertThat(getSchedulingAfterUpdate("wal-writer")).isEqualTo(readScheduling());
+    assertThat(getSchedulingAfterUpdate("wal-writer", false)).isEqualTo(readScheduling());
   }
 
-  private static Scheduling getSchedulingAfterUpdate(String threadName) throws Exception {
+  @Test
+  void pinsLoopAndRestoresItsCores() throws Exception {
+    int coreCount = readScheduling().coreCount();
+
+    assertThat(getSchedulingAfterUpdate("loop", true).coreCount()).isEqualTo(coreCount > 2 ? 1 : coreCount);
+    assertThat(getSchedulingAfterUpdate("loop", true, false)).isEqualTo(readScheduling());
+  }
+
+  private static Scheduling getSchedulingAfterUpdate(String threadName, boolean... pinnedStates) throws Exception {
     try (var thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).factory())) {
       return thread
           .submit(
               () -> {
-                new ThreadScheduling(SchedulerCalls.find().orElseThrow()).updateThreads();
+                SchedulerCalls calls = SchedulerCalls.find().orElseThrow();
+                var scheduling = new ThreadScheduling(calls, calls.getCurrentThreadId());
+                for (boolean pinned : pinnedStates) {
+                  scheduling.updateThreads(pinned);
+                }
                 return readScheduling();
               })
           .get();

@@ -34,36 +34,47 @@ record CoreAssignment(CoreSet cores, int delayLineCoreCount) {
   }
 
   /** Returns the cores that the client processes of {@code zone} share during the traffic. */
-  CoreSet getClientCores(Zone zone) {
+  CoreSet getClientCores(Zone zone, List<ServerPlan> servers) {
     CoreSet zoneCores = getZoneCores(zone).sortByNumber();
     return isDivided()
-        ? zoneCores.getRange(Math.ceilDiv(zoneCores.getCount(), 2), zoneCores.getCount())
+        ? zoneCores.getRange(getServerCoreCount(zone, servers), zoneCores.getCount())
         : cores;
   }
 
   /**
-   * Returns the cores of {@code server} during the traffic. A zone's servers have the first two
-   * thirds of its cores, so they share their last with the clients. Each server on the append path
-   * has its first core to itself, if enough remain. See journal/background-threads.md.
+   * Returns the cores of {@code server} during the traffic. A zone's servers share the cores that
+   * its clients leave, except that each broker and target has its first core to itself, if enough
+   * remain.
    */
   CoreSet getServerCores(ServerPlan server, List<ServerPlan> servers) {
     if (!isDivided()) {
       return cores;
     }
     CoreSet zoneCores = getZoneCores(server.zone()).sortByNumber();
-    int coreCount = Math.ceilDiv(2 * zoneCores.getCount(), 3);
-    List<ServerPlan> exclusiveServers =
-        servers.stream()
-            .filter(other -> other.zone() == server.zone())
-            .filter(other -> other.kind() != ServerPlan.Kind.COORDINATOR)
-            .toList();
+    int coreCount = getServerCoreCount(server.zone(), servers);
+    List<ServerPlan> dataServers = getDataServers(server.zone(), servers);
     int reservedCount =
-        exclusiveServers.size() <= coreCount - MIN_SHARED_CORE_COUNT ? exclusiveServers.size() : 0;
+        dataServers.size() <= coreCount - MIN_SHARED_CORE_COUNT ? dataServers.size() : 0;
     return new CoreSet(
         IntStream.range(0, coreCount)
-            .filter(index -> index >= reservedCount || index == exclusiveServers.indexOf(server))
+            .filter(index -> index >= reservedCount || index == dataServers.indexOf(server))
             .mapToObj(zoneCores.numbers()::get)
             .toList());
+  }
+
+  /** Returns half of the zone's cores, or up to two thirds if the reserved ones need that. */
+  private int getServerCoreCount(Zone zone, List<ServerPlan> servers) {
+    int zoneCount = getZoneCores(zone).getCount();
+    return Math.clamp(
+        getDataServers(zone, servers).size() + (long) MIN_SHARED_CORE_COUNT,
+        Math.ceilDiv(zoneCount, 2),
+        Math.ceilDiv(2 * zoneCount, 3));
+  }
+
+  private static List<ServerPlan> getDataServers(Zone zone, List<ServerPlan> servers) {
+    return servers.stream()
+        .filter(server -> server.zone() == zone && server.kind() != ServerPlan.Kind.COORDINATOR)
+        .toList();
   }
 
   private boolean isDivided() {

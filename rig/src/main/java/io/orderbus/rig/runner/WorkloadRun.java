@@ -272,7 +272,7 @@ final class WorkloadRun {
       testbed.getMachine(server.name()).setCores(assignment.getServerCores(server, servers));
     }
     for (WorkerPlan worker : load.getWorkers()) {
-      testbed.getMachine(worker.name()).setCores(assignment.getClientCores(worker.zone()));
+      testbed.getMachine(worker.name()).setCores(assignment.getClientCores(worker.zone(), servers));
     }
     long timeZeroNanos =
         load.startTraffic(servers.stream().collect(toMap(ServerPlan::name, ServerPlan::zone)));

@@ -51,12 +51,14 @@ class CoreAssignmentTest {
             new ServerPlan("broker-a1", Zone.A, ServerPlan.Kind.BROKER, false),
             new ServerPlan("broker-a2", Zone.A, ServerPlan.Kind.BROKER, false),
             new ServerPlan("storage-a1", Zone.A, ServerPlan.Kind.STORAGE, true),
+            new ServerPlan("storage-a2", Zone.A, ServerPlan.Kind.STORAGE, true),
             new ServerPlan("controller-a", Zone.A, ServerPlan.Kind.COORDINATOR, true),
             new ServerPlan("broker-b1", Zone.B, ServerPlan.Kind.BROKER, true));
 
     assertThat(servers)
         .map(server -> assignment.getServerCores(server, servers).toString())
-        .containsExactly("3,6,7,8", "4,6,7,8", "5,6,7,8", "6,7,8", "12,13,14,15,16,17");
-    assertThat(assignment.getClientCores(Zone.A)).hasToString("8,9,10,11");
+        .containsExactly("3,7,8", "4,7,8", "5,7,8", "6,7,8", "7,8", "12,13,14,15,16");
+    assertThat(assignment.getClientCores(Zone.A, servers)).hasToString("9,10,11");
+    assertThat(assignment.getClientCores(Zone.B, servers)).hasToString("17,18,19,20");
   }
 }

@@ -1,0 +1,41 @@
+package io.orderbus.server;
+
+import io.orderbus.transport.Backoff;
+import java.time.Duration;
+
+/**
+ * Decides whether an event loop is pinned to one core. Another process may have chosen the same
+ * core, so the loop is pinned only under load, and backs off if it then waits for that core.
+ */
+final class PinningPolicy {
+  /** A thread's total time on a core and in a run queue, at {@code timeNanos}. */
+  record Sample(long timeNanos, long cpuNanos, long waitNanos) {}
+
+  private static final double MIN_CPU_SHARE = 0.1;
+
+  /** A target's loop waits 0.15 of its CPU time for the WAL writer. Two busy loops wait 1.0. */
+  private static final double MAX_WAIT_PER_CPU_TIME = 0.5;
+
+  private final Backoff backoff = new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(10));
+  private Sample previous;
+  private boolean pinned;
+
+  PinningPolicy(Sample first) {
+    previous = first;
+  }
+
+  /** Returns whether the loop should be pinned until the next sample. */
+  boolean shouldPin(Sample sample) {
+    double minNanos = MIN_CPU_SHARE * (sample.timeNanos - previous.timeNanos);
+    long cpuNanos = sample.cpuNanos - previous.cpuNanos;
+    long waitNanos = sample.waitNanos - previous.waitNanos;
+    previous = sample;
+    if (pinned && waitNanos > Math.max(minNanos, MAX_WAIT_PER_CPU_TIME * cpuNanos)) {
+      backoff.startHoldDown(sample.timeNanos);
+    } else if (pinned && backoff.getNanosSinceHoldDown(sample.timeNanos) / 4 > backoff.getDelayNanos()) {
+      backoff.reset();
+    }
+    pinned = cpuNanos >= minNanos && !backoff.isHeldDown(sample.timeNanos);
+    return pinned;
+  }
+}
