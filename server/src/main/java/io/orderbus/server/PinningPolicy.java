@@ -32,7 +32,8 @@ final class PinningPolicy {
     previous = sample;
     if (pinned && waitNanos > Math.max(minNanos, MAX_WAIT_PER_CPU_TIME * cpuNanos)) {
       backoff.startHoldDown(sample.timeNanos);
-    } else if (pinned && backoff.getNanosSinceHoldDown(sample.timeNanos) / 4 > backoff.getDelayNanos()) {
+    } else if (pinned
+        && backoff.getNanosSinceHoldDown(sample.timeNanos) / 4 > backoff.getDelayNanos()) {
       backoff.reset();
     }
     pinned = cpuNanos >= minNanos && !backoff.isHeldDown(sample.timeNanos);

@@ -28,7 +28,8 @@ public final class SchedulerCalls {
     long call(long number, long threadId, MemorySegment attributes, long sizeOrFlags, long flags);
   }
 
-  private record Numbers(int setAffinity, int getAffinity, int setAttributes, int getAttributes, int getThreadId) {}
+  private record Numbers(
+      int setAffinity, int getAffinity, int setAttributes, int getAttributes, int getThreadId) {}
 
   private static final Map<String, Numbers> NUMBERS_BY_PLATFORM =
       Map.of(

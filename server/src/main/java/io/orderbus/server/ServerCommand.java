@@ -96,7 +96,9 @@ abstract class ServerCommand implements Callable<Void> {
     EventLoop loop = runtime.getEventLoop();
     Optional<ThreadScheduling> scheduling =
         SchedulerCalls.find()
-            .map(calls -> new ThreadScheduling(calls, runtime.invokeAndWait(calls::getCurrentThreadId)));
+            .map(
+                calls ->
+                    new ThreadScheduling(calls, runtime.invokeAndWait(calls::getCurrentThreadId)));
     Network network = security.createNetwork(runtime, config.getIdleTimeout());
     Supplier<Node> starter =
         () -> runtime.invokeAndWait(() -> nodeStarter.startNode(loop, network, security));
@@ -104,7 +106,9 @@ abstract class ServerCommand implements Callable<Void> {
     CompletableFuture<?> warmedUp = warmUp(role, config, runtime, network, security);
     Node node = starter.get();
     httpPort.ifPresent(server -> server.serveNode(config, role, loop, node, warmedUp));
-    var _ = warmedUp.thenRun(() -> scheduling.ifPresent(threads -> threads.startUpdating(role != Role.CONTROLLER)));
+    var _ =
+        warmedUp.thenRun(
+            () -> scheduling.ifPresent(threads -> threads.startUpdating(role != Role.CONTROLLER)));
     security.reportToStatus(loop, node);
     NodeProblems.Source configProblems =
         sink ->

@@ -98,7 +98,8 @@ final class ThreadScheduling {
     if (isBackground) {
       scheduler.setPriority(id, BACKGROUND_NICE_VALUE, 0);
     } else {
-      scheduler.setPriority(id, MIN_NICE_VALUE, name.startsWith(COLLECTOR_NAME_PREFIX) ? 0 : SHORT_SLICE_NANOS);
+      scheduler.setPriority(
+          id, MIN_NICE_VALUE, name.startsWith(COLLECTOR_NAME_PREFIX) ? 0 : SHORT_SLICE_NANOS);
     }
     if (processCores.cardinality() < MIN_CORE_COUNT) {
       return;
@@ -123,7 +124,11 @@ final class ThreadScheduling {
   }
 
   private static long countMachineCores() {
-    return readFile(Path.of("/proc/stat")).orElse("").lines().filter(line -> line.matches("cpu\\d.*")).count();
+    return readFile(Path.of("/proc/stat"))
+        .orElse("")
+        .lines()
+        .filter(line -> line.matches("cpu\\d.*"))
+        .count();
   }
 
   /** Returns nothing if the file's thread has exited. */

@@ -34,11 +34,13 @@ class ThreadSchedulingTest {
   void pinsLoopAndRestoresItsCores() throws Exception {
     int coreCount = readScheduling().coreCount();
 
-    assertThat(getSchedulingAfterUpdate("loop", true).coreCount()).isEqualTo(coreCount > 2 ? 1 : coreCount);
+    assertThat(getSchedulingAfterUpdate("loop", true).coreCount())
+        .isEqualTo(coreCount > 2 ? 1 : coreCount);
     assertThat(getSchedulingAfterUpdate("loop", true, false)).isEqualTo(readScheduling());
   }
 
-  private static Scheduling getSchedulingAfterUpdate(String threadName, boolean... pinnedStates) throws Exception {
+  private static Scheduling getSchedulingAfterUpdate(String threadName, boolean... pinnedStates)
+      throws Exception {
     try (var thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).factory())) {
       return thread
