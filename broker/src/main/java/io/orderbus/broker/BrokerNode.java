@@ -15,8 +15,8 @@ import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.role.Permits;
 import io.orderbus.broker.role.StreamRole;
-import io.orderbus.broker.role.TickClock;
 import io.orderbus.broker.role.WorkPacer;
+import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ClusterClock;
@@ -26,6 +26,7 @@ import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
 import io.orderbus.node.Readiness;
 import io.orderbus.node.StallDetector;
+import io.orderbus.node.TickClock;
 import io.orderbus.node.ZoneAdmission;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.RoleCheckingNetwork;
@@ -78,6 +79,7 @@ public final class BrokerNode implements Node {
   private final DeletedStreamCleaner deletedStreamCleaner;
   private final InboundConnections connections;
   private final LoadReporter loadReporter;
+  private final PathMonitor pathMonitor;
   private final Cancellable listener;
 
   private boolean draining;
@@ -115,6 +117,7 @@ public final class BrokerNode implements Node {
             streamId ->
                 metadata.findStream(streamId).map(StreamMetadata::getOrigins).orElse(List.of()));
     var unreadableHistory = new UnreadableHistory(eventLoop, metadata, controllers, archive);
+    var clock = new TickClock(node.getHeartbeatIntervalNanos());
     context =
         new BrokerContext(
             node,
@@ -123,14 +126,14 @@ public final class BrokerNode implements Node {
             eventLoop,
             metadata,
             controllers,
-            new TargetPool(node, eventLoop, peers, metadata, events),
+            new TargetPool(node, eventLoop, peers, clock, metadata, events),
             bucket,
             archive,
             unreadableHistory,
             new TailCache(config.cacheBytes()),
             new BackgroundQueue(eventLoop),
             new ReadAheadBudget(),
-            new TickClock(node.getHeartbeatIntervalNanos()),
+            clock,
             new Permits(MAX_UPLOAD_COUNT),
             new WorkPacer(),
             new BrokerCounters(),
@@ -138,6 +141,9 @@ public final class BrokerNode implements Node {
     streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, peers));
     connections = new InboundConnections(context, streams, policy);
     loadReporter = new LoadReporter(context, streams);
+    pathMonitor = new PathMonitor(node, eventLoop, network, clock, context.targets());
+    context.problems().addSource(pathMonitor::reportProblems);
+    context.problems().addSource(context.targets()::reportProblems);
     deletionFences = new DeletionFences(context);
     context.problems().addSource(bucket::reportProblems);
     deletedStreamCleaner = new DeletedStreamCleaner(context);
@@ -252,6 +258,7 @@ public final class BrokerNode implements Node {
 
   private void handleTick() {
     context.clock().tick();
+    pathMonitor.handleTick();
     context
         .pacer()
         .addTokens(streams.getOwners().size(), !streams.getUnavailableStreamIds().isEmpty());
@@ -288,7 +295,8 @@ public final class BrokerNode implements Node {
           draining,
           context.targets().getReachableTargetIds(),
           streams.getUnavailableStreamIds(),
-          getUploadState());
+          getUploadState(),
+          pathMonitor.getStatus());
     }
 
     @Override
@@ -304,7 +312,14 @@ public final class BrokerNode implements Node {
     @Override
     public void handleMetadataUpdate(MetadataUpdate update) {
       connections.authorizeUndecidedSessions();
+      boolean wasOwner = !streams.getOwners().isEmpty();
       streams.applyUpdate(update);
+      // An update names this broker if its status has changed, as in a partition or a drain.
+      if (wasOwner
+          && streams.getOwners().isEmpty()
+          && update.nodes().stream().noneMatch(node -> node.info().equals(context.self()))) {
+        pathMonitor.handleLossOfStreams(loadReporter.getPeakStreamRate());
+      }
       deletionFences.handleMetadataUpdate(update);
       deletedStreamCleaner.handleMetadataUpdate(update);
       checkDrained();

@@ -19,6 +19,7 @@ import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.NodeReport;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
+import io.orderbus.protocol.message.PathStatus;
 import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
@@ -217,7 +218,8 @@ public final class StorageNode implements Node, AutoCloseable {
           draining,
           List.of(),
           List.of(),
-          UploadState.IDLE);
+          UploadState.IDLE,
+          PathStatus.IDLE);
     }
 
     @Override

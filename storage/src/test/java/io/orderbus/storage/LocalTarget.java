@@ -168,6 +168,11 @@ final class LocalTarget implements AutoCloseable {
     }
 
     @Override
+    public long getSentBytes() {
+      return delegate.getSentBytes();
+    }
+
+    @Override
     public double getTimeoutFactor() {
       return delegate.getTimeoutFactor();
     }

@@ -69,6 +69,11 @@ public final class IncarnationCheckingNetwork implements Network {
   }
 
   @Override
+  public long getSentBytes() {
+    return network.getSentBytes();
+  }
+
+  @Override
   public double getTimeoutFactor() {
     return network.getTimeoutFactor();
   }

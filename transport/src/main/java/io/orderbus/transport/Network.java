@@ -29,4 +29,7 @@ public interface Network {
 
   /** Returns the {@linkplain AdaptiveTimeout factor} by which timeouts are extended now. */
   double getTimeoutFactor();
+
+  /** Returns the total size of what has left the send queues of all connections. */
+  long getSentBytes();
 }

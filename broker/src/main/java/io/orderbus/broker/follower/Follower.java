@@ -180,7 +180,10 @@ public final class Follower implements StreamRole {
   void handleMessage(ReplicationMessage message) {
     switch (message) {
       case Replicate replicate when replicate.epoch() == epoch -> appendEntry(replicate.entry());
-      case Commit commit when commit.epoch() == epoch -> commit(commit.commitIndex());
+      case Commit commit when commit.epoch() == epoch -> {
+        relayPolicy.setOwnerDelayNanos(TimeUnit.MICROSECONDS.toNanos(commit.commitDelayMicros()));
+        commit(commit.commitIndex());
+      }
       case InstallCheckpoint install when install.epoch() == epoch ->
           skipTo(install.checkpoint().verify());
       case OwnerStatus status when status.epoch() == epoch ->

@@ -2,8 +2,10 @@ package io.orderbus.broker.follower;
 
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -13,26 +15,28 @@ import org.jspecify.annotations.Nullable;
  * into the zone once, or has the owner send them too.
  *
  * <p>The owner's copy takes a further hop until it commits, and doubles the bytes. So the limits on
- * the relay grow with the latency of the network; see journal/zone-local-commit.md.
+ * the relay grow with the latency of the network and the owner's queueing delay; see
+ * journal/zone-local-commit.md and journal/peer-health.md.
  */
 final class RelayPolicy {
-  // How long an entry that another zone has synced may be missing.
+  // How long the relay may deliver nothing, while an entry that another zone has synced is missing.
   private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-  private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final int LATENCIES_PER_TIMEOUT = 4;
-
-  /** How long a relay that has timed out, lagged or skipped an entry is not relied on. */
-  private static final long HOLD_DOWN_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   /** How long every relayed entry may arrive over one latency after a quorum has synced it. */
   private static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final EventLoop eventLoop;
   private final StreamLog log;
-  private final LongSupplier latencyNanos;
+  private final LongSupplier networkLatencyNanos;
   private final Runnable onChange;
+  private final long maxTimeoutNanos;
+
+  /** How long a relay that has timed out, lagged or skipped an entry is not relied on. */
+  private final Backoff holdDown = new Backoff(Duration.ofMillis(100), Duration.ofMillis(800));
+
   private boolean relayed;
-  private long holdDownEndNanos;
+  private long ownerDelayNanos;
   private long lastTimelyNanos;
   private long knownIndex;
   private long relayedIndex;
@@ -46,18 +50,23 @@ final class RelayPolicy {
   /**
    * Starts with the owner as the source.
    *
-   * @param latencyNanos gives the time of a round trip to another zone and a sync there
+   * @param networkLatencyNanos gives the time of a round trip to another zone and a sync there
    */
-  RelayPolicy(StreamContext stream, LongSupplier latencyNanos, Runnable onChange) {
-    this.latencyNanos = latencyNanos;
+  RelayPolicy(StreamContext stream, LongSupplier networkLatencyNanos, Runnable onChange) {
+    this.networkLatencyNanos = networkLatencyNanos;
     this.eventLoop = stream.broker().eventLoop();
     this.log = stream.log();
     this.onChange = onChange;
-    this.holdDownEndNanos = eventLoop.getTimeNanos();
+    this.maxTimeoutNanos = stream.broker().config().failureTimeout().toNanos();
   }
 
   boolean isRelayed() {
     return relayed;
+  }
+
+  /** Sets how long the owner waits for a quorum. Its links to the members can differ by as much. */
+  void setOwnerDelayNanos(long delayNanos) {
+    ownerDelayNanos = delayNanos;
   }
 
   /**
@@ -71,16 +80,15 @@ final class RelayPolicy {
     boolean endsSample = relayedIndex < sampleIndex && sampleIndex <= index;
     relayedIndex = index;
     if (index > log.getLastIndex()) {
-      stopRelying();
-    } else if (index > quorumIndex
-        || (endsSample && nowNanos - sampleNanos <= latencyNanos.getAsLong())) {
+      disableRelay();
+    } else if (index > quorumIndex || (endsSample && nowNanos - sampleNanos <= getLatencyNanos())) {
       lastTimelyNanos = nowNanos;
-      if (!relayed && nowNanos - holdDownEndNanos >= 0) {
+      if (!relayed && !holdDown.isHeldDown(nowNanos)) {
         relayed = true;
         onChange.run();
       }
     } else if (nowNanos - lastTimelyNanos >= MAX_LATE_NANOS) {
-      stopRelying();
+      disableRelay();
     }
   }
 
@@ -96,13 +104,11 @@ final class RelayPolicy {
   void expectIndex(long index) {
     knownIndex = Math.max(knownIndex, index);
     if (relayed && relayTimer == null && knownIndex > log.getLastIndex()) {
-      long missingIndex = knownIndex;
-      long timeoutNanos =
-          Math.clamp(
-              LATENCIES_PER_TIMEOUT * latencyNanos.getAsLong(),
-              MIN_TIMEOUT_NANOS,
-              MAX_TIMEOUT_NANOS);
-      relayTimer = eventLoop.schedule(timeoutNanos, () -> checkRelay(missingIndex));
+      long missingIndex = log.getLastIndex() + 1;
+      long timeoutNanos = Math.max(LATENCIES_PER_TIMEOUT * getLatencyNanos(), MIN_TIMEOUT_NANOS);
+      relayTimer =
+          eventLoop.schedule(
+              Math.min(timeoutNanos, maxTimeoutNanos), () -> checkRelay(missingIndex));
     }
   }
 
@@ -115,19 +121,23 @@ final class RelayPolicy {
     }
   }
 
+  private long getLatencyNanos() {
+    return Math.max(networkLatencyNanos.getAsLong(), ownerDelayNanos);
+  }
+
   private void checkRelay(long missingIndex) {
     relayTimer = null;
     if (missingIndex <= log.getLastIndex()) {
       expectIndex(knownIndex);
     } else {
-      stopRelying();
+      disableRelay();
     }
   }
 
-  private void stopRelying() {
+  private void disableRelay() {
     if (relayed) {
       reset();
-      holdDownEndNanos = eventLoop.getTimeNanos() + HOLD_DOWN_NANOS;
+      holdDown.startHoldDown(eventLoop.getTimeNanos());
       onChange.run();
     }
   }

@@ -279,7 +279,7 @@ public final class Owner implements StreamRole {
       }
     }
     publishCommit();
-    feeds.values().forEach(FollowerFeed::sendCommitIndex);
+    feeds.values().forEach(FollowerFeed::handleTick);
     setAvailability(chain.getAvailability());
   }
 

@@ -4,7 +4,7 @@ import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.read.LogReader;
 import io.orderbus.broker.role.Availability;
-import io.orderbus.broker.role.TickClock;
+import io.orderbus.node.TickClock;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;

@@ -10,14 +10,33 @@ import java.util.List;
  * owns, so the current members have an advantage. See journal/design-audit.md.
  */
 final class EnsembleSelector {
-  private record Candidate(Target target, Target.Health health) {}
+  private record Candidate(Target target, Target.Suitability suitability) {}
 
-  private static final Comparator<Candidate> BY_HEALTH = Comparator.comparing(Candidate::health);
+  private static final Comparator<Candidate> BY_SUITABILITY =
+      Comparator.comparing(Candidate::suitability);
 
   private List<Member> ensemble = List.of();
+  private List<Target> members = List.of();
 
   List<Member> getEnsemble() {
     return ensemble;
+  }
+
+  /** Returns the targets of {@link #getEnsemble}. */
+  List<Target> getMembers() {
+    return members;
+  }
+
+  /**
+   * Returns whether {@code target} is slow while the other members, which get the same entries, are
+   * not congested. Otherwise the load is the cause, and a roll would add to it.
+   */
+  boolean isOutlier(Target target) {
+    return target.isReachable()
+        && target.isSlow()
+        && !members.isEmpty()
+        && members.stream()
+            .noneMatch(member -> member != target && member.getHealth().wasCongestedRecently());
   }
 
   /**
@@ -27,27 +46,33 @@ final class EnsembleSelector {
    * @param rankedTargets for each zone, its targets in order of preference
    */
   void updateEnsemble(List<List<Target>> rankedTargets) {
+    rankedTargets.stream()
+        .flatMap(List::stream)
+        .filter(this::shouldHoldDown)
+        .forEach(target -> target.reportFailure("it is slow to sync"));
     List<Candidate> candidates =
         rankedTargets.stream()
             .map(this::selectCandidate)
             .filter(candidate -> candidate.target.isReachable())
-            .sorted(BY_HEALTH)
+            .sorted(BY_SUITABILITY)
             .toList();
     if (candidates.size() < Segment.QUORUM) {
       ensemble = List.of();
+      members = List.of();
       return;
     }
     Candidate lastOfQuorum = candidates.get(Segment.QUORUM - 1);
-    ensemble =
+    members =
         candidates.stream()
             .filter(
                 candidate ->
-                    BY_HEALTH.compare(candidate, lastOfQuorum) <= 0
-                        || shouldKeepMember(candidate.target, lastOfQuorum.target))
+                    BY_SUITABILITY.compare(candidate, lastOfQuorum) <= 0
+                        || shouldKeepMember(candidate.target))
             .limit(Segment.MAX_ENSEMBLE_SIZE)
-            .map(candidate -> candidate.target.toMember())
-            .sorted(Comparator.comparing(Member::zone))
+            .map(Candidate::target)
+            .sorted(Comparator.comparing(Target::getZone))
             .toList();
+    ensemble = members.stream().map(Target::toMember).toList();
   }
 
   /** Returns the healthiest of one zone's targets, and among equals the first. */
@@ -58,20 +83,22 @@ final class EnsembleSelector {
                 new Candidate(
                     target,
                     target == zoneTargets.getFirst() || isMember(target)
-                        ? target.getHealth()
-                        : target.getHealthAsSubstitute()))
-        .min(BY_HEALTH)
+                        ? target.getSuitability()
+                        : target.getSuitabilityAsSubstitute()))
+        .min(BY_SUITABILITY)
         .orElseThrow();
   }
 
-  /**
-   * Slow disks become slow, and recover, at slightly different times. A roll in between would
-   * double the writes of the others.
-   */
-  private boolean shouldKeepMember(Target target, Target lastOfQuorum) {
-    return target.getHealth() == Target.Health.RECOVERING
+  /** The hold-down of a target that is no member causes no roll, and prevents one. */
+  private boolean shouldHoldDown(Target target) {
+    return target.isReachable() && target.isSlow() && (!isMember(target) || isOutlier(target));
+  }
+
+  /** The hold-downs of targets that failed together end at different times, which needs no roll. */
+  private boolean shouldKeepMember(Target target) {
+    return target.getSuitability() == Target.Suitability.RECOVERING
         && ensemble.contains(target.toMember())
-        && (!target.hasFailedRecently() || lastOfQuorum.isSaturated());
+        && !target.getHealth().hasFailedRecently();
   }
 
   private boolean isMember(Target target) {

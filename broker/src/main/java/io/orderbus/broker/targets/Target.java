@@ -1,5 +1,7 @@
 package io.orderbus.broker.targets;
 
+import io.netty.buffer.Unpooled;
+import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
@@ -24,10 +26,13 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** A broker's link to one storage target, and what its synced probes say about that target. */
+/**
+ * A broker's links to one storage target. It probes the target, which is reachable while it answers
+ * as the registered run and makes progress, however slowly.
+ */
 public final class Target {
   /** How suitable a target is for a new segment, best first. */
-  enum Health {
+  enum Suitability {
     HEALTHY,
     /** Failed or was slow recently. */
     RECOVERING,
@@ -47,23 +52,22 @@ public final class Target {
   private final SyncTimeouts timeouts;
   private final Link link;
   private final Link backgroundLink;
-  private final HoldDown holdDown;
+  private final TargetHealth health;
 
   private NodeMetadata node;
   private @Nullable TargetStatus status;
-  private boolean probing;
   private long probeStartNanos;
   private long probeLatencyNanos;
-  private boolean syncedDuringProbe;
-  private boolean slow;
   private boolean pinging;
-  private boolean pingFailed;
+  private long pingStartNanos;
+  private long roundTripNanos;
   private int connectionCount;
 
   Target(
       NodeMetadata node,
       EventLoop eventLoop,
       Network network,
+      TickClock clock,
       SyncTimeouts timeouts,
       TargetPool.Listener listener,
       Runnable onHealthChange) {
@@ -72,7 +76,7 @@ public final class Target {
     this.timeouts = timeouts;
     this.listener = listener;
     this.onHealthChange = onHealthChange;
-    this.holdDown = new HoldDown(eventLoop.getTimeNanos());
+    this.health = new TargetHealth(clock, timeouts);
     this.link = new Link(eventLoop, network, node.info().address(), new LinkListener());
     this.backgroundLink = new Link(eventLoop, network, node.info().address());
     if (node.mode() == NodeMode.REMOVED) {
@@ -120,9 +124,9 @@ public final class Target {
     return probeLatencyNanos;
   }
 
-  /** Returns whether the pending probe is overdue, or the last one was. */
+  /** Returns whether a probe is overdue, the last one was, or the target lags behind a quorum. */
   public boolean isSlow() {
-    return slow;
+    return health.isSlow();
   }
 
   /** Returns the level that the target last reported; {@code AVAILABLE} if it is unreachable. */
@@ -135,51 +139,55 @@ public final class Target {
     return getSpaceLevel() != SpaceLevel.AVAILABLE;
   }
 
-  /** Keeps this target out of new ensembles for its {@link HoldDown} period. */
+  /** Keeps this target out of new ensembles for its hold-down. */
   public void reportFailure(String cause) {
-    if (holdDown.recordFailure(eventLoop.getTimeNanos())) {
+    if (health.recordFailure()) {
       LOG.warn("Target {} is unhealthy: {}", getId(), cause);
     }
   }
 
-  Health getHealth() {
+  /** Records that the target trails the quorum of a stream by {@link SyncTimeouts#slowNanos}. */
+  public void reportLag() {
+    health.recordLag();
+  }
+
+  TargetHealth getHealth() {
+    return health;
+  }
+
+  Suitability getSuitability() {
     if (status == null) {
-      return Health.UNREACHABLE;
+      return Suitability.UNREACHABLE;
     }
     if (status.spaceLevel() == SpaceLevel.EXHAUSTED) {
-      return Health.EXHAUSTED;
+      return Suitability.EXHAUSTED;
     }
     if (!status.hasSpace() || node.status() == NodeStatus.DRAINING) {
-      return Health.RESTRICTED;
+      return Suitability.RESTRICTED;
     }
-    return holdDown.getNanosSinceEnd(eventLoop.getTimeNanos()) < 0
-        ? Health.RECOVERING
-        : Health.HEALTHY;
+    return health.getNanosSinceHoldDown() < 0 ? Suitability.RECOVERING : Suitability.HEALTHY;
   }
 
   /**
    * Returns the health of this target in the role of another one of its zone. Zones fail and return
    * as a whole, so the last target to fail and the first to return would otherwise get all streams.
    */
-  Health getHealthAsSubstitute() {
+  Suitability getSuitabilityAsSubstitute() {
     boolean isSuspect =
-        node.status() == NodeStatus.DOWN
-            || holdDown.getNanosSinceEnd(eventLoop.getTimeNanos()) < SUBSTITUTE_DELAY_NANOS;
-    Health health = getHealth();
-    return health == Health.HEALTHY && isSuspect ? Health.RECOVERING : health;
+        node.status() == NodeStatus.DOWN || health.getNanosSinceHoldDown() < SUBSTITUTE_DELAY_NANOS;
+    Suitability suitability = getSuitability();
+    return suitability == Suitability.HEALTHY && isSuspect ? Suitability.RECOVERING : suitability;
   }
 
-  /**
-   * Returns whether the last or the pending probe took a quarter of the time that counts as slow.
-   */
-  boolean isSaturated() {
-    long pendingNanos = probing ? eventLoop.getTimeNanos() - probeStartNanos : 0;
-    return Math.max(probeLatencyNanos, pendingNanos) >= timeouts.slowNanos() / 4;
+  /** Returns the real time of the last or the pending probe, so with this broker's own pauses. */
+  long getSyncDelayNanos() {
+    return Math.max(
+        probeLatencyNanos, health.isProbing() ? eventLoop.getTimeNanos() - probeStartNanos : 0);
   }
 
-  /** Returns false once the target works again, although its hold-down period may be left. */
-  boolean hasFailedRecently() {
-    return slow || holdDown.getNanosSinceFailure(eventLoop.getTimeNanos()) <= timeouts.slowNanos();
+  /** The same without the disk's part, if that is large. */
+  long getPathDelayNanos() {
+    return Math.max(roundTripNanos, pinging ? eventLoop.getTimeNanos() - pingStartNanos : 0);
   }
 
   /** Returns the identity of a target that {@link #isReachable}, as it stated it. */
@@ -209,39 +217,34 @@ public final class Target {
     this.node = node;
   }
 
-  /** Sends a probe, unless one is pending. If that is overdue, a ping decides reachability. */
+  /** Sends a probe, or a ping if the last probe is still pending. */
   void sendProbe() {
-    if (probing) {
-      checkProbeLatency();
-      if (slow) {
-        sendPing();
-      }
+    if (!health.isProgressing()) {
+      markUnreachable("it has stopped syncing");
     }
-    // Another process may have taken over the target's address.
-    if (!probing && link.isConnected() && link.getPeer().nodeId().equals(getId())) {
-      probing = true;
-      syncedDuringProbe = false;
+    if (health.isProbing()) {
+      sendPing();
+    } else if (link.isConnected() && link.getPeer().nodeId().equals(getId())) {
+      // The check of nodeId excludes another process that has taken over the target's address.
+      health.recordProbeStart();
       probeStartNanos = eventLoop.getTimeNanos();
       link.call(new ProbeTarget(), timeouts.failedNanos(), this::handleProbeResult);
     }
   }
 
   private void handleProbeResult(Result result) {
-    probing = false;
+    health.recordProbeEnd();
     probeLatencyNanos = eventLoop.getTimeNanos() - probeStartNanos;
+    roundTripNanos = Math.min(roundTripNanos, probeLatencyNanos);
     // The metadata gives the target's zone, so it must describe the run that answered.
     if (result instanceof TargetStatus probed && probed.bootId() == node.info().bootId()) {
       if (status == null) {
-        holdDown.recordRecovery(eventLoop.getTimeNanos());
+        health.recordRecovery();
       }
-      slow = false;
-      checkProbeLatency();
-      pingFailed &= slow;
-      if (!pingFailed) {
-        setStatus(probed);
-      }
-    } else if (probeLatencyNanos < timeouts.failedNanos() || !syncedDuringProbe) {
-      // Otherwise the probe only waits behind a backlog, which the target is syncing.
+      health.recordProgress();
+      setStatus(probed);
+    } else if (probeLatencyNanos < timeouts.failedNanos()) {
+      // A timeout is no failure: the probe may wait behind a backlog that the target is syncing.
       markUnreachable("probe failed: " + result);
     }
   }
@@ -258,22 +261,14 @@ public final class Target {
   private void sendPing() {
     if (!pinging) {
       pinging = true;
-      link.call(new PingTarget(), timeouts.slowNanos(), this::handlePingResult);
-    }
-  }
-
-  private void handlePingResult(Result result) {
-    pinging = false;
-    pingFailed = slow && !(result instanceof TargetStatus);
-    if (pingFailed) {
-      markUnreachable("ping failed: " + result);
-    }
-  }
-
-  private void checkProbeLatency() {
-    if (eventLoop.getTimeNanos() - probeStartNanos >= timeouts.slowNanos()) {
-      slow = true;
-      reportFailure("it is slow to sync a probe");
+      pingStartNanos = eventLoop.getTimeNanos();
+      link.call(
+          new PingTarget(Unpooled.EMPTY_BUFFER),
+          timeouts.failedNanos(),
+          _ -> {
+            pinging = false;
+            roundTripNanos = eventLoop.getTimeNanos() - pingStartNanos;
+          });
     }
   }
 
@@ -307,7 +302,7 @@ public final class Target {
     public void handleMessage(Message message) {
       switch (message) {
         case Synced synced -> {
-          syncedDuringProbe = true;
+          health.recordProgress();
           listener.handleSynced(Target.this, synced);
         }
         case StoreEntry relayed -> listener.handleRelayedEntry(relayed);

@@ -1,6 +1,9 @@
 package io.orderbus.broker.targets;
 
 import io.orderbus.node.NodeConfig;
+import io.orderbus.node.TickClock;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -9,6 +12,7 @@ import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.Placement;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Network;
 import java.util.Comparator;
@@ -16,7 +20,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 
 /** All storage targets of the cluster, as one broker sees them. */
@@ -41,6 +47,7 @@ public final class TargetPool {
   private final NodeConfig config;
   private final EventLoop eventLoop;
   private final Network network;
+  private final TickClock clock;
   private final ClusterMetadata metadata;
   private final Listener listener;
   private final Map<String, Target> targetsById = new TreeMap<>();
@@ -55,19 +62,16 @@ public final class TargetPool {
       NodeConfig config,
       EventLoop eventLoop,
       Network network,
+      TickClock clock,
       ClusterMetadata metadata,
       Listener listener) {
     this.config = config;
     this.eventLoop = eventLoop;
     this.network = network;
+    this.clock = clock;
     this.metadata = metadata;
     this.listener = listener;
-    eventLoop.scheduleRepeating(
-        config.failureTimeout().toNanos() / 2,
-        () -> {
-          targetsById.values().forEach(Target::sendProbe);
-          selectEnsemble();
-        });
+    eventLoop.scheduleRepeating(SyncTimeouts.of(config).congestedNanos(), this::probeTargets);
   }
 
   /** Returns the target with {@code targetId}, which must be in the metadata. */
@@ -124,6 +128,41 @@ public final class TargetPool {
     return ensembleSelector.getEnsemble();
   }
 
+  /**
+   * Returns the delay of the append path: how long a quorum of the ensemble takes to sync a probe.
+   */
+  public long getSyncDelayNanos() {
+    return getQuorumDelayNanos(Target::getSyncDelayNanos);
+  }
+
+  /** Reports the targets that are slower than the members of this broker's ensemble. */
+  public void reportProblems(Consumer<ReportedProblem> sink) {
+    targetsById.values().stream()
+        .filter(ensembleSelector::isOutlier)
+        .forEach(
+            target ->
+                sink.accept(
+                    ReportedProblem.ofNode(
+                        Problem.Kind.TARGET_SLOW,
+                        "finds target %s slow to sync, and avoids it.".formatted(target.getId()),
+                        "Check that target's disk and processor, and the network to it.")));
+  }
+
+  /** Returns the targets of {@link #getPreferredEnsemble}. */
+  List<Target> getMembers() {
+    return ensembleSelector.getMembers();
+  }
+
+  /** Returns the delay of the slowest member of the fastest quorum, or 0 without an ensemble. */
+  long getQuorumDelayNanos(ToLongFunction<Target> getDelayNanos) {
+    return getMembers().stream()
+        .mapToLong(getDelayNanos)
+        .sorted()
+        .skip(Segment.QUORUM - 1)
+        .findFirst()
+        .orElse(0);
+  }
+
   /** Connects to the targets that the metadata has gained, or that have moved. */
   public void updateNodes() {
     // A removed target keeps a closed link, since a delayed proposal can still add it to a chain.
@@ -153,7 +192,18 @@ public final class TargetPool {
     targetsById.put(
         node.info().nodeId(),
         new Target(
-            node, eventLoop, network, SyncTimeouts.of(config), listener, this::handleHealthChange));
+            node,
+            eventLoop,
+            network,
+            clock,
+            SyncTimeouts.of(config),
+            listener,
+            this::handleHealthChange));
+  }
+
+  private void probeTargets() {
+    targetsById.values().forEach(Target::sendProbe);
+    selectEnsemble();
   }
 
   private void handleHealthChange() {

@@ -99,10 +99,19 @@ public final class DefaultClient implements OrderbusClient {
   public CompletableFuture<Producer> openProducerAsync(
       String streamName, String producerName, ProducerOptions options) {
     Limits.checkName("producer name", producerName);
-    return submitToStream(
-        streamName,
-        (operation, route) ->
-            new ProducerOpener(context, operation, route, producerName, options).start());
+    Limits.checkName("stream name", streamName);
+    // The open would succeed with a cached route whose generation has ended, and each write fail.
+    return operations.submit(
+        operation ->
+            context
+                .getRoutes()
+                .lookUpRoute(
+                    streamName,
+                    /* allowsStale= */ false,
+                    operation,
+                    route ->
+                        new ProducerOpener(context, operation, route, producerName, options)
+                            .start()));
   }
 
   @Override

@@ -3,7 +3,9 @@ package io.orderbus.controller.ownership;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.transport.Backoff;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -36,20 +38,20 @@ final class BrokerStability {
 
   private final Map<String, History> historiesById = new TreeMap<>();
   private final Set<Long> bootIdsBeforeStartup = new TreeSet<>();
-  private final UploadHealth uploads;
+  private final List<BrokerComparison> comparisons;
   private long nowNanos;
   private long startupTimeNanos = -STARTUP_PERIOD_NANOS;
 
-  BrokerStability(UploadHealth uploads) {
-    this.uploads = uploads;
+  BrokerStability(List<BrokerComparison> comparisons) {
+    this.comparisons = comparisons;
   }
 
   void update(ClusterHealth health, long timeNanos) {
     nowNanos = timeNanos;
+    List<NodeHealth> brokers = health.getHealthyBrokers();
+    comparisons.forEach(comparison -> comparison.updateBrokers(health, nowNanos));
     Map<String, Long> healthyBootIds = new TreeMap<>();
-    health
-        .getHealthyBrokers()
-        .forEach(broker -> healthyBootIds.put(broker.getNodeId(), broker.info().bootId()));
+    brokers.forEach(broker -> healthyBootIds.put(broker.getNodeId(), broker.info().bootId()));
     if (healthyBootIds.isEmpty() && health.getReportCount() == NodeConfig.CONTROLLER_COUNT) {
       startupTimeNanos = nowNanos;
       bootIdsBeforeStartup.clear();
@@ -66,21 +68,32 @@ final class BrokerStability {
         (brokerId, bootId) ->
             historiesById.compute(brokerId, (_, history) -> recordHealthyRun(history, bootId)));
     // Repeated for as long as the fault lasts, so the hold-down starts at its end.
-    health.getHealthyBrokers().stream()
-        .filter(uploads::isFaulty)
+    brokers.stream()
+        .filter(broker -> findFailedDuty(broker).isPresent())
         .forEach(broker -> recordFailure(broker.getNodeId()));
   }
 
-  /** Records that a broker could not commit or upload, although it looks healthy. */
+  /** Records that a broker could not commit or has failed a duty, although it looks healthy. */
   void recordFailure(String brokerId) {
     historiesById.computeIfPresent(
         brokerId, (_, history) -> restartHoldDown(history, history.bootId(), history.healthy()));
   }
 
+  /** Returns a duty for which {@code broker} should give up its streams. */
+  Optional<BrokerDuty> findFailedDuty(NodeHealth broker) {
+    for (BrokerComparison comparison : comparisons) {
+      if (comparison.isFaulty(broker)) {
+        return Optional.of(comparison.getDuty());
+      }
+    }
+    return Optional.empty();
+  }
+
   boolean isStable(NodeHealth broker) {
     History history = historiesById.get(broker.getNodeId());
     return history != null
-        && !uploads.isSuspect(broker)
+        && !broker.getPathStatus().failedTest()
+        && comparisons.stream().noneMatch(comparison -> comparison.isSuspect(broker))
         && history.healthy()
         && history.bootId() == broker.info().bootId()
         && nowNanos - history.sinceNanos() >= history.holdDown().getDelayNanos();

@@ -62,7 +62,8 @@ public record CompactReport(
             heartbeat.draining(),
             targetIds,
             heartbeat.unavailableStreamIds(),
-            heartbeat.uploadState()),
+            heartbeat.uploadState(),
+            heartbeat.pathStatus()),
         observation.ageTicks());
   }
 }

@@ -1,6 +1,7 @@
 package io.orderbus.controller.ownership;
 
 import io.orderbus.controller.ownership.HealthReport.Observation;
+import io.orderbus.node.TickClock;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -24,18 +25,17 @@ public final class FailureDetector<C> {
 
   private final LongSupplier timeSource;
   private final long failureTimeoutNanos;
-  private final long tickIntervalNanos;
+  private final TickClock clock;
   private final long timeoutTicks;
   private final Map<C, Received<Heartbeat>> heartbeats = new LinkedHashMap<>();
   private final Map<String, Received<HealthReport>> peerReports = new TreeMap<>();
-  private long tick;
   private long lastTickTimeNanos;
   private long warmUpStartTick;
 
   public FailureDetector(Duration failureTimeout, long tickIntervalNanos, LongSupplier timeSource) {
     this.timeSource = timeSource;
     this.failureTimeoutNanos = failureTimeout.toNanos();
-    this.tickIntervalNanos = tickIntervalNanos;
+    this.clock = new TickClock(tickIntervalNanos);
     this.timeoutTicks = failureTimeoutNanos / tickIntervalNanos;
     this.lastTickTimeNanos = timeSource.getAsLong();
   }
@@ -43,11 +43,11 @@ public final class FailureDetector<C> {
   /** Expires what has been silent for the failure timeout times {@code timeoutFactor}. */
   public void handleTick(double timeoutFactor) {
     if (wasPaused()) {
-      warmUpStartTick = tick;
+      warmUpStartTick = clock.getTickCount();
       peerReports.clear();
     }
     lastTickTimeNanos = timeSource.getAsLong();
-    tick++;
+    clock.tick();
     long maxAgeTicks = (long) (timeoutTicks * timeoutFactor);
     heartbeats.values().removeIf(heartbeat -> getAgeTicks(heartbeat) > maxAgeTicks);
     peerReports.values().removeIf(report -> getAgeTicks(report) > maxAgeTicks);
@@ -55,7 +55,7 @@ public final class FailureDetector<C> {
 
   /** Returns whether {@code connection} was new or silent until now. */
   public boolean handleHeartbeat(C connection, Heartbeat heartbeat) {
-    return heartbeats.put(connection, new Received<>(heartbeat, tick)) == null;
+    return heartbeats.put(connection, new Received<>(heartbeat, clock.getTickCount())) == null;
   }
 
   public void handleClose(C connection) {
@@ -63,18 +63,19 @@ public final class FailureDetector<C> {
   }
 
   public void handlePeerReport(String controllerId, HealthReport report) {
-    peerReports.put(controllerId, new Received<>(report, tick));
+    peerReports.put(controllerId, new Received<>(report, clock.getTickCount()));
   }
 
   /** Returns the time for which this process has been running, without its pauses. */
   public long getRunningTimeNanos() {
-    return tick * tickIntervalNanos;
+    return clock.getTimeNanos();
   }
 
   public HealthReport createReport() {
     // Nodes abort their connections to a paused controller, which it must not take for their death.
     boolean complete =
-        !wasPaused() && tick - warmUpStartTick > WARM_UP_FAILURE_TIMEOUTS * timeoutTicks;
+        !wasPaused()
+            && clock.getTickCount() - warmUpStartTick > WARM_UP_FAILURE_TIMEOUTS * timeoutTicks;
     return new HealthReport(
         complete,
         heartbeats.values().stream()
@@ -105,6 +106,6 @@ public final class FailureDetector<C> {
   }
 
   private long getAgeTicks(Received<?> received) {
-    return tick - received.tick();
+    return clock.getTickCount() - received.tick();
   }
 }

@@ -1,6 +1,8 @@
 package io.orderbus.controller.ownership;
 
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.message.PathStatus;
+import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeStatus;
 import java.util.Optional;
@@ -13,5 +15,13 @@ import java.util.Optional;
 public record NodeHealth(NodeInfo info, NodeStatus status, Optional<Heartbeat> heartbeat) {
   String getNodeId() {
     return info.nodeId();
+  }
+
+  UploadState getUploadState() {
+    return heartbeat.map(Heartbeat::uploadState).orElse(UploadState.IDLE);
+  }
+
+  PathStatus getPathStatus() {
+    return heartbeat.map(Heartbeat::pathStatus).orElse(PathStatus.IDLE);
   }
 }

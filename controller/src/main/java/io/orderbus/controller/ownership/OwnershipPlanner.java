@@ -4,7 +4,6 @@ import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.LoadReport;
-import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.time.Duration;
@@ -27,15 +26,15 @@ public final class OwnershipPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(OwnershipPlanner.class);
 
   // In failure timeouts.
-  private static final int CANDIDATE_GRACE_PERIOD = 5;
-  private static final int NON_CANDIDATE_GRACE_PERIOD = 2;
-  private static final int OBJECT_STORE_GRACE_PERIOD = 150;
-  private static final int STARTUP_DELAY = 5;
+  private static final int CANDIDATE_GRACE_TIMEOUTS = 5;
+  private static final int NON_CANDIDATE_GRACE_TIMEOUTS = 2;
+  private static final int OBJECT_STORE_GRACE_TIMEOUTS = 150;
+  private static final int STARTUP_DELAY_TIMEOUTS = 5;
 
   private final ClusterMetadata metadata;
   private final long failureTimeoutNanos;
-  private final UploadHealth uploads = new UploadHealth();
-  private final BrokerStability stability = new BrokerStability(uploads);
+  private final BrokerComparison uploads;
+  private final BrokerStability stability;
   private final StreamRates rates = new StreamRates();
   private final Balancer balancer;
   private final Map<Integer, StreamOutage> outagesByStreamId = new HashMap<>();
@@ -45,6 +44,10 @@ public final class OwnershipPlanner {
   public OwnershipPlanner(ClusterMetadata metadata, Duration failureTimeout) {
     this.metadata = metadata;
     this.failureTimeoutNanos = failureTimeout.toNanos();
+    this.uploads = new BrokerComparison(BrokerDuty.UPLOAD, failureTimeout);
+    this.stability =
+        new BrokerStability(
+            List.of(uploads, new BrokerComparison(BrokerDuty.SEND, failureTimeout)));
     this.balancer = new Balancer(metadata, stability, rates);
     this.health = new ClusterHealth(metadata, List.of());
   }
@@ -53,7 +56,6 @@ public final class OwnershipPlanner {
   public void updateHealth(List<HealthReport> reports, long runningTimeNanos) {
     nowNanos = runningTimeNanos;
     health = new ClusterHealth(metadata, reports);
-    uploads.updateBrokers(health.getHealthyBrokers(), nowNanos);
     stability.update(health, nowNanos);
     rates.update(nowNanos);
   }
@@ -107,7 +109,7 @@ public final class OwnershipPlanner {
 
   /** At startup, brokers that are still connecting to the targets get a moment to join. */
   private boolean isWaitingForBrokers(AssignmentRound round) {
-    return stability.getTimeSinceStartupNanos() < STARTUP_DELAY * failureTimeoutNanos
+    return stability.getTimeSinceStartupNanos() < STARTUP_DELAY_TIMEOUTS * failureTimeoutNanos
         && round.getHealthyBrokers().size() < health.getUpBrokers().size();
   }
 
@@ -126,11 +128,11 @@ public final class OwnershipPlanner {
         takeoverRunning |= handleUnavailableStream(round, stream, owner);
       } else {
         outagesByStreamId.remove(stream.streamId());
-        if (uploads.isFaulty(owner)) {
-          moveToUploadingBroker(round, stream);
-        } else {
-          PinnedMoves.planMove(round, stability, stream);
-        }
+        stability
+            .findFailedDuty(owner)
+            .ifPresentOrElse(
+                duty -> moveToBetterBroker(round, stream, duty),
+                () -> PinnedMoves.planMove(round, stability, stream));
       }
     }
     ownerlessStreams.removeIf(StreamMetadata::isDeleting);
@@ -145,12 +147,12 @@ public final class OwnershipPlanner {
     }
   }
 
-  private void moveToUploadingBroker(AssignmentRound round, StreamMetadata stream) {
+  private void moveToBetterBroker(AssignmentRound round, StreamMetadata stream, BrokerDuty duty) {
     List<NodeHealth> candidates =
         round.getCandidates(stream).stream()
-            .filter(broker -> UploadHealth.getState(broker) == UploadState.WORKING)
+            .filter(broker -> duty.isWorking(broker) && stability.findFailedDuty(broker).isEmpty())
             .toList();
-    replaceOwner(round, stream, candidates, stream.ownerId() + " cannot upload");
+    replaceOwner(round, stream, candidates, stream.ownerId() + " " + duty.getFaultDescription());
   }
 
   private static Set<Integer> getUnavailableStreamIds(NodeHealth owner) {
@@ -173,7 +175,7 @@ public final class OwnershipPlanner {
     long nonCandidateNanos = outage.advanceNonCandidateTimer(ownerIsCandidate, nowNanos);
     // The clock advances in ticks, so at equality up to one tick of the period is still left.
     if (outageNanos > getCandidateGracePeriodNanos(stream, outage)
-        || nonCandidateNanos > NON_CANDIDATE_GRACE_PERIOD * failureTimeoutNanos) {
+        || nonCandidateNanos > NON_CANDIDATE_GRACE_TIMEOUTS * failureTimeoutNanos) {
       outage.recordFailure(owner.getNodeId());
       stability.recordFailure(owner.getNodeId());
       replaceOwner(round, stream, candidates, owner.getNodeId() + " cannot commit");
@@ -184,8 +186,8 @@ public final class OwnershipPlanner {
   /** After a restore or a loss, a takeover makes successive requests to the object store. */
   private long getCandidateGracePeriodNanos(StreamMetadata stream, StreamOutage outage) {
     return stream.isLossAccepted() || stream.isContinuedFromObjects()
-        ? OBJECT_STORE_GRACE_PERIOD * failureTimeoutNanos
-        : outage.getGracePeriodNanos(CANDIDATE_GRACE_PERIOD * failureTimeoutNanos);
+        ? OBJECT_STORE_GRACE_TIMEOUTS * failureTimeoutNanos
+        : outage.getGracePeriodNanos(CANDIDATE_GRACE_TIMEOUTS * failureTimeoutNanos);
   }
 
   private void replaceOwner(
@@ -196,6 +198,8 @@ public final class OwnershipPlanner {
     StreamOutage outage = outagesByStreamId.getOrDefault(stream.streamId(), new StreamOutage());
     Comparator<NodeHealth> preference =
         Comparator.<NodeHealth>comparingInt(broker -> outage.getFailureCount(broker.getNodeId()))
+            .thenComparing(broker -> broker.getPathStatus().failedTest())
+            .thenComparing(broker -> stability.findFailedDuty(broker).isPresent())
             .thenComparing(uploads::isSuspect)
             .thenComparing(broker -> round.lacksCapacity(broker, stream))
             .thenComparing(broker -> !stability.isStable(broker))

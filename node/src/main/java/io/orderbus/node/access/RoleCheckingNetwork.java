@@ -31,6 +31,11 @@ public final class RoleCheckingNetwork implements Network {
   }
 
   @Override
+  public long getSentBytes() {
+    return network.getSentBytes();
+  }
+
+  @Override
   public double getTimeoutFactor() {
     return network.getTimeoutFactor();
   }

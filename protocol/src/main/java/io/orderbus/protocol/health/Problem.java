@@ -33,6 +33,8 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
     NODE_NOT_REPORTING(Verdict.DEGRADED),
     NODE_STOPPING(Verdict.DEGRADED),
     TARGET_UNREACHABLE(Verdict.DEGRADED),
+    BROKER_SLOW(Verdict.DEGRADED),
+    TARGET_SLOW(Verdict.DEGRADED),
     TARGET_FULL(Verdict.DEGRADED),
     OBJECT_STORE_FAILING(Verdict.DEGRADED),
     OFFLOAD_STALLED(Verdict.DEGRADED),

@@ -1,5 +1,6 @@
 package io.orderbus.protocol.message;
 
+import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
@@ -172,9 +173,13 @@ public sealed interface Command {
   @TypeId(20)
   record ProbeTarget() implements TargetCommand {}
 
-  /** Answered at once, without a write. Result: {@link Result.TargetStatus}. */
+  /**
+   * Answered at once, without a write. Result: {@link Result.TargetStatus}.
+   *
+   * @param padding ignored. A broker sends it to test the throughput of its network path.
+   */
   @TypeId(23)
-  record PingTarget() implements TargetCommand {}
+  record PingTarget(ByteBuf padding) implements TargetCommand {}
 
   /**
    * Makes the target reject the stream's segments of epochs below {@code epoch} until it restarts.

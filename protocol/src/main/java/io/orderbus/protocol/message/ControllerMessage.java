@@ -34,7 +34,8 @@ public sealed interface ControllerMessage extends Message {
       boolean draining,
       List<String> reachableTargetIds,
       List<Integer> unavailableStreamIds,
-      UploadState uploadState)
+      UploadState uploadState,
+      PathStatus pathStatus)
       implements ControllerMessage {
     /** Creates the heartbeat of a node that has seen no stream and uploads nothing. */
     public Heartbeat(
@@ -50,7 +51,8 @@ public sealed interface ControllerMessage extends Message {
           draining,
           reachableTargetIds,
           unavailableStreamIds,
-          UploadState.IDLE);
+          UploadState.IDLE,
+          PathStatus.IDLE);
     }
   }
 

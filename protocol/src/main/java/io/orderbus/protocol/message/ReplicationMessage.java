@@ -40,9 +40,14 @@ public sealed interface ReplicationMessage extends Message {
   @TypeId(34)
   record Replicate(int streamId, int epoch, Entry entry) implements ReplicationMessage {}
 
-  /** Owner to follower: entries up to {@code commitIndex} are committed. */
+  /**
+   * Owner to follower: entries up to {@code commitIndex} are committed.
+   *
+   * @param commitDelayMicros how long the entries have recently waited for their commit
+   */
   @TypeId(35)
-  record Commit(int streamId, int epoch, long commitIndex) implements ReplicationMessage {}
+  record Commit(int streamId, int epoch, long commitIndex, int commitDelayMicros)
+      implements ReplicationMessage {}
 
   /** Owner to follower: a forwarded batch was dropped, and its producer must retransmit. */
   @TypeId(36)

@@ -52,6 +52,11 @@ public final class NetworkFaults {
     return () -> delays.remove(delay);
   }
 
+  /** Drops the large packets from {@code sources} to {@code destinations}. */
+  public Cancellable dropLargePackets(Predicate<Host> sources, Predicate<Host> destinations) {
+    return network.dropLargePackets(selectRoutes(sources, destinations));
+  }
+
   public void resetConnections(Predicate<Host> first, Predicate<Host> second) {
     network.resetConnections(selectRoutes(first, second));
   }

@@ -306,6 +306,9 @@ final class NettyConnection implements Connection {
   }
 
   private void handleWriteCompletion(Future<?> write) {
+    if (write.isSuccess()) {
+      eventLoop.recordOutput(inFlightBytes);
+    }
     inFlightBytes = 0;
     abortOnFailure(write);
     if (writer.getQueuedBytes() > 0) {

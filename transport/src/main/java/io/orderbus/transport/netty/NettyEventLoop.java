@@ -48,6 +48,7 @@ final class NettyEventLoop implements EventLoop {
   private final IoLoop ioLoop;
   private boolean working;
   private long workStartNanos;
+  private long outputBytes;
   private volatile boolean stopped;
 
   NettyEventLoop(
@@ -174,6 +175,14 @@ final class NettyEventLoop implements EventLoop {
   void recordInput(int byteCount) {
     markWorking();
     pacer.recordInput(byteCount);
+  }
+
+  void recordOutput(long byteCount) {
+    outputBytes += byteCount;
+  }
+
+  long getOutputBytes() {
+    return outputBytes;
   }
 
   SharedReadBuffer getReadBuffer() {

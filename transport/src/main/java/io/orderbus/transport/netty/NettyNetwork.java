@@ -90,6 +90,11 @@ final class NettyNetwork implements Network {
   }
 
   @Override
+  public long getSentBytes() {
+    return eventLoop.getOutputBytes();
+  }
+
+  @Override
   public double getTimeoutFactor() {
     return idleTimeout.getFactor();
   }

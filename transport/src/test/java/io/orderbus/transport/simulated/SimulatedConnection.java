@@ -49,6 +49,9 @@ final class SimulatedConnection implements Connection {
   private long ticksSinceRead;
   private boolean sentSinceTick;
 
+  /** Whether a frame can never arrive, so that only a reset can follow it. */
+  private boolean blocked;
+
   private SimulatedConnection(
       SimulatedNetwork network, Endpoint local, String remoteHost, ConnectionHandler handler) {
     this.network = network;
@@ -81,6 +84,7 @@ final class SimulatedConnection implements Connection {
     ByteBuf frame = Unpooled.buffer();
     Message.CODEC.encode(message, frame);
     int length = frame.readableBytes();
+    blocked |= network.exceedsMtu(local.host(), remoteHost, length);
     addQueuedBytes(length);
     if (length > Limits.MAX_FRAME_BYTES || queuedBytes > MAX_QUEUED_BYTES) {
       reset("the frame or the send queue exceeds its limit", /* timedOut= */ false);
@@ -91,6 +95,7 @@ final class SimulatedConnection implements Connection {
             + network.computeTransferNanos(length);
     sendToPeer(
         () -> {
+          local.sentBytes().addAndGet(length);
           releaseBytes(length);
           remote.handleFrame(frame);
         });
@@ -226,6 +231,9 @@ final class SimulatedConnection implements Connection {
   /** Runs {@code task} on the other end's loop, after all that was sent earlier. */
   private void sendToPeer(Runnable task) {
     sentSinceTick = true;
+    if (blocked && state == State.OPEN) {
+      return;
+    }
     transmitPacket(
         () ->
             remote

@@ -17,6 +17,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiPredicate;
 import java.util.function.ToLongBiFunction;
 
@@ -24,7 +25,11 @@ import java.util.function.ToLongBiFunction;
 public final class SimulatedNetwork {
   /** One process's use of the network. */
   record Endpoint(
-      String host, SimulatedEventLoop eventLoop, Identity identity, AdaptiveTimeout idleTimeout) {}
+      String host,
+      SimulatedEventLoop eventLoop,
+      Identity identity,
+      AdaptiveTimeout idleTimeout,
+      AtomicLong sentBytes) {}
 
   record Listener(Endpoint endpoint, ConnectionHandler handler) {}
 
@@ -34,10 +39,13 @@ public final class SimulatedNetwork {
     void handleSend(String sourceHost, String destinationHost, Message message);
   }
 
+  private static final int SMALL_MTU_BYTES = 1400;
+
   private final Simulator simulator;
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<BiPredicate<String, String>> cuts = new ArrayList<>();
+  private final List<BiPredicate<String, String>> smallMtuRoutes = new ArrayList<>();
   private final List<MessageObserver> observers = new ArrayList<>();
   private ToLongBiFunction<String, String> delayFunction;
   private long connectionBytesPerSecond = Long.MAX_VALUE;
@@ -56,7 +64,8 @@ public final class SimulatedNetwork {
             host,
             eventLoop,
             identity,
-            new AdaptiveTimeout(idleTimeout.toNanos(), eventLoop::getTimeNanos));
+            new AdaptiveTimeout(idleTimeout.toNanos(), eventLoop::getTimeNanos),
+            new AtomicLong());
     return new Network() {
       @Override
       public Connection connect(Address address, ConnectionHandler handler) {
@@ -72,6 +81,11 @@ public final class SimulatedNetwork {
         Listener listener = new Listener(endpoint, handler);
         listeners.put(address, listener);
         return () -> listeners.remove(address, listener);
+      }
+
+      @Override
+      public long getSentBytes() {
+        return endpoint.sentBytes().get();
       }
 
       @Override
@@ -96,6 +110,15 @@ public final class SimulatedNetwork {
   public Cancellable cutRoutes(BiPredicate<String, String> routes) {
     cuts.add(routes);
     return () -> cuts.remove(routes);
+  }
+
+  /**
+   * Drops the packets of full size on {@code routes}, like a wrong MTU, until the result is
+   * cancelled.
+   */
+  public Cancellable dropLargePackets(BiPredicate<String, String> routes) {
+    smallMtuRoutes.add(routes);
+    return () -> smallMtuRoutes.remove(routes);
   }
 
   /** Resets each connection whose local and remote host match. */
@@ -166,6 +189,11 @@ public final class SimulatedNetwork {
       }
     }
     return false;
+  }
+
+  boolean exceedsMtu(String sourceHost, String destinationHost, int frameBytes) {
+    return frameBytes > SMALL_MTU_BYTES
+        && smallMtuRoutes.stream().anyMatch(route -> route.test(sourceHost, destinationHost));
   }
 
   void notifyObservers(String sourceHost, String destinationHost, Message message) {

@@ -2,7 +2,7 @@ package io.orderbus.broker.owner.offload;
 
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.broker.role.TickClock;
+import io.orderbus.node.TickClock;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Backoff;

@@ -1,7 +1,7 @@
 package io.orderbus.broker.owner.ordering;
 
 import io.orderbus.broker.log.Producer;
-import io.orderbus.broker.role.TickClock;
+import io.orderbus.node.TickClock;
 import io.orderbus.protocol.log.CloseReason;
 import io.orderbus.protocol.log.ProducerState;
 import java.util.LinkedHashMap;

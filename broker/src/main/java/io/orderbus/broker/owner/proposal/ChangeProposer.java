@@ -1,8 +1,8 @@
 package io.orderbus.broker.owner.proposal;
 
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.broker.role.TickClock;
 import io.orderbus.node.ControllerClient;
+import io.orderbus.node.TickClock;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.StreamChange;
 import io.orderbus.protocol.metadata.Segment;

@@ -4,7 +4,7 @@ import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.read.GapFinder;
 import io.orderbus.broker.read.GapFinder.Finding;
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.broker.role.TickClock;
+import io.orderbus.node.TickClock;
 import io.orderbus.protocol.message.StreamChange.ClearGap;
 import io.orderbus.protocol.message.StreamChange.RecordGap;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;

@@ -3,6 +3,7 @@ package io.orderbus.broker.owner.replication;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.node.ClusterClock;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ReplicationMessage.Commit;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
@@ -18,6 +19,7 @@ public final class FollowerFeed {
 
   private final Connection connection;
   private final StreamLog log;
+  private final ClusterClock clusterClock;
   private final int epoch;
   private final int maxLagEntries;
 
@@ -25,12 +27,14 @@ public final class FollowerFeed {
   private boolean checkpointDue;
   private long nextIndex;
   private long sentCommitIndex;
+  private int commitDelayMicros;
 
   /** {@code isNewFollower} is false if {@code follow} only changes the source of the entries. */
   public FollowerFeed(
       Connection connection, StreamContext stream, Follow follow, boolean isNewFollower) {
     this.connection = connection;
     this.log = stream.log();
+    this.clusterClock = stream.broker().controllers().getClock();
     this.maxLagEntries = stream.broker().tuning().maxLagEntries();
     this.epoch = follow.epoch();
     this.relayed = follow.relayed();
@@ -68,11 +72,20 @@ public final class FollowerFeed {
     }
   }
 
-  public void sendCommitIndex() {
+  /** Samples the age of the oldest uncommitted entry, and sends a new commit index. */
+  public void handleTick() {
+    Entry oldest = log.findEntry(log.getCommitIndex() + 1);
+    long ageMicros =
+        oldest == null ? 0 : clusterClock.getTimeMicros() - oldest.getTimestampMicros();
+    commitDelayMicros = Math.clamp(ageMicros, commitDelayMicros / 8 * 7, Integer.MAX_VALUE);
+    sendCommitIndex();
+  }
+
+  private void sendCommitIndex() {
     long commitIndex = Math.min(log.getCommitIndex(), relayed ? Long.MAX_VALUE : nextIndex - 1);
     if (commitIndex > sentCommitIndex) {
       sentCommitIndex = commitIndex;
-      connection.send(new Commit(log.getStreamId(), epoch, commitIndex));
+      connection.send(new Commit(log.getStreamId(), epoch, commitIndex, commitDelayMicros));
     }
   }
 

@@ -2,9 +2,9 @@ package io.orderbus.broker.owner.replication;
 
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.broker.role.TickClock;
 import io.orderbus.broker.targets.SyncTimeouts;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
@@ -125,7 +125,7 @@ final class MemberWriter {
     }
   }
 
-  /** Reports the target if it has stopped syncing, or stays behind the quorum. */
+  /** Reports the target if it stays behind the quorum. */
   void checkProgress() {
     long nowNanos = clock.getTimeNanos();
     if (syncedIndex == stream.log().getLastIndex()) {
@@ -137,8 +137,8 @@ final class MemberWriter {
     }
     if (!failed
         && target.isReachableAs(member)
-        && clock.hasElapsed(timeouts.slowNanos(), Math.min(progressNanos, lagStartNanos))) {
-      target.reportFailure("it is slow to sync");
+        && clock.hasElapsed(timeouts.slowNanos(), lagStartNanos)) {
+      target.reportLag();
     }
   }
 

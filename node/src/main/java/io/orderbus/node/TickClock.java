@@ -1,8 +1,8 @@
-package io.orderbus.broker.role;
+package io.orderbus.node;
 
 /**
  * Time that advances only while the event loop runs, in steps of one tick. Timeouts that blame
- * another node use it, so that a broker that was itself paused suspects nobody.
+ * another node use it, so that a node that was itself paused suspects nobody.
  */
 public final class TickClock {
   private final long tickNanos;
@@ -18,6 +18,10 @@ public final class TickClock {
 
   public long getTimeNanos() {
     return timeNanos;
+  }
+
+  public long getTickCount() {
+    return timeNanos / tickNanos;
   }
 
   public boolean hasElapsed(long durationNanos, long sinceNanos) {

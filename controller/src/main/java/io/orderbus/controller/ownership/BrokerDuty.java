@@ -1,0 +1,70 @@
+package io.orderbus.controller.ownership;
+
+import io.orderbus.protocol.message.PathStatus;
+import io.orderbus.protocol.message.UploadState;
+import java.time.Duration;
+
+/** Something that an owner must do well, and whose state its heartbeats report. */
+enum BrokerDuty {
+  /** See journal/upload-handover.md. */
+  UPLOAD("cannot upload"),
+  /** See journal/peer-health.md. */
+  SEND("is slower than other brokers");
+
+  /**
+   * Exceeds the time by which two brokers can differ in noticing the end of an outage: a request's
+   * timeout, the longest retry delay, and the retry.
+   */
+  private static final Duration UPLOAD_GRACE_PERIOD = Duration.ofSeconds(8);
+
+  private static final int SEND_GRACE_FAILURE_TIMEOUTS = 10;
+
+  /**
+   * A broker that sends less than this multiple of a congested one's rate may be near its own
+   * limit.
+   */
+  private static final int MIN_RATE_RATIO = 2;
+
+  private final String faultDescription;
+
+  BrokerDuty(String faultDescription) {
+    this.faultDescription = faultDescription;
+  }
+
+  String getFaultDescription() {
+    return faultDescription;
+  }
+
+  Duration getGracePeriod(Duration failureTimeout) {
+    return switch (this) {
+      case UPLOAD -> UPLOAD_GRACE_PERIOD;
+      case SEND -> failureTimeout.multipliedBy(SEND_GRACE_FAILURE_TIMEOUTS);
+    };
+  }
+
+  boolean isFailing(NodeHealth broker) {
+    return switch (this) {
+      case UPLOAD -> broker.getUploadState() == UploadState.FAILING;
+      case SEND -> broker.getPathStatus().congested();
+    };
+  }
+
+  /** An idle broker neither fails nor works at uploads. */
+  boolean isWorking(NodeHealth broker) {
+    return switch (this) {
+      case UPLOAD -> broker.getUploadState() == UploadState.WORKING;
+      case SEND -> broker.getPathStatus().isWorking();
+    };
+  }
+
+  /** Returns whether {@code peer} has shown that it can do what {@code broker} fails at. */
+  boolean outperforms(NodeHealth peer, NodeHealth broker) {
+    return isWorking(peer) && (this != SEND || sendsFarMore(peer, broker));
+  }
+
+  private static boolean sendsFarMore(NodeHealth peer, NodeHealth broker) {
+    return Math.max(
+            peer.getPathStatus().sentBytesPerSecond(), PathStatus.REFERENCE_BYTES_PER_SECOND)
+        >= MIN_RATE_RATIO * broker.getPathStatus().sentBytesPerSecond();
+  }
+}

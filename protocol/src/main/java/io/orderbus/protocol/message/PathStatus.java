@@ -1,0 +1,19 @@
+package io.orderbus.protocol.message;
+
+/**
+ * The state of a broker's path to the targets: its event loop and its network, without their disks.
+ *
+ * @param congested whether a ping to two members of its ensemble takes half the failure timeout
+ * @param failedTest whether its last throughput test has failed
+ * @param sentBytesPerSecond what it sends to all nodes and clients
+ */
+public record PathStatus(boolean congested, boolean failedTest, long sentBytesPerSecond) {
+  /** Every broker is expected to carry this rate. */
+  public static final long REFERENCE_BYTES_PER_SECOND = 3_000_000;
+
+  public static final PathStatus IDLE = new PathStatus(false, false, 0);
+
+  public boolean isWorking() {
+    return !congested && !failedTest;
+  }
+}
