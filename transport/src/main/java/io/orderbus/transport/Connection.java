@@ -26,7 +26,7 @@ public interface Connection {
   }
 
   /**
-   * Encodes {@code message} at once, so that the caller keeps its buffers, and writes it at the end
+   * Encodes {@code message} at once, so that the caller keeps its buffers, and writes it by the end
    * of the event loop's iteration. Does nothing unless the connection is open. Never calls a
    * handler.
    */

@@ -48,6 +48,9 @@ final class NettyConnection implements Connection {
   private static final long TICK_NANOS = Network.KEEPALIVE_INTERVAL_NANOS * 2 / 5;
   private static final int KEEPALIVE_TICKS = 2;
 
+  /** About one TCP super-packet. This much is written at once, while it is in the CPU cache. */
+  private static final int FULL_WRITE_BYTES = 60 << 10;
+
   private final NettyEventLoop eventLoop;
   private final WireVersions wireVersions;
   private final Identity identity;
@@ -73,6 +76,9 @@ final class NettyConnection implements Connection {
 
   /** The size of the write that the socket has not fully accepted. Later frames wait for it. */
   private int inFlightBytes;
+
+  /** Written in this iteration. It counts as queued, so that a bulk sender yields the loop. */
+  private long iterationBytes;
 
   NettyConnection(
       NettyEventLoop eventLoop,
@@ -123,6 +129,9 @@ final class NettyConnection implements Connection {
     } else if (getQueuedBytes() > MAX_QUEUED_BYTES) {
       reset("the send queue exceeds %d bytes".formatted(MAX_QUEUED_BYTES), /* timedOut= */ false);
     } else {
+      if (writer.getQueuedBytes() >= FULL_WRITE_BYTES) {
+        writeFrames();
+      }
       writableEventPending |= !isWritable();
       requestFlush();
     }
@@ -130,7 +139,9 @@ final class NettyConnection implements Connection {
 
   @Override
   public boolean isWritable() {
-    return state == State.OPEN && getQueuedBytes() <= HIGH_WATERMARK_BYTES;
+    return state == State.OPEN
+        && Math.max(inFlightBytes, iterationBytes) + writer.getQueuedBytes()
+            <= HIGH_WATERMARK_BYTES;
   }
 
   @Override
@@ -268,7 +279,9 @@ final class NettyConnection implements Connection {
   }
 
   private void handleTick() {
-    writer.releaseSpareBuffer();
+    if (ticksSinceWrite > 0) {
+      writer.releaseSpareBuffer();
+    }
     // The first tick comes at any time after the read, so it does not count.
     long silenceNanos = ticksSinceRead++ * TICK_NANOS;
     boolean connected = channel != null && channel.isActive();
@@ -298,9 +311,16 @@ final class NettyConnection implements Connection {
 
   private void flush() {
     flushRequested = false;
+    writeFrames();
+    iterationBytes = 0;
+    requestWritableEvent();
+  }
+
+  private void writeFrames() {
     if (inFlightBytes == 0 && writer.getQueuedBytes() > 0) {
       ticksSinceWrite = 0;
       inFlightBytes = writer.getQueuedBytes();
+      iterationBytes += inFlightBytes;
       writer.writeTo(getChannel()).addListener(this::handleWriteCompletion);
     }
   }
@@ -314,6 +334,10 @@ final class NettyConnection implements Connection {
     if (writer.getQueuedBytes() > 0) {
       requestFlush();
     }
+    requestWritableEvent();
+  }
+
+  private void requestWritableEvent() {
     if (writableEventPending) {
       // In the next iteration, so that a bulk sender with a fast peer does not starve input.
       eventLoop.execute(this::reportWritable);

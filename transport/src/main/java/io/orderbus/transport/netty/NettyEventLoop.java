@@ -40,7 +40,7 @@ final class NettyEventLoop implements EventLoop {
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final ByteBufAllocator allocator;
-  private final SharedReadBuffer readBuffer;
+  private final SocketBuffers socketBuffers;
   private final MemoryReserve memoryReserve;
   private final Consumer<Throwable> fatalErrorHandler;
   private final BusyPoll busyPoll;
@@ -63,7 +63,7 @@ final class NettyEventLoop implements EventLoop {
             maxPollNanos > 0 ? LoopPacer.Budget.DEDICATED : LoopPacer.Budget.SHARED,
             System.nanoTime());
     this.allocator = allocator;
-    this.readBuffer = new SharedReadBuffer(allocator);
+    this.socketBuffers = new SocketBuffers(allocator);
     this.memoryReserve = new MemoryReserve(allocator);
     this.fatalErrorHandler = fatalErrorHandler;
     this.ioLoop = new IoLoop(threadName, driver);
@@ -185,8 +185,8 @@ final class NettyEventLoop implements EventLoop {
     return outputBytes;
   }
 
-  SharedReadBuffer getReadBuffer() {
-    return readBuffer;
+  SocketBuffers getSocketBuffers() {
+    return socketBuffers;
   }
 
   boolean isStopped() {
@@ -281,7 +281,7 @@ final class NettyEventLoop implements EventLoop {
         // Netty closes the sockets only in an iteration that starts during shutdown.
         ioHandler().prepareToDestroy();
         runAllTasks();
-        readBuffer.release();
+        socketBuffers.release();
         memoryReserve.release();
         termination.complete(null);
       }

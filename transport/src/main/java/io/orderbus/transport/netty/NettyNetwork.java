@@ -130,8 +130,7 @@ final class NettyNetwork implements Network {
   }
 
   private void attachSocket(NettyConnection connection, Channel channel) {
-    channel.config().setAllocator(eventLoop.getAllocator());
-    channel.config().setRecvByteBufAllocator(eventLoop.getReadBuffer());
+    eventLoop.getSocketBuffers().configureChannel(channel.config());
     connection.attach(channel);
     channel.config().setConnectTimeoutMillis(0); // The connection's idle timeout applies.
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);

@@ -2,7 +2,6 @@ package io.orderbus.transport.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
@@ -42,8 +41,6 @@ final class TlsSession {
    * before it expires. Otherwise all connections of a cluster could close at once.
    */
   private static final Duration MAX_RENEWAL_PERIOD = Duration.ofHours(1);
-
-  private static final int MIN_READ_BYTES = 32 << 10;
 
   /** Encryption pauses while the socket has not accepted this much of its output. */
   private static final int MAX_ENCRYPTED_BYTES = 512 << 10;
@@ -95,13 +92,6 @@ final class TlsSession {
       channel.pipeline().addLast(new PlaintextRefuser());
     }
     channel.pipeline().addLast(handler);
-    // SslHandler keeps the buffer of an incomplete record, so it cannot use the shared one.
-    channel
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(
-                    MIN_READ_BYTES, MIN_READ_BYTES, SharedReadBuffer.CAPACITY_BYTES)
-                .maxMessagesPerRead(SharedReadBuffer.MAX_READS_PER_ITERATION));
   }
 
   /** Returns whether the TLS layer raised {@code error} because of its input or its load. */

@@ -44,7 +44,11 @@ class ConnectionTest extends LoopbackTestBase {
       assertThat(serverHandler.takeEvent(Message.class)).isEqualTo(expected);
     }
     for (TestRuntime runtime : List.of(client, server)) {
-      await().until(() -> runtime.getAllocatedBytes() == SharedReadBuffer.CAPACITY_BYTES);
+      await()
+          .until(
+              () ->
+                  runtime.getAllocatedBytes()
+                      == (long) SocketBuffers.BUFFER_COUNT * SocketBuffers.CAPACITY_BYTES);
     }
   }
 
@@ -208,7 +212,7 @@ class ConnectionTest extends LoopbackTestBase {
     while (!serverHandler.takeEvent(Message.class).equals(PING)) {
       precedingCount++;
     }
-    assertThat(precedingCount * 1_000).isLessThanOrEqualTo(SharedReadBuffer.CAPACITY_BYTES);
+    assertThat(precedingCount * 1_000).isLessThanOrEqualTo(SocketBuffers.CAPACITY_BYTES);
   }
 
   @Test
