@@ -1,12 +1,6 @@
 /* The safety properties. Each is asserted through a named variable, so that a violation prints its name. */
 
 hidden byte AGREEMENT_HOLDS, CHAIN_RETAINS_COMMITTED_HOLDS, COMMITTED_HAS_TWO_COPIES_HOLDS, HEADER_HAS_TWO_COPIES_HOLDS;
-hidden byte GOAL_NOT_REACHED;
-
-#define IS_IGNORED(invariant) (ONLY_INVARIANT != 0 && ONLY_INVARIANT != invariant)
-#define CHECK(invariant, condition) \
-    invariant##_HOLDS = (IS_IGNORED(invariant) || (condition)); assert(invariant##_HOLDS)
-#define REACH_GOAL(goal, condition) GOAL_NOT_REACHED = (GOAL != goal || !(condition)); assert(GOAL_NOT_REACHED)
 
 /* A broker acknowledges the entry to its producer and delivers it to readers. */
 inline publish_entry(index, entryPayload) {

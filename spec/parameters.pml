@@ -35,21 +35,7 @@
 #define FOLLOWER_BUFFER 0 /* 1: a follower buffers an uncommitted entry and applies commit notices to it. */
 #endif
 
-/* -DREMOVED_RULE=RULE_NAME removes one rule. */
-#ifndef REMOVED_RULE
-#define REMOVED_RULE 0
-#endif
-#define ENFORCES(rule) (REMOVED_RULE != rule)
-
-/* -DONLY_INVARIANT=INVARIANT_NAME ignores the other invariants. */
-#ifndef ONLY_INVARIANT
-#define ONLY_INVARIANT 0
-#endif
-
-/* -DGOAL=GOAL_NAME makes reaching that goal an assertion violation, which proves that it is reachable. */
-#ifndef GOAL
-#define GOAL 0
-#endif
+#include "checks.pml"
 
 mtype = {
     APPEND_CHECKS_BOOT_ID, SYNC_ACK_NAMES_SEGMENT, FENCE_NAMES_SEGMENT, SYNC_NOTICE_NAMES_SEGMENT,

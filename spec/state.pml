@@ -1,6 +1,5 @@
 /* Global state, and the operations on segments that takeover and roll share. */
 
-#define MAX(a, b) ((a) > (b) -> (a) : (b))
 
 /* How a target's current (diskId, bootId) compares with the pair in a segment's ensemble. */
 #define NOT_MEMBER 0

@@ -15,6 +15,7 @@ import io.orderbus.node.ClusterClock;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
+import io.orderbus.node.RunCounter;
 import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.node.disk.DataDirectory;
 import io.orderbus.node.disk.Disk;
@@ -27,6 +28,7 @@ import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.ControllerPayload;
+import io.orderbus.protocol.message.ControllerMessage.CountRun;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.LoadReport;
 import io.orderbus.protocol.message.ControllerMessage.NodeReport;
@@ -35,6 +37,7 @@ import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.ControllerMessage.ReadClock;
 import io.orderbus.protocol.message.ControllerMessage.ReportCondition;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
+import io.orderbus.protocol.message.ControllerMessage.RunCounted;
 import io.orderbus.protocol.message.ControllerMessage.StreamReport;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
@@ -53,6 +56,7 @@ import io.orderbus.transport.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +64,9 @@ import java.util.function.BiConsumer;
 
 /** One of the three controllers. */
 public final class ControllerNode implements Node {
+  /** How long a drain waits for the other controllers. It is enough for one of them to restart. */
+  public static final Duration QUORUM_TIMEOUT = Duration.ofSeconds(17);
+
   private final NodeConfig config;
   private final IncarnationCheckingNetwork network;
   private final ClusterState state = new ClusterState();
@@ -69,6 +76,8 @@ public final class ControllerNode implements Node {
   private final DeferredTask reportTask;
   private final ClusterClock clock;
   private final PeerLinks peers;
+  private final RunCounter runCounter;
+  private final ZoneWitnesses zoneWitnesses;
   private final Consensus consensus;
   private final FailureDetector<Connection> detector;
   private final OwnershipPlanner planner;
@@ -98,7 +107,11 @@ public final class ControllerNode implements Node {
     reconcileTask = new DeferredTask(eventLoop, this::reconcileState);
     reportTask = new DeferredTask(eventLoop, this::broadcastHealth);
     clock = new ClusterClock(eventLoop);
-    peers = new PeerLinks(config, eventLoop, network, clock);
+    var countRequest = new CountRun(eventLoop.getRandom().nextLong());
+    runCounter = new RunCounter(eventLoop.getRandom());
+    zoneWitnesses = new ZoneWitnesses(config, countRequest);
+    peers =
+        new PeerLinks(config, eventLoop, network, clock, countRequest, this::handlePeerRunCount);
     consensus =
         new MicroRaftConsensus(
             config, eventLoop, network::getTimeoutFactor, store, state, new ConsensusHost());
@@ -120,7 +133,7 @@ public final class ControllerNode implements Node {
     adminRequests =
         new AdminRequests(
             config, eventLoop, state, consensus, proposer, rollbackDetector, peers, inspector);
-    gracefulStop = new GracefulStop(config.nodeId(), consensus, peers);
+    gracefulStop = new GracefulStop(config.nodeId(), eventLoop, consensus, peers);
     monitor =
         new ConsensusMonitor(
             consensus, state.getMetadata(), rollbackDetector, dataDirectory, eventLoop);
@@ -208,10 +221,15 @@ public final class ControllerNode implements Node {
     peers.setAddresses(addressesById);
   }
 
-  /** Transfers the leadership, and waits until the other two can commit without this one. */
+  /** Transfers the leadership, waits until the other two can commit, and records a clean stop. */
   @Override
   public void drain(Runnable onDrained) {
-    gracefulStop.start(onDrained);
+    gracefulStop.start(
+        QUORUM_TIMEOUT, () -> consensus.stop(zoneWitnesses.selectCount(), onDrained));
+  }
+
+  private void handlePeerRunCount(String peerId, long count) {
+    consensus.handlePeerRunCount(peerId, count);
   }
 
   private void handleTick() {
@@ -253,6 +271,7 @@ public final class ControllerNode implements Node {
           "heartbeat of %s %s on a connection of %s %s"
               .formatted(node.role(), node.nodeId(), peer.role(), peer.nodeId()));
     }
+    zoneWitnesses.handleHeartbeat(connection, node);
     publisher.handleNodeVersion(connection, heartbeat.metadataVersion());
     monitor.handleNodeVersion(heartbeat.metadataVersion());
     if (detector.handleHeartbeat(connection, heartbeat)) {
@@ -263,6 +282,10 @@ public final class ControllerNode implements Node {
   private void handleNodeMessage(Connection connection, Message message) {
     switch (message) {
       case Heartbeat heartbeat -> handleHeartbeat(connection, heartbeat);
+      case RunCounted(long count) -> {
+        zoneWitnesses.handleCount(connection, count);
+        consensus.handleNodeRunCount(count);
+      }
       case NodeReport _, StreamReport _ ->
           reportListener.accept(connection.getPeer().nodeId(), (ControllerMessage) message);
       case ReportCondition report -> inspector.handleCondition(connection, report.condition());
@@ -289,6 +312,7 @@ public final class ControllerNode implements Node {
     switch (message) {
       case ControllerPayload payload ->
           handlePeerMessage(connection, PeerMessage.CODEC.decode(payload.payload()));
+      case CountRun request -> connection.send(runCounter.countRun(peerId, request));
       case Request(long requestId, DescribeCluster command) ->
           adminRequests.describeAsLeader(
               command, result -> connection.send(new Response(requestId, result)));
@@ -339,6 +363,7 @@ public final class ControllerNode implements Node {
     public void handleClose(Connection connection, String reason, boolean timedOut) {
       publisher.handleClose(connection);
       inspector.handleClose(connection);
+      zoneWitnesses.handleClose(connection);
       detector.handleClose(connection);
       reportTask.request();
     }

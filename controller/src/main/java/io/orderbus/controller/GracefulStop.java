@@ -2,6 +2,8 @@ package io.orderbus.controller;
 
 import io.orderbus.controller.PeerMessage.Status;
 import io.orderbus.controller.consensus.Consensus;
+import io.orderbus.transport.EventLoop;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -10,14 +12,15 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Delays a graceful stop until the other two controllers can commit without this one. A controller
- * that has restarted needs both others to rejoin, so leaving earlier would stop all metadata
- * commits until this one returns.
+ * Delays a graceful stop until the other two controllers can commit without this one. Leaving
+ * earlier would stop all metadata commits, and a controller that has crashed needs this one to
+ * rejoin.
  */
 final class GracefulStop {
   private static final Logger LOG = LoggerFactory.getLogger(GracefulStop.class);
 
   private final String localId;
+  private final EventLoop eventLoop;
   private final Consensus consensus;
   private final PeerLinks peers;
 
@@ -25,18 +28,21 @@ final class GracefulStop {
   private final Map<String, Status> statusesByPeer = new TreeMap<>();
 
   private boolean stopping;
+  private long deadlineNanos;
   private int transferCount;
   private @Nullable Runnable onDrained;
 
-  GracefulStop(String localId, Consensus consensus, PeerLinks peers) {
+  GracefulStop(String localId, EventLoop eventLoop, Consensus consensus, PeerLinks peers) {
     this.localId = localId;
+    this.eventLoop = eventLoop;
     this.consensus = consensus;
     this.peers = peers;
   }
 
-  void start(Runnable onDrained) {
+  void start(Duration timeout, Runnable onDrained) {
     LOG.info("Waiting until the other controllers have a leader without {}", localId);
     this.onDrained = onDrained;
+    deadlineNanos = eventLoop.getTimeNanos() + timeout.toNanos();
     stopping = true;
     statusesByPeer.clear();
     broadcastStatus();
@@ -60,6 +66,7 @@ final class GracefulStop {
     statusesByPeer.keySet().retainAll(peerIds);
     // Without any peer, or with one that stops too, there is no quorum to preserve.
     if (peerIds.isEmpty()
+        || eventLoop.getTimeNanos() - deadlineNanos >= 0
         || statusesByPeer.values().stream().anyMatch(Status::stopping)
         || peerIds.stream().anyMatch(peerId -> getFollowerIds(peerId).size() == 2)) {
       onDrained = null;

@@ -9,7 +9,9 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ControllerMessage.ClockReading;
 import io.orderbus.protocol.message.ControllerMessage.ControllerPayload;
+import io.orderbus.protocol.message.ControllerMessage.CountRun;
 import io.orderbus.protocol.message.ControllerMessage.ReadClock;
+import io.orderbus.protocol.message.ControllerMessage.RunCounted;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.EventLoop;
@@ -20,6 +22,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.ObjLongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,11 +34,21 @@ final class PeerLinks {
   private final EventLoop eventLoop;
   private final Network network;
   private final ClusterClock clock;
+  private final CountRun countRequest;
+  private final ObjLongConsumer<String> onRunCounted;
   private final Map<String, Link> linksById = new TreeMap<>();
   private final ByteBuf payload = Unpooled.buffer();
 
-  PeerLinks(NodeConfig config, EventLoop eventLoop, Network network, ClusterClock clock) {
+  PeerLinks(
+      NodeConfig config,
+      EventLoop eventLoop,
+      Network network,
+      ClusterClock clock,
+      CountRun countRequest,
+      ObjLongConsumer<String> onRunCounted) {
     this.clock = clock;
+    this.countRequest = countRequest;
+    this.onRunCounted = onRunCounted;
     this.localId = config.nodeId();
     this.eventLoop = eventLoop;
     this.network = network;
@@ -54,7 +67,7 @@ final class PeerLinks {
           if (previous != null) {
             previous.close();
           }
-          linksById.put(peerId, new Link(eventLoop, network, address, new Listener(peerId, clock)));
+          linksById.put(peerId, new Link(eventLoop, network, address, new Listener(peerId)));
         });
   }
 
@@ -98,18 +111,28 @@ final class PeerLinks {
     return Objects.requireNonNull(linksById.get(peerId), peerId);
   }
 
-  private record Listener(String peerId, ClusterClock clock) implements Link.Listener {
+  private final class Listener implements Link.Listener {
+    private final String peerId;
+
+    Listener(String peerId) {
+      this.peerId = peerId;
+    }
+
     @Override
     public void handleConnect() {
       LOG.info("Connected to controller {}", peerId);
+      getLink(peerId).send(countRequest);
     }
 
     @Override
     public void handleMessage(Message message) {
-      if (!(message instanceof ClockReading reading)) {
-        throw MalformedDataException.createUnexpected(message);
+      switch (message) {
+        case ClockReading reading -> clock.handleReading(peerId, reading);
+        // A wrong address can lead both links to one controller.
+        case RunCounted(long count) ->
+            onRunCounted.accept(getLink(peerId).getPeer().nodeId(), count);
+        default -> throw MalformedDataException.createUnexpected(message);
       }
-      clock.handleReading(peerId, reading);
     }
 
     @Override

@@ -30,6 +30,7 @@ class RandomFaultTest {
   private TestCluster cluster;
   private SplittableRandom random;
   private int nextStreamOrdinal;
+  private boolean stopsCleanly;
 
   static LongStream getSeeds() {
     return LongStream.range(0, Long.getLong("orderbus.seedCount", 20));
@@ -44,6 +45,13 @@ class RandomFaultTest {
         (name, streamId) ->
             assertThat(cluster.getMetadata().findStream(name).orElseThrow().streamId())
                 .isEqualTo(streamId));
+  }
+
+  @ParameterizedTest(name = "seed={0}")
+  @MethodSource("getSeeds")
+  void keepsEveryCommitWithCleanStops(long seed) {
+    stopsCleanly = true;
+    keepsEveryCommitAndRecovers(seed);
   }
 
   @Test
@@ -67,6 +75,19 @@ class RandomFaultTest {
       String badDiskId = pickController();
       SimulatedDisk.Snapshot oldDisk = cluster.getDisk(badDiskId).takeSnapshot();
       for (int count = 0; count < FAULTS_PER_ROUND; count++) {
+        if (stopsCleanly && random.nextBoolean()) {
+          String controllerId = random.nextBoolean() ? badDiskId : pickController();
+          drainController(controllerId);
+          if (controllerId.equals(badDiskId) && random.nextBoolean()) {
+            oldDisk = cluster.getDisk(badDiskId).takeSnapshot();
+          } else if (controllerId.equals(badDiskId)) {
+            cluster.getDisk(badDiskId).restore(oldDisk);
+          }
+          cluster.network.healAllRoutes();
+          cluster.isolateNode(pickController());
+          cluster.startController(controllerId);
+          runChecked(Duration.ofMillis(700));
+        }
         injectFault(badDiskId, oldDisk);
         runChecked(Duration.ofMillis(random.nextInt(1 << random.nextInt(1, 11))));
       }
@@ -119,6 +140,15 @@ class RandomFaultTest {
       case 1 -> disk.restore(oldDisk);
       default -> disk.flipRandomBit(TestCluster.DATA_DIRECTORY.resolve(LogStore.FILE_NAME));
     }
+  }
+
+  private void drainController(String controllerId) {
+    ControllerNode controller = cluster.getController(controllerId);
+    if (controller != null) {
+      cluster.getEventLoop(controllerId).execute(() -> controller.drain(() -> {}));
+      runChecked(Duration.ofMillis(500));
+    }
+    stopController(controllerId);
   }
 
   private void stopController(String controllerId) {

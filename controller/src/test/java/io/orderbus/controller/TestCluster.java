@@ -24,6 +24,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -128,6 +129,14 @@ final class TestCluster {
     if (controllers.remove(nodeId) != null) {
       getDisk(nodeId).killProcess();
     }
+  }
+
+  void stopGracefully(String controllerId) {
+    AtomicBoolean drained = new AtomicBoolean();
+    getController(controllerId).drain(() -> drained.set(true));
+    assertThat(simulator.runUntil(drained::get, ControllerNode.QUORUM_TIMEOUT.plus(TIMEOUT)))
+        .isTrue();
+    powerOff(controllerId);
   }
 
   /** Ends a process silently, and drops its unsynced writes. */

@@ -8,6 +8,7 @@ import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.ClockReading;
+import io.orderbus.protocol.message.ControllerMessage.CountRun;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.message.ControllerMessage.ProbeUpload;
@@ -62,6 +63,7 @@ public final class ControllerClient {
   private final EventLoop eventLoop;
   private final Network network;
   private final ClusterClock clock;
+  private final RunCounter runCounter;
   private final List<String> controllerIds;
 
   /** In the order of {@link #controllerIds}. */
@@ -85,6 +87,7 @@ public final class ControllerClient {
     this.eventLoop = eventLoop;
     this.network = network;
     this.clock = new ClusterClock(eventLoop);
+    this.runCounter = new RunCounter(eventLoop.getRandom());
     this.controllerIds = List.copyOf(config.controllers().keySet());
     config.controllers().values().forEach(address -> links.add(createLink(links.size(), address)));
     eventLoop.scheduleRepeating(config.failureTimeout().toNanos(), this::reportChangedCondition);
@@ -241,6 +244,10 @@ public final class ControllerClient {
         }
         case ProbeUpload _ -> listener.probeUpload();
         case ClockReading reading -> clock.handleReading(controllerId, reading);
+        case CountRun request -> {
+          Link link = links.get(linkIndex);
+          link.send(runCounter.countRun(link.getPeer().nodeId(), request));
+        }
         case RequestReport request -> listener.sendReports(request, this::sendReport);
         default -> throw MalformedDataException.createUnexpected(message);
       }

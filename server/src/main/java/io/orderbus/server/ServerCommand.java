@@ -1,5 +1,6 @@
 package io.orderbus.server;
 
+import io.orderbus.controller.ControllerNode;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
@@ -44,8 +45,8 @@ abstract class ServerCommand implements Callable<Void> {
   private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
   private static final Duration DRAIN_TIMEOUT = Duration.ofSeconds(3);
 
-  /** Long enough for another controller to restart, which a controller's drain waits for. */
-  private static final Duration CONTROLLER_DRAIN_TIMEOUT = Duration.ofSeconds(20);
+  private static final Duration CONTROLLER_DRAIN_TIMEOUT =
+      ControllerNode.QUORUM_TIMEOUT.plus(DRAIN_TIMEOUT);
 
   /** About one group commit, which is the longest gap in the input of a loaded target. */
   private static final Duration MAX_POLL_TIME = Duration.ofNanos(400_000);

@@ -3,6 +3,7 @@ package io.orderbus.controller.consensus;
 import io.orderbus.controller.state.Change;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 
 /** Replicates lists of changes to the state machines of all controllers, in one order. */
@@ -26,7 +27,20 @@ public interface Consensus {
 
   void handleMessage(String senderId, ConsensusMessage message);
 
-  /** Returns the peers whose log status this controller needs before it takes part in Raft. */
+  /** Handles the count that another controller has given to this run. */
+  void handlePeerRunCount(String peerId, long count);
+
+  /** Handles the count that a broker or target has given to this run. */
+  void handleNodeRunCount(long count);
+
+  /**
+   * Ends this run's part in Raft, records that, and then runs {@code onStopped}.
+   *
+   * @param zoneWitnessCount this run's count at one broker or target
+   */
+  void stop(OptionalLong zoneWitnessCount, Runnable onStopped);
+
+  /** Returns the peers whose answers this controller awaits before it takes part in Raft. */
   List<String> getAwaitedIds();
 
   /** Returns whether this controller has neither an entry nor a snapshot. */

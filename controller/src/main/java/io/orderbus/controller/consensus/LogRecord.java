@@ -28,4 +28,12 @@ public sealed interface LogRecord {
    */
   @TypeId(6)
   record Snapshot(LogId lastId, StateSnapshot state) implements LogRecord {}
+
+  /**
+   * The last record of a run that has ended its part in Raft. See {@link VoteGate}.
+   *
+   * @param runCounts that run's counts at its peers and at no more than one other witness
+   */
+  @TypeId(7)
+  record CleanStop(List<Long> runCounts) implements LogRecord {}
 }

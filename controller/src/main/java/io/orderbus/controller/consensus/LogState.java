@@ -1,5 +1,6 @@
 package io.orderbus.controller.consensus;
 
+import io.orderbus.controller.consensus.LogRecord.CleanStop;
 import io.orderbus.controller.consensus.LogRecord.Entry;
 import io.orderbus.controller.consensus.LogRecord.Snapshot;
 import io.orderbus.controller.consensus.LogRecord.Truncation;
@@ -17,6 +18,7 @@ final class LogState {
   private final List<Entry> entries = new ArrayList<>();
   private Vote vote = new Vote(0, "");
   private Snapshot snapshot = new Snapshot(LogId.NONE, StateSnapshot.EMPTY);
+  private List<Long> stopCounts = List.of();
 
   /**
    * Applies the next record.
@@ -24,7 +26,9 @@ final class LogState {
    * @throws MalformedDataException if it is an entry that does not continue the log
    */
   void applyRecord(LogRecord record) {
+    stopCounts = List.of();
     switch (record) {
+      case CleanStop(List<Long> runCounts) -> stopCounts = runCounts;
       case Vote newVote -> vote = newVote;
       case Entry entry -> appendEntry(entry);
       case Truncation(long firstIndex) ->
@@ -42,6 +46,9 @@ final class LogState {
   List<LogRecord> toRecords() {
     List<LogRecord> records = new ArrayList<>(List.of(vote, snapshot));
     records.addAll(entries);
+    if (!stopCounts.isEmpty()) {
+      records.add(new CleanStop(stopCounts));
+    }
     return records;
   }
 
@@ -56,6 +63,11 @@ final class LogState {
       return snapshot.state().incarnation();
     }
     return changes.getFirst().getInitialIncarnation();
+  }
+
+  /** Returns the counts of the last record if that is a {@link CleanStop}, and otherwise none. */
+  List<Long> getStopCounts() {
+    return stopCounts;
   }
 
   Vote getVote() {

@@ -29,6 +29,7 @@ import io.orderbus.transport.EventLoop;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -96,7 +97,7 @@ public final class MicroRaftConsensus implements Consensus {
     this.scheduler =
         new RaftScheduler(eventLoop, store, config.getHeartbeatIntervalNanos(), timeoutFactor);
     this.stateMachine = new RaftStateMachine(state, host::handleProgress, this::terminateProcess);
-    this.gate = new VoteGate(peerIds.size());
+    this.gate = new VoteGate(peerIds, store.getState().getStopCounts());
     LOG.info("Waiting for the log status of controllers {}", peerIds);
     eventLoop.scheduleRepeating(config.getHeartbeatIntervalNanos(), this::broadcastStatus);
   }
@@ -105,10 +106,10 @@ public final class MicroRaftConsensus implements Consensus {
   public void handleMessage(String senderId, ConsensusMessage message) {
     if (message instanceof LogStatus status) {
       gate.handleStatus(senderId, status);
-      if (raftNode == null && gate.isOpen()) {
-        startRaft();
-      }
-    } else if (raftNode != null && gate.permitsReceiving(message, store.getState().getLastId())) {
+      startRaftIfPermitted();
+    } else if (raftNode != null
+        && !scheduler.isStopped()
+        && gate.permitsReceiving(message, store.getState().getLastId())) {
       if (message instanceof PreVoteResult result) {
         adoptHigherTerm(result);
       }
@@ -125,8 +126,29 @@ public final class MicroRaftConsensus implements Consensus {
   }
 
   @Override
+  public void handlePeerRunCount(String peerId, long count) {
+    gate.handlePeerRunCount(peerId, count);
+    startRaftIfPermitted();
+  }
+
+  @Override
+  public void handleNodeRunCount(long count) {
+    gate.handleRunCount(count);
+    startRaftIfPermitted();
+  }
+
+  @Override
+  public void stop(OptionalLong zoneWitnessCount, Runnable onStopped) {
+    scheduler.stop();
+    leaderId = null;
+    gate.createCleanStop(store.getState().getLastId(), zoneWitnessCount)
+        .ifPresent(store::appendRecord);
+    store.runWhenSynced(onStopped);
+  }
+
+  @Override
   public List<String> getAwaitedIds() {
-    return peerIds.stream().filter(peerId -> !gate.hasStatus(peerId)).toList();
+    return gate.getAwaitedIds();
   }
 
   @Override
@@ -151,7 +173,8 @@ public final class MicroRaftConsensus implements Consensus {
 
   @Override
   public void assumeEmptyLog(String controllerId) {
-    handleMessage(controllerId, new LogStatus(0, LogId.NONE));
+    gate.handleLostPeer(controllerId);
+    startRaftIfPermitted();
   }
 
   @Override
@@ -201,7 +224,10 @@ public final class MicroRaftConsensus implements Consensus {
     peerIds.forEach(peerId -> host.sendMessage(peerId, status));
   }
 
-  private void startRaft() {
+  private void startRaftIfPermitted() {
+    if (raftNode != null || scheduler.isStopped() || !gate.isOpen()) {
+      return;
+    }
     LogState log = store.getState();
     store.appendRecord(gate.getInitialVote(log.getVote(), localId));
     LOG.info("Starting Raft: term={}, lastIndex={}", log.getVote().term(), log.getLastId().index());

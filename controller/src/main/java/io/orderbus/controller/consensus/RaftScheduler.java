@@ -36,6 +36,7 @@ final class RaftScheduler implements RaftNodeExecutor {
   private final DoubleSupplier timeoutFactor;
   private long clockReadNanos;
   private double clockMillis;
+  private boolean stopped;
 
   RaftScheduler(
       EventLoop eventLoop,
@@ -64,9 +65,18 @@ final class RaftScheduler implements RaftNodeExecutor {
     electionBackoff.reset();
   }
 
+  /** Drops all pending and later tasks, so that MicroRaft stores and sends nothing more. */
+  void stop() {
+    stopped = true;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
   @Override
   public void execute(Runnable task) {
-    eventLoop.defer(task);
+    eventLoop.defer(() -> runTask(task));
   }
 
   /**
@@ -85,7 +95,7 @@ final class RaftScheduler implements RaftNodeExecutor {
     if (task instanceof LeaderElectionTimeoutTask) {
       scheduleElectionTimeout(task, delayNanos);
     } else {
-      eventLoop.schedule(delayNanos, task);
+      eventLoop.schedule(delayNanos, () -> runTask(task));
     }
   }
 
@@ -102,13 +112,19 @@ final class RaftScheduler implements RaftNodeExecutor {
           long syncNanos = eventLoop.getTimeNanos() - electionStartNanos;
           // After a split vote, one candidate must retry at least one sync before the other.
           double syncCount = eventLoop.getRandom().nextDouble(2, 8);
-          eventLoop.schedule(timeoutNanos + (long) (syncCount * syncNanos), task);
+          eventLoop.schedule(timeoutNanos + (long) (syncCount * syncNanos), () -> runTask(task));
         });
+  }
+
+  private void runTask(Runnable task) {
+    if (!stopped) {
+      task.run();
+    }
   }
 
   private void runWhenStoreIsIdle(Runnable task) {
     if (store.isSynced()) {
-      task.run();
+      runTask(task);
     } else {
       store.runWhenSynced(() -> runWhenStoreIsIdle(task));
     }

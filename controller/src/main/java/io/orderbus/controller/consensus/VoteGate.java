@@ -5,10 +5,17 @@ import io.orderbus.controller.consensus.ConsensusMessage.PreVoteResult;
 import io.orderbus.controller.consensus.ConsensusMessage.RequestPreVote;
 import io.orderbus.controller.consensus.ConsensusMessage.RequestVote;
 import io.orderbus.controller.consensus.ConsensusMessage.VoteResult;
+import io.orderbus.controller.consensus.LogRecord.CleanStop;
 import io.orderbus.controller.consensus.LogRecord.Vote;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 
@@ -19,14 +26,46 @@ import java.util.function.BinaryOperator;
  * <p>Every vote and every acknowledgement of an earlier run went to one of the peers. So once
  * <em>all</em> peers have reported their status to this run, their terms bound the terms in which
  * it may have voted, and one of their logs has every committed entry.
+ *
+ * <p>A log that ends with a {@link CleanStop} has every promise, unless a later run has taken part
+ * in Raft. The record names three witnesses: both peers, and a node of this zone. A run takes part
+ * only after two of them have counted it. So if two have counted none between that run and this
+ * one, the log is current, and the gate restricts nothing. See spec/restart.pml.
  */
 final class VoteGate {
-  private final int peerCount;
+  private static final int WITNESS_QUORUM = 2;
+
+  private final List<String> peerIds;
+  private final List<Long> stopCounts;
+  private final Set<Long> confirmedStopCounts = new HashSet<>();
+  private final Map<String, Long> runCountsByPeer = new TreeMap<>();
+  private final Set<String> lostPeerIds = new HashSet<>();
   private final Map<String, LogId> lastIdsByPeer = new TreeMap<>();
   private int highestTerm;
 
-  VoteGate(int peerCount) {
-    this.peerCount = peerCount;
+  VoteGate(List<String> peerIds, List<Long> stopCounts) {
+    this.peerIds = peerIds;
+    this.stopCounts = stopCounts;
+  }
+
+  /** Handles the count that any witness has given to this run. */
+  void handleRunCount(long count) {
+    if (!isOpen() && stopCounts.contains(count - 1)) {
+      confirmedStopCounts.add(count - 1);
+    }
+  }
+
+  void handlePeerRunCount(String peerId, long count) {
+    handleRunCount(count);
+    if (peerIds.contains(peerId)) {
+      runCountsByPeer.put(peerId, count);
+    }
+  }
+
+  /** Continues as if {@code peerId} had restarted with an empty disk. */
+  void handleLostPeer(String peerId) {
+    lostPeerIds.add(peerId);
+    handleStatus(peerId, new LogStatus(0, LogId.NONE));
   }
 
   void handleStatus(String peerId, LogStatus status) {
@@ -36,13 +75,14 @@ final class VoteGate {
     lastIdsByPeer.merge(peerId, status.lastId(), BinaryOperator.minBy(Comparator.naturalOrder()));
   }
 
-  boolean hasStatus(String peerId) {
-    return lastIdsByPeer.containsKey(peerId);
+  /** Returns the peers whose answers would open the gate, or none if it is open. */
+  List<String> getAwaitedIds() {
+    return peerIds.stream().filter(peerId -> !isLogCurrent() && !hasAnswered(peerId)).toList();
   }
 
   /** Returns whether Raft may start. Until then the controller only exchanges its status. */
   boolean isOpen() {
-    return lastIdsByPeer.size() == peerCount;
+    return getAwaitedIds().isEmpty();
   }
 
   /**
@@ -71,7 +111,27 @@ final class VoteGate {
     };
   }
 
+  /** Returns the record that ends this run, unless the log may still lack an earlier promise. */
+  Optional<CleanStop> createCleanStop(LogId localLastId, OptionalLong zoneWitnessCount) {
+    if (!isOpen() || !isElectable(localLastId)) {
+      return Optional.empty();
+    }
+    List<Long> runCounts = new ArrayList<>(runCountsByPeer.values());
+    zoneWitnessCount.ifPresent(runCounts::add);
+    return Optional.of(new CleanStop(List.copyOf(runCounts)));
+  }
+
+  private boolean isLogCurrent() {
+    return confirmedStopCounts.size() >= WITNESS_QUORUM;
+  }
+
+  private boolean hasAnswered(String peerId) {
+    return lostPeerIds.contains(peerId)
+        || (lastIdsByPeer.containsKey(peerId) && runCountsByPeer.containsKey(peerId));
+  }
+
   private boolean isElectable(LogId candidateLastId) {
-    return candidateLastId.compareTo(Collections.max(lastIdsByPeer.values())) >= 0;
+    return isLogCurrent()
+        || candidateLastId.compareTo(Collections.max(lastIdsByPeer.values())) >= 0;
   }
 }

@@ -7,7 +7,10 @@ import io.orderbus.controller.consensus.ConsensusMessage.PreVoteResult;
 import io.orderbus.controller.consensus.ConsensusMessage.RequestPreVote;
 import io.orderbus.controller.consensus.ConsensusMessage.RequestVote;
 import io.orderbus.controller.consensus.ConsensusMessage.VoteResult;
+import io.orderbus.controller.consensus.LogRecord.CleanStop;
 import io.orderbus.controller.consensus.LogRecord.Vote;
+import java.util.List;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -15,7 +18,7 @@ class VoteGateTest {
   private static final LogId BEST_LOG = new LogId(4, 10);
   private static final LogId LONGER_OLDER_LOG = new LogId(3, 20);
 
-  private final VoteGate gate = new VoteGate(2);
+  private final VoteGate gate = new VoteGate(List.of("b", "c"), List.of());
 
   @BeforeEach
   void openGate() {
@@ -23,6 +26,9 @@ class VoteGateTest {
     gate.handleStatus("b", new LogStatus(4, BEST_LOG));
     assertThat(gate.isOpen()).isFalse();
     gate.handleStatus("c", new LogStatus(7, LONGER_OLDER_LOG));
+    gate.handlePeerRunCount("b", 100);
+    assertThat(gate.isOpen()).isFalse();
+    gate.handlePeerRunCount("c", 200);
     assertThat(gate.isOpen()).isTrue();
   }
 
@@ -45,6 +51,24 @@ class VoteGateTest {
     assertThat(gate.permitsReceiving(new PreVoteResult(8, true), LogId.NONE)).isFalse();
     assertThat(gate.permitsReceiving(new VoteResult(8, true), LogId.NONE)).isFalse();
     assertThat(gate.permitsReceiving(new VoteResult(8, true), BEST_LOG)).isTrue();
+  }
+
+  @Test
+  void recordsNoCleanStopUntilOwnLogHasCaughtUp() {
+    assertThat(gate.createCleanStop(LONGER_OLDER_LOG, OptionalLong.of(300))).isEmpty();
+    assertThat(gate.createCleanStop(BEST_LOG, OptionalLong.of(300)))
+        .contains(new CleanStop(List.of(100L, 200L, 300L)));
+  }
+
+  @Test
+  void opensWhenTwoWitnessesHaveCountedNoRunSinceCleanStop() {
+    VoteGate restarted = new VoteGate(List.of("b", "c"), List.of(100L, 200L, 300L));
+    restarted.handleRunCount(301);
+    restarted.handleRunCount(301);
+    restarted.handlePeerRunCount("c", 202);
+    assertThat(restarted.isOpen()).isFalse();
+    restarted.handlePeerRunCount("b", 101);
+    assertThat(restarted.isOpen()).isTrue();
   }
 
   @Test

@@ -108,6 +108,8 @@ public final class Permissions {
       case ControllerMessage.MetadataChanged _ -> Sender.CONTROLLER;
       case ControllerMessage.ControllerPayload _ -> Sender.CONTROLLER;
       case ControllerMessage.ReadClock _ -> Sender.ANY_NODE;
+      case ControllerMessage.CountRun _ -> Sender.CONTROLLER;
+      case ControllerMessage.RunCounted _ -> Sender.ANY_NODE;
       case ControllerMessage.ClockReading _ -> Sender.CONTROLLER;
       case ControllerMessage.RequestReport _, ControllerMessage.ProbeUpload _ -> Sender.CONTROLLER;
       case ControllerMessage.NodeReport _ -> Sender.BROKER_OR_TARGET;

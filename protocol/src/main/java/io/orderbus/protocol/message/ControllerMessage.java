@@ -132,6 +132,24 @@ public sealed interface ControllerMessage extends Message {
   record ClockReading(long sendMicros, long wallMicros, long clusterMicros, boolean confirmed)
       implements ControllerMessage {}
 
+  /**
+   * Controller to its peers and to the nodes of its zone, once on each connection. They are the
+   * witnesses of a clean stop.
+   *
+   * @param runId random for each start of the controller
+   */
+  @TypeId(92)
+  record CountRun(long runId) implements ControllerMessage {}
+
+  /**
+   * The answer to {@link CountRun}.
+   *
+   * @param count random for the sender's first answer to this controller, and then one higher for
+   *     each change of {@code runId}
+   */
+  @TypeId(93)
+  record RunCounted(long count) implements ControllerMessage {}
+
   /** Broker to every controller, periodically: the streams that it owns, without the idle ones. */
   @TypeId(59)
   record LoadReport(List<StreamRate> rates) implements ControllerMessage {

@@ -24,6 +24,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -125,6 +126,27 @@ final class ControllerFailureTest {
 
     venue.getOwner().kill();
     venue.verifyWritesResume();
+    cluster.verifyHistories();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"0,0", "0,1000", "1,0", "1,1000", "0,2000", "1,2000"})
+  void failsOverWhenZoneIsLostDuringGracefulRestart(int zoneIndex, int lossDelayMillis) {
+    String lostZone = venue.getOwner().getZone();
+    ServerHost restarted =
+        cluster.getServer("controller-" + venue.getFollowerZones().get(zoneIndex));
+    stopGracefully(restarted);
+    venue.runFor(ofMillis(lossDelayMillis));
+    venue.network.isolateZone(lostZone);
+    long lossNanos = venue.getTimeNanos();
+    venue.runFor(ofMillis(2000 - lossDelayMillis));
+
+    restarted.start();
+
+    venue.verifyWritesResume(
+        venue.getProducers(host -> !host.getZone().equals(lostZone)), lossNanos);
+    assertThat(venue.getOwner().getZone()).isNotEqualTo(lostZone);
+    venue.network.healAll();
     cluster.verifyHistories();
   }
 
