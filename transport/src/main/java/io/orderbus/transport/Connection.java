@@ -39,6 +39,13 @@ public interface Connection {
   boolean isWritable();
 
   /**
+   * Sets whether an outbound connection between nodes enters standby whenever this end has nothing
+   * to send. In standby, the keepalive interval and the idle timeout of both ends are 100 times as
+   * long. So an unused connection costs almost nothing, but may be dead although it is open.
+   */
+  default void setStandby(boolean standby) {}
+
+  /**
    * Closes the connection, and passes {@code reason} to the other end's handler if possible. No
    * more messages are received. This end's {@code handleClose} runs later, in a task of its own.
    */

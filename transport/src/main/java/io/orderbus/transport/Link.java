@@ -43,6 +43,7 @@ public final class Link {
   private long nextRequestId;
   private boolean connected;
   private boolean closed;
+  private boolean standby;
   private String disconnectReason = "connecting";
 
   /** Starts to connect, for a peer that sends nothing but responses. */
@@ -91,6 +92,12 @@ public final class Link {
     return disconnectReason;
   }
 
+  /** See {@link Connection#setStandby}. A pending call suspends it. */
+  public void setStandby(boolean newStandby) {
+    standby = newStandby;
+    updateStandby();
+  }
+
   /** Sends {@code message} if the link is connected, and otherwise drops it. */
   public void send(Message message) {
     if (connected) {
@@ -109,9 +116,11 @@ public final class Link {
         eventLoop.schedule(connected ? timeoutNanos : 0, () -> failCall(requestId, cause));
     pendingCalls.put(requestId, new PendingCall(callback, timeout));
     send(new Message.Request(requestId, command));
+    updateStandby();
     return () -> {
       pendingCalls.remove(requestId);
       timeout.cancel();
+      updateStandby();
     };
   }
 
@@ -123,6 +132,12 @@ public final class Link {
     connection.close("link closed");
   }
 
+  private void updateStandby() {
+    if (connected) {
+      connection.setStandby(standby && pendingCalls.isEmpty());
+    }
+  }
+
   private void failCall(long requestId, String cause) {
     completeCall(requestId, Result.Failure.createUnavailable(address + ": " + cause));
   }
@@ -131,6 +146,7 @@ public final class Link {
     PendingCall call = pendingCalls.remove(requestId);
     if (call != null) {
       call.timeout.cancel();
+      updateStandby();
       call.callback.accept(result);
     }
   }
@@ -146,6 +162,7 @@ public final class Link {
     public void handleOpen(Connection opened) {
       connected = true;
       redialBackoff.reset();
+      updateStandby();
       listener.handleConnect();
     }
 

@@ -11,7 +11,9 @@ import java.util.concurrent.TimeUnit;
  * process was paused does not count. Connecting and the handshake have the same timeout.
  */
 public interface Network {
-  /** The longest that an open connection stays silent while its event loop runs. */
+  /**
+   * The longest that an open connection stays silent while its event loop runs, except in standby.
+   */
   long KEEPALIVE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /**

@@ -65,9 +65,9 @@ final class FrameWriter {
     return added;
   }
 
-  void addKeepalive() {
+  void addKeepalive(boolean standby) {
     ByteBuf output = getOutput();
-    finishFrame(output, beginFrame(output, WireFormat.KEEPALIVE));
+    finishFrame(output, beginFrame(output, standby ? WireFormat.STANDBY : WireFormat.KEEPALIVE));
   }
 
   void addClose(String reason) {

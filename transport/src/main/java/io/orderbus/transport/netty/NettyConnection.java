@@ -10,11 +10,12 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.AdaptiveTimeout;
-import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
+import io.orderbus.transport.KeepaliveTimer;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.RateLimitedLog;
 import io.orderbus.transport.tls.CredentialStore;
@@ -58,7 +59,7 @@ final class NettyConnection implements Connection {
   private final boolean outbound;
   private final FrameReader reader;
   private final FrameWriter writer;
-  private final Cancellable tickTimer;
+  private final KeepaliveTimer tickTimer;
   private final Runnable flushTask = this::flush;
 
   private State state = State.OPENING;
@@ -68,6 +69,7 @@ final class NettyConnection implements Connection {
   private int wireVersion;
   private int ticksSinceRead;
   private int ticksSinceWrite;
+  private boolean standbyRequested;
   private boolean flushRequested;
   private boolean writableEventPending;
 
@@ -97,7 +99,7 @@ final class NettyConnection implements Connection {
             offered -> wireVersion = wireVersions.negotiate(offered),
             this::handleFrame);
     this.writer = new FrameWriter(eventLoop.getAllocator());
-    this.tickTimer = eventLoop.scheduleRepeating(TICK_NANOS, this::handleTick);
+    this.tickTimer = new KeepaliveTimer(eventLoop, TICK_NANOS, this::handleTick);
   }
 
   @Override
@@ -116,6 +118,9 @@ final class NettyConnection implements Connection {
     if (state != State.OPEN) {
       return;
     }
+    if (outbound) {
+      tickTimer.setStandby(false);
+    }
     if (!writer.addMessage(message)) {
       closeOnViolation(
           "%s exceeds the frame limit of %d bytes"
@@ -131,6 +136,14 @@ final class NettyConnection implements Connection {
   @Override
   public boolean isWritable() {
     return state == State.OPEN && getQueuedBytes() <= HIGH_WATERMARK_BYTES;
+  }
+
+  @Override
+  public void setStandby(boolean standby) {
+    standbyRequested = standby;
+    if (state == State.OPEN && !standby && tickTimer.isStandby()) {
+      sendKeepalive();
+    }
   }
 
   @Override
@@ -241,13 +254,21 @@ final class NettyConnection implements Connection {
   }
 
   private boolean handleFrame(int type, ByteBuf body) {
+    boolean isStandby =
+        type == WireFormat.STANDBY
+            && state == State.OPEN
+            && !outbound
+            && getPeer().role() != Role.CLIENT;
+    if (!outbound) {
+      tickTimer.setStandby(isStandby);
+    }
     if (state == State.OPEN && type == WireFormat.MESSAGE) {
       handler.handleMessage(this, Message.CODEC.decode(body));
     } else if (state == State.OPEN && type == WireFormat.CLOSE) {
       abort(body.toString(StandardCharsets.UTF_8));
     } else if (state == State.OPENING && type == WireFormat.HELLO) {
       handleHello(WireFormat.IDENTITY_CODEC.decode(body));
-    } else if (state != State.OPEN || type != WireFormat.KEEPALIVE) {
+    } else if (state != State.OPEN || (type != WireFormat.KEEPALIVE && !isStandby)) {
       throw new MalformedDataException("unexpected frame type=" + type);
     }
     return isReading();
@@ -284,9 +305,16 @@ final class NettyConnection implements Connection {
       tls.findCloseReason().ifPresent(this::closeOnViolation);
     }
     if (state == State.OPEN && ++ticksSinceWrite >= KEEPALIVE_TICKS && getQueuedBytes() == 0) {
-      writer.addKeepalive();
-      requestFlush();
+      sendKeepalive();
     }
+  }
+
+  private void sendKeepalive() {
+    if (outbound) {
+      tickTimer.setStandby(standbyRequested);
+    }
+    writer.addKeepalive(standbyRequested);
+    requestFlush();
   }
 
   private void requestFlush() {

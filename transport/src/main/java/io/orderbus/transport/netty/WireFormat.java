@@ -23,6 +23,7 @@ import io.orderbus.transport.Identity;
  * type 1     MESSAGE    {@link Message}
  * type 2     KEEPALIVE  no body
  * type 3     CLOSE      the reason in UTF-8; the last frame
+ * type 4     STANDBY    no body; a keepalive from the dialing node, until whose next frame both are in standby
  * </pre>
  */
 final class WireFormat {
@@ -39,6 +40,7 @@ final class WireFormat {
   static final int MESSAGE = 1;
   static final int KEEPALIVE = 2;
   static final int CLOSE = 3;
+  static final int STANDBY = 4;
 
   static final Codec<Identity> IDENTITY_CODEC = Codec.of(Identity.class);
 

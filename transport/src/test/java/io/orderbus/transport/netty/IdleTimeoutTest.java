@@ -70,6 +70,37 @@ class IdleTimeoutTest extends LoopbackTestBase {
   }
 
   @Test
+  void toleratesSilentPeerUntilStandbyEnds() throws Exception {
+    client.connect(BROKER, IDLE_TIMEOUT, server.listen(IDLE_TIMEOUT, serverHandler), clientHandler);
+    Connection connection = clientHandler.takeOpened();
+    serverHandler.takeOpened();
+    long waitMillis = 2 * IDLE_TIMEOUT.toMillis();
+
+    client.runOnLoop(() -> connection.setStandby(true));
+    assertThat(serverHandler.events.poll(waitMillis, TimeUnit.MILLISECONDS)).isNull();
+    CompletableFuture<Void> pause = new CompletableFuture<>();
+    try {
+      server.eventLoop.execute(pause::join);
+      assertThat(clientHandler.events.poll(waitMillis, TimeUnit.MILLISECONDS)).isNull();
+
+      client.runOnLoop(() -> connection.setStandby(false));
+      assertThat(clientHandler.takeClosed())
+          .isEqualTo(new Closed("nothing received for 400 ms", true));
+    } finally {
+      pause.complete(null);
+    }
+  }
+
+  @Test
+  void refusesStandbyOfClient() throws Exception {
+    try (RawPeer peer = RawPeer.connect(server.listen(IDLE_TIMEOUT, serverHandler))) {
+      peer.writeHex(RawPeer.CLIENT_HANDSHAKE + "00000005 04");
+
+      assertThat(peer.readCloseReason()).isEqualTo("unexpected frame type=4");
+    }
+  }
+
+  @Test
   void rejectsTimeoutThatKeepalivesCannotMeet() {
     assertThatThrownBy(() -> server.createNetwork(BROKER, Duration.ofMillis(99)))
         .hasMessage("idleTimeoutNanos=99000000 is below the minimum of 100000000");

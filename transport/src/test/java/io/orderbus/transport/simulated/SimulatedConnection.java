@@ -6,10 +6,10 @@ import io.orderbus.protocol.Address;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Message;
-import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
+import io.orderbus.transport.KeepaliveTimer;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.simulated.SimulatedNetwork.Endpoint;
 import io.orderbus.transport.simulated.SimulatedNetwork.Listener;
@@ -35,7 +35,7 @@ final class SimulatedConnection implements Connection {
   private final String remoteHost;
   private final ConnectionHandler handler;
   private final Queue<Packet> packetsInFlight = new ArrayDeque<>();
-  private final Cancellable tickTimer;
+  private final KeepaliveTimer tickTimer;
   private SimulatedConnection remote;
   private State state = State.OPENING;
   private long queuedBytes;
@@ -48,6 +48,8 @@ final class SimulatedConnection implements Connection {
 
   private long ticksSinceRead;
   private boolean sentSinceTick;
+  private boolean outbound;
+  private boolean standbyRequested;
 
   /** Whether a frame can never arrive, so that only a reset can follow it. */
   private boolean blocked;
@@ -58,7 +60,7 @@ final class SimulatedConnection implements Connection {
     this.local = local;
     this.remoteHost = remoteHost;
     this.handler = handler;
-    this.tickTimer = getEventLoop().scheduleRepeating(TICK_NANOS, this::handleTick);
+    this.tickTimer = new KeepaliveTimer(getEventLoop(), TICK_NANOS, this::handleTick);
     network.addConnection(this);
   }
 
@@ -66,6 +68,7 @@ final class SimulatedConnection implements Connection {
       SimulatedNetwork network, Endpoint local, Address address, ConnectionHandler handler) {
     SimulatedConnection connection =
         new SimulatedConnection(network, local, address.host(), handler);
+    connection.outbound = true;
     connection.transmitPacket(() -> connection.dialListener(network.findListener(address)));
     return connection;
   }
@@ -104,6 +107,14 @@ final class SimulatedConnection implements Connection {
   @Override
   public boolean isWritable() {
     return state == State.OPEN && !aboveWatermark;
+  }
+
+  @Override
+  public void setStandby(boolean standby) {
+    standbyRequested = standby;
+    if (state == State.OPEN && !standby && tickTimer.isStandby()) {
+      sendToPeer(() -> {});
+    }
   }
 
   @Override
@@ -207,7 +218,7 @@ final class SimulatedConnection implements Connection {
         .isExceededBy(silenceNanos, open, local.identity(), open ? getPeer() : null)) {
       reset("nothing received for %d ms".formatted(silenceNanos / 1_000_000), /* timedOut= */ true);
     } else if (open && !sentSinceTick) {
-      sendToPeer(() -> {});
+      sendToPeer(standbyRequested, () -> {});
     }
     sentSinceTick = false;
   }
@@ -230,10 +241,18 @@ final class SimulatedConnection implements Connection {
 
   /** Runs {@code task} on the other end's loop, after all that was sent earlier. */
   private void sendToPeer(Runnable task) {
+    sendToPeer(/* standby= */ false, task);
+  }
+
+  private void sendToPeer(boolean standby, Runnable task) {
+    if (outbound) {
+      tickTimer.setStandby(standby);
+    }
     sentSinceTick = true;
     if (blocked && state == State.OPEN) {
       return;
     }
+    network.countFrame();
     transmitPacket(
         () ->
             remote
@@ -241,6 +260,9 @@ final class SimulatedConnection implements Connection {
                 .execute(
                     () -> {
                       remote.recordRead();
+                      if (outbound) {
+                        remote.tickTimer.setStandby(standby);
+                      }
                       task.run();
                     }));
   }

@@ -49,6 +49,7 @@ public final class SimulatedNetwork {
   private final List<MessageObserver> observers = new ArrayList<>();
   private ToLongBiFunction<String, String> delayFunction;
   private long connectionBytesPerSecond = Long.MAX_VALUE;
+  private long frameCount;
   private int highWatermarkBytes = Connection.HIGH_WATERMARK_BYTES;
 
   public SimulatedNetwork(Simulator simulator) {
@@ -144,6 +145,11 @@ public final class SimulatedNetwork {
     observers.add(observer);
   }
 
+  /** Returns the number of messages and keepalives that all connections have sent. */
+  public long getFrameCount() {
+    return frameCount;
+  }
+
   public void healAllRoutes() {
     cuts.clear();
   }
@@ -198,6 +204,10 @@ public final class SimulatedNetwork {
 
   void notifyObservers(String sourceHost, String destinationHost, Message message) {
     observers.forEach(observer -> observer.handleSend(sourceHost, destinationHost, message));
+  }
+
+  void countFrame() {
+    frameCount++;
   }
 
   void addConnection(SimulatedConnection connection) {
