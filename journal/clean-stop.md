@@ -40,3 +40,13 @@ exchange of messages, a run with an empty disk also invalidates the record, and 
 
 - A crash, or a stop whose disk does not sync. Such a log looks like an old one.
 - The restart of the zone's witness together with the controller. It is on another host if the zone has one. A zone of one machine has no memory that outlives its reboot.
+
+## Tests that depended on the trace
+
+The witnesses' random numbers change every trace of the simulation. Three tests then failed on races of their own, and now exclude them. Their assertions are unchanged.
+
+| Test | Race |
+|---|---|
+| `combinesRecordsOfTwoCorruptTargets` | It flips a bit in each WAL file. Both targets lost their last entry, and neither does when files with only a few groups are spared. |
+| `HeaderWatermarkTest` | The object after the header was confirmed together with the header's, so the watermark never stopped there. |
+| `changesNoStreamOnRevertedControllersUntilATargetIsHeard` | The first status with the problem named another target, which had connected first. |

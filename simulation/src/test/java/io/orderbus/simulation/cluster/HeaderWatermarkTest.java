@@ -43,6 +43,7 @@ final class HeaderWatermarkTest {
         "retention", TIMEOUT, client.getAdmin().setRetentionAsync("orders", Duration.ofSeconds(1)));
 
     setSyncFailing(false);
+    discardUploadsAfter(Long.MAX_VALUE);
 
     cluster.waitUntil(
         "an expiry beyond the header",
@@ -60,11 +61,26 @@ final class HeaderWatermarkTest {
     long headerIndex = getMetadata().findOpenSegment().orElseThrow().startIndex() - 1;
     setSyncFailing(true);
     restartOwner();
+    discardUploadsAfter(headerIndex);
     cluster.getObjectStore().setFault(Fault.NONE, 0);
     cluster.waitUntil(
         "a watermark at the header", TIMEOUT, () -> getMetadata().offloadedIndex() == headerIndex);
     assertThat(getMetadata().isTakeoverComplete()).isFalse();
     return headerIndex;
+  }
+
+  /** The watermark would pass the header if a later object were stored first. */
+  private void discardUploadsAfter(long lastIndex) {
+    cluster
+        .getObjectStore()
+        .setPutObserver(
+            text -> {
+              if (ObjectKey.parse(text)
+                  .filter(key -> key.start().index() > lastIndex)
+                  .isPresent()) {
+                cluster.getObjectStore().getObjects().remove(text);
+              }
+            });
   }
 
   private void evictProducers() {

@@ -98,8 +98,10 @@ final class AcceptedLossTest {
   @Test
   void combinesRecordsOfTwoCorruptTargets() {
     long endOffset = loaded.stream.getKnownEndOffset();
-    corruptWal("b", 0.25);
-    corruptWal("c", 0.75);
+    // In a file with only one or two groups, both targets would lose the same entry.
+    int minSpanBytes = 16 << 10;
+    corruptWal("b", 0.25, minSpanBytes);
+    corruptWal("c", 0.75, minSpanBytes);
     loseDisks("a");
 
     assertThat(acceptLoss()).isGreaterThanOrEqualTo(endOffset);
@@ -336,8 +338,12 @@ final class AcceptedLossTest {
   }
 
   private void corruptWal(String zone, double fraction) {
+    corruptWal(zone, fraction, /* minSpanBytes= */ 0);
+  }
+
+  private void corruptWal(String zone, double fraction, int minSpanBytes) {
     loaded.getTarget(zone).kill();
-    PayloadCorruption.corruptDataFiles(loaded.getTarget(zone).getDisk(), fraction);
+    PayloadCorruption.corruptDataFiles(loaded.getTarget(zone).getDisk(), fraction, minSpanBytes);
     loaded.getTarget(zone).start();
   }
 

@@ -16,9 +16,14 @@ final class PayloadCorruption {
 
   /** Flips one bit in each WAL and spill file, at {@code fraction} of its record payloads. */
   static void corruptDataFiles(SimulatedDisk disk, double fraction) {
+    corruptDataFiles(disk, fraction, /* minSpanBytes= */ 0);
+  }
+
+  /** The same, in the files whose first and last payload are {@code minSpanBytes} apart. */
+  static void corruptDataFiles(SimulatedDisk disk, double fraction, int minSpanBytes) {
     disk.listFiles().stream()
         .filter(file -> file.getFileName().toString().matches("(wal|spill)-.*"))
-        .forEach(file -> corruptPayload(disk, file, fraction));
+        .forEach(file -> corruptPayload(disk, file, fraction, minSpanBytes));
   }
 
   static byte[] readFile(Disk disk, Path path) {
@@ -31,7 +36,8 @@ final class PayloadCorruption {
     }
   }
 
-  private static void corruptPayload(SimulatedDisk disk, Path file, double fraction) {
+  private static void corruptPayload(
+      SimulatedDisk disk, Path file, double fraction, int minSpanBytes) {
     byte[] content = readFile(disk, file);
     // A payload is a run of equal bytes other than zero.
     int[] positions =
@@ -42,7 +48,7 @@ final class PayloadCorruption {
                         && Arrays.equals(
                             content, index, index + 99, content, index + 1, index + 100))
             .toArray();
-    if (positions.length > 0) {
+    if (positions.length > 0 && positions[positions.length - 1] - positions[0] >= minSpanBytes) {
       disk.flipBit(file, positions[(int) (positions.length * fraction)], 0);
     }
   }

@@ -233,6 +233,15 @@ final class RevertedDirectoryTest {
   }
 
   private void verifyRollbackIsReported() {
+    // The targets connect in any order, and the first one already causes the problem.
+    operator.waitForStatus(
+        "a problem that names target-a1",
+        status ->
+            status.problems().stream()
+                .anyMatch(
+                    problem ->
+                        problem.kind().equals("metadata_commits_stalled")
+                            && problem.description().contains("target-a1")));
     assertThat(operator.waitForProblem("metadata_commits_stalled").description())
         .contains("older metadata", "target-a1");
   }
