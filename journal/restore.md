@@ -46,7 +46,7 @@ the descriptor would close it. It was later closed by [an incarnation](cluster-i
 
 ## Measurements
 
-[docs/object-store.md](component-figures.md#time-of-verify-and-restore) has the times, on generated buckets of 200-byte records.
+[component-figures.md](component-figures.md#time-of-verify-and-restore) has the times, on generated buckets of 200-byte records.
 The machine was oversubscribed, so CPU time says more: about 7 s to start, 2.3 s more for each GiB that `verify` checks, and 0.9 ms
 for each small object. `restore` grows by 0.1 ms for each listed key, and by about 20 ms for each stream, which takes
 six requests. The start and the cost for each stream are higher than I expected; I have not profiled them.

@@ -52,6 +52,7 @@ class MainTest {
           outcome a --stream-id 1 --producer p --epoch 1 --sequence 1 --count 0 | must be positive
           stream create a b/c --local DIR              | stream name must be
           stream set-retention 30d --local DIR         | NAME... DURATION
+          stream set-retention a 30d 12h --force       | could be part of the duration
           cluster status --ignore s3_down --local DIR  | OBJECT_STORE_FAILING
           broker --config DIR/absent.yaml              | absent.yaml: file does not exist
           storage --config DIR                         | Is a directory

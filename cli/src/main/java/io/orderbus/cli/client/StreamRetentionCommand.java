@@ -47,6 +47,14 @@ final class StreamRetentionCommand implements Callable<Integer> {
       throw new IllegalArgumentException("expected the parameters NAME... DURATION|forever");
     }
     String retention = arguments.getLast();
+    // Otherwise "orders 30d 12h" would give orders a retention of 12h.
+    for (String name : arguments.subList(1, arguments.size() - 1)) {
+      if (name.matches("[0-9.]+\\p{Alpha}*")) {
+        throw new IllegalArgumentException(
+            "\"%s\" could be part of the duration: write a duration without spaces, and such a stream name first"
+                .formatted(name));
+      }
+    }
     Optional<Duration> maxAge =
         retention.equalsIgnoreCase(FOREVER)
             ? Optional.empty()

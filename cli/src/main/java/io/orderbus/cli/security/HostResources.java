@@ -43,11 +43,14 @@ final class HostResources {
   void addListenAddress(NodeConfig node, String key, Address address) {
     // A node that advertises another port is behind a port mapping, and has ports of its own.
     boolean isMapped = node.listen().port() != node.advertise().port();
+    boolean namesHost = !ConfigFiles.isWildcard(address) && !ZoneLayout.isLoopback(address.host());
     addSetting(
         listenAddresses,
         new Setting<>(node, key, address),
         (first, second) ->
-            (isMapped ? first.node.equals(node) : first.sharesHost(second))
+            (isMapped
+                    ? first.node.equals(node)
+                    : first.sharesHost(second) || (namesHost && first.value.equals(address)))
                 && isOverlapping(first.value, second.value),
         "use the same port of one host");
   }

@@ -128,6 +128,7 @@ class SecurityFilesTest {
           cluster.yaml | \\nstorage:(\\n  )        | $0spill_directory: /spill$1 | of storage-b are the same directory
           cluster.yaml | /var/lib                | ~     | ~ is not expanded
           cluster.yaml | (broker-c:[^1]*)127.0.0.1 | $1host-c | only one host is a loopback address
+          cluster.yaml | broker-c:(\\n +)         | $0object_store: {region: r, bucket: x}$1 | differ in object_store.bucket
           rights.yaml  | administer | admin      | unknown key admin.admin
           """)
   void checkFindsWhatANodeWouldRefuse(
@@ -143,7 +144,7 @@ class SecurityFilesTest {
   }
 
   @Test
-  void checkAcceptsEqualPortsAndDirectoriesOnDifferentHosts() throws IOException {
+  void checkAcceptsEqualPortsAndDirectoriesOnlyOnDifferentHosts() throws IOException {
     TestDeployment hosts = new TestDeployment(directory.resolve("hosts"));
     hosts.runSuccessfully("init --zone a=h --zone b=i --zone c=j --bucket b --region r");
     editFile(hosts.getClusterFile(), "(/controller|/storage)-.", "$1");
@@ -151,6 +152,10 @@ class SecurityFilesTest {
     editFile(hosts.getClusterFile(), " listen: ('[hij])", " advertise: $1");
 
     assertThat(hosts.runSuccessfully("check")).contains("all 9 nodes");
+
+    editFile(hosts.getClusterFile(), "i:7001", "h:7001");
+    assertThat(hosts.runCommand("check").output())
+        .contains("http_listen=h:7001 of controller-b use the same port");
   }
 
   @Test
