@@ -345,6 +345,9 @@ class StreamCommandsIT {
     assertThat(
             cluster.runCommand("consume", stream, "--from-time=" + time).assertSuccess().stdout())
         .isEqualTo("d\n");
+    String spacedTime = time.toString().replace('T', ' ');
+    assertThat(cluster.runCommand("consume", stream, "--from-time=" + spacedTime).stdout())
+        .isEqualTo("d\n");
   }
 
   @Test

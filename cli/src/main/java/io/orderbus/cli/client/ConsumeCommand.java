@@ -166,7 +166,7 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   private static Instant parseTime(String text) {
     try {
-      return OffsetDateTime.parse(text).toInstant();
+      return OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant();
     } catch (DateTimeParseException _) {
       throw new CommandException(
           ExitCode.INVALID_INPUT,
