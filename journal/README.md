@@ -39,6 +39,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 ## Controllers and failure detection
 
 - [Consensus in the controller](controller-consensus.md)
+- [A zone loss during a controller's restart](clean-stop.md)
 - [Failure detection and assignment](ownership.md)
 - [Placement by load](placement.md)
 - [Timeouts on starved machines](adaptive-timeouts.md)
