@@ -43,6 +43,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Failure detection and assignment](ownership.md)
 - [Placement by load](placement.md)
 - [Timeouts on starved machines](adaptive-timeouts.md)
+- [Peer health](peer-health.md)
 - [The cluster's zones](zones.md)
 - [Two clusters with one `cluster_id`](cluster-incarnation.md)
 - [Operators' commands that race](deletion-fence.md)
@@ -80,6 +81,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Stalls after a failover or a heal](failover-stalls.md)
 - [The CPU time of uploads](upload-cost.md)
 - [The CPU time of an idle controller](controller-idle-cost.md)
+- [One scheduler for background work](background-scheduler.md)
 - [2,000 streams](many-streams.md)
 
 ## Measurements

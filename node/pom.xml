@@ -23,6 +23,11 @@
       <artifactId>logback-classic</artifactId>
       <scope>test</scope>
     </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-transport</artifactId>
+      <type>test-jar</type>
+    </dependency>
   </dependencies>
 
   <build>

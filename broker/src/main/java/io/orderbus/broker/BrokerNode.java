@@ -9,13 +9,9 @@ import io.orderbus.broker.history.HistoryScan;
 import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.owner.Owner;
-import io.orderbus.broker.read.BackgroundQueue;
-import io.orderbus.broker.read.ReadAheadBudget;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
-import io.orderbus.broker.role.Permits;
 import io.orderbus.broker.role.StreamRole;
-import io.orderbus.broker.role.WorkPacer;
 import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
@@ -30,6 +26,7 @@ import io.orderbus.node.TickClock;
 import io.orderbus.node.ZoneAdmission;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.RoleCheckingNetwork;
+import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.message.Command.DescribeCluster;
@@ -66,9 +63,6 @@ import org.slf4j.LoggerFactory;
 /** One run of a broker. It wires the broker's parts to the controllers, targets and clients. */
 public final class BrokerNode implements Node {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerNode.class);
-
-  /** The most objects, of about 4 MiB each, that the broker builds or uploads at once. */
-  private static final int MAX_UPLOAD_COUNT = 32;
 
   /** Exceeds the interval between two results of {@link Archive#probeUpload}. */
   private static final long RECENT_UPLOAD_NANOS = TimeUnit.SECONDS.toNanos(4);
@@ -118,6 +112,8 @@ public final class BrokerNode implements Node {
                 metadata.findStream(streamId).map(StreamMetadata::getOrigins).orElse(List.of()));
     var unreadableHistory = new UnreadableHistory(eventLoop, metadata, controllers, archive);
     var clock = new TickClock(node.getHeartbeatIntervalNanos());
+    var targets = new TargetPool(node, eventLoop, peers, clock, metadata, events);
+    var cache = new TailCache(config.cacheBytes());
     context =
         new BrokerContext(
             node,
@@ -126,16 +122,13 @@ public final class BrokerNode implements Node {
             eventLoop,
             metadata,
             controllers,
-            new TargetPool(node, eventLoop, peers, clock, metadata, events),
+            targets,
             bucket,
             archive,
             unreadableHistory,
-            new TailCache(config.cacheBytes()),
-            new BackgroundQueue(eventLoop),
-            new ReadAheadBudget(),
+            cache,
+            new BackgroundScheduler(eventLoop, targets::getSyncDelayNanos, cache::getOrderedBytes),
             clock,
-            new Permits(MAX_UPLOAD_COUNT),
-            new WorkPacer(),
             new BrokerCounters(),
             new NodeProblems());
     streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, peers));
@@ -259,9 +252,6 @@ public final class BrokerNode implements Node {
   private void handleTick() {
     context.clock().tick();
     pathMonitor.handleTick();
-    context
-        .pacer()
-        .addTokens(streams.getOwners().size(), !streams.getUnavailableStreamIds().isEmpty());
     streams.updateRoles();
     deletionFences.retryRequests();
     loadReporter.sendReportIfDue();

@@ -58,8 +58,7 @@ final class BrokerStream implements ServedStream {
             new GapFinder(
                 log, () -> metadata, broker.metadata(), broker.targets(), broker.controllers()),
             broker.unreadableHistory(),
-            broker.backgroundQueue(),
-            broker.readAheadBudget(),
+            broker.scheduler(),
             broker.tuning().fetchBytes(),
             broker.tuning().readsTrimmedEntries());
     context = new StreamContext(broker, () -> metadata, log, reader, clients);

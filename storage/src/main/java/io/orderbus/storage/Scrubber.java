@@ -1,5 +1,7 @@
 package io.orderbus.storage;
 
+import io.orderbus.node.background.BackgroundScheduler;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.IoThread;
 import io.orderbus.protocol.MalformedDataException;
@@ -30,7 +32,7 @@ import org.slf4j.LoggerFactory;
 final class Scrubber implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Scrubber.class);
   private static final long PASS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
-  private static final long BYTES_PER_SECOND = 8 << 20;
+  private static final long MAX_BYTES_PER_SECOND = 8 << 20;
 
   /** The verification of one extent. Only the event loop uses {@code segment}. */
   private static final class ExtentCheck implements EntrySource.Visitor {
@@ -69,6 +71,7 @@ final class Scrubber implements AutoCloseable {
   }
 
   private final EventLoop eventLoop;
+  private final BackgroundScheduler scheduler;
   private final SegmentIndex index;
   private final Runnable onFileUnused;
   private final IoThread thread;
@@ -76,8 +79,14 @@ final class Scrubber implements AutoCloseable {
   private final Queue<DataFile> remainingFiles = new ArrayDeque<>();
 
   /** {@code onFileUnused} runs after the verification of a file that was trimmed meanwhile. */
-  Scrubber(Disk disk, EventLoop eventLoop, SegmentIndex index, Runnable onFileUnused) {
+  Scrubber(
+      Disk disk,
+      EventLoop eventLoop,
+      BackgroundScheduler scheduler,
+      SegmentIndex index,
+      Runnable onFileUnused) {
     this.eventLoop = eventLoop;
+    this.scheduler = scheduler;
     this.index = index;
     this.onFileUnused = onFileUnused;
     this.thread = disk.startThread("scrub", eventLoop);
@@ -97,21 +106,27 @@ final class Scrubber implements AutoCloseable {
         .map(Extent::getFile)
         .distinct()
         .forEach(remainingFiles::add);
-    eventLoop.schedule(PASS_DELAY_NANOS, this::verifyNextFile);
+    scheduleNextFile(PASS_DELAY_NANOS);
   }
 
-  private void verifyNextFile() {
+  private void scheduleNextFile(long delayNanos) {
+    eventLoop.schedule(
+        delayNanos, () -> scheduler.submitTask(WorkClass.SCRUB, this::verifyNextFile));
+  }
+
+  /** Returns the bytes that the verification reads. */
+  private long verifyNextFile() {
     while (!remainingFiles.isEmpty()) {
       DataFile file = remainingFiles.remove();
       if (file.hasExtents()) {
-        verifyFile(file);
-        return;
+        return verifyFile(file);
       }
     }
     planPass();
+    return 0;
   }
 
-  private void verifyFile(DataFile file) {
+  private long verifyFile(DataFile file) {
     FileAccess access = file.getCopyAccess();
     List<ExtentCheck> checks = file.getExtents().stream().map(ExtentCheck::new).toList();
     long byteCount = file.getExtents().stream().mapToLong(Extent::getUntrimmedBytes).sum();
@@ -137,6 +152,7 @@ final class Scrubber implements AutoCloseable {
           LOG.warn("Cannot scrub {} in this pass: {}", file.getPath(), e.toString());
           finishFile(file, readBytes);
         });
+    return readBytes;
   }
 
   private void finishFile(DataFile file, long readBytes) {
@@ -144,7 +160,6 @@ final class Scrubber implements AutoCloseable {
     if (!file.hasExtents()) {
       onFileUnused.run();
     }
-    eventLoop.schedule(
-        TimeUnit.SECONDS.toNanos(readBytes) / BYTES_PER_SECOND, this::verifyNextFile);
+    scheduleNextFile(TimeUnit.SECONDS.toNanos(readBytes) / MAX_BYTES_PER_SECOND);
   }
 }

@@ -1,5 +1,6 @@
 package io.orderbus.storage;
 
+import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
@@ -78,8 +79,12 @@ final class SegmentStore implements Closeable {
 
     writer = register(new WalWriter(disk, geometry, pool, eventLoop));
     reserveMarginBytes = geometry.fileBytes() / 2;
+    var scheduler =
+        new BackgroundScheduler(
+            eventLoop, writer::getLastWriteDurationNanos, writer::getWrittenBytes);
     SpillBudget budget = new SpillBudget(config.spillLimitBytes(), geometry);
-    spiller = register(new Spiller(disk, eventLoop, catalog, index, pool, spill, budget));
+    spiller =
+        register(new Spiller(disk, eventLoop, scheduler, catalog, index, pool, spill, budget));
     urgentReads =
         register(
             new ReadQueue(
@@ -94,7 +99,7 @@ final class SegmentStore implements Closeable {
                 index,
                 this::reclaimFiles));
     locator = register(new EntryLocator(disk, eventLoop, index, this::reclaimFiles));
-    register(new Scrubber(disk, eventLoop, index, this::reclaimFiles));
+    register(new Scrubber(disk, eventLoop, scheduler, index, this::reclaimFiles));
     reclaimFiles();
     LOG.info(
         "Opened {} in {} ms: run={}, spillFileCount={}",

@@ -11,6 +11,7 @@ public final class TailCache {
   private final Set<StreamLog> logs = new LinkedHashSet<>();
   private long committedBytes;
   private long uncommittedBytes;
+  private long orderedBytes;
 
   /** Limits the committed entries to {@code capacityBytes}. Owners limit the uncommitted ones. */
   public TailCache(long capacityBytes) {
@@ -20,6 +21,11 @@ public final class TailCache {
   /** Returns the uncommitted bytes of the streams that this broker owns. */
   public long getUncommittedBytes() {
     return uncommittedBytes;
+  }
+
+  /** Returns the total size of the entries that this broker has appended as an owner. */
+  public long getOrderedBytes() {
+    return orderedBytes;
   }
 
   void addLog(StreamLog log) {
@@ -33,6 +39,7 @@ public final class TailCache {
   void addBytes(long committedDelta, long uncommittedDelta) {
     committedBytes += committedDelta;
     uncommittedBytes += uncommittedDelta;
+    orderedBytes += Math.max(0, uncommittedDelta);
   }
 
   /** Evicts from the largest log, so that a busy stream cannot displace an idle one's tail. */

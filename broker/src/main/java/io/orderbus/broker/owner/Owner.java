@@ -17,6 +17,7 @@ import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.Command.StreamCommand;
@@ -75,6 +76,7 @@ public final class Owner implements StreamRole {
   public Owner(StreamContext stream) {
     this.stream = stream;
     stream.log().setOwned(true);
+    stream.broker().scheduler().chargeBytes(BackgroundScheduler.OPERATION_BYTES);
     this.epoch = stream.getMetadata().epoch();
     this.proposer = new ChangeProposer(stream);
     this.bucketRecorder = new BucketRecorder(stream, proposer);

@@ -3,12 +3,14 @@ package io.orderbus.broker.read;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.broker.log.StreamLog;
+import io.orderbus.node.background.BackgroundScheduler;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.transport.Cancellable;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 
 /** Passes a stream's committed entries to a visitor in order, from wherever they are stored. */
@@ -41,7 +43,8 @@ public final class LogCursor implements Cancellable {
   private final StreamLog log;
   private final LogReader reader;
   private final ReadAhead readAhead;
-  private final Executor backgroundExecutor;
+  private final WorkClass workClass;
+  private final BiConsumer<WorkClass, BackgroundScheduler.Task> scheduler;
   private final Visitor visitor;
   private final Runnable onExpired;
   private final Consumer<UnreadableRange> onUnreadable;
@@ -57,9 +60,6 @@ public final class LogCursor implements Cancellable {
   /** The commit offset at the last {@link #resume}. */
   private long budgetOffset;
 
-  /** Whether the last entry came from a target or an object, not from the tail cache. */
-  private boolean readsFetchedEntries;
-
   private boolean paused = true;
   private boolean stepQueued;
   private boolean fetching;
@@ -69,7 +69,8 @@ public final class LogCursor implements Cancellable {
       StreamLog log,
       LogReader reader,
       ReadAhead readAhead,
-      Executor backgroundExecutor,
+      WorkClass workClass,
+      BiConsumer<WorkClass, BackgroundScheduler.Task> scheduler,
       LogPosition position,
       Visitor visitor,
       Runnable onExpired,
@@ -77,7 +78,8 @@ public final class LogCursor implements Cancellable {
     this.log = log;
     this.reader = reader;
     this.readAhead = readAhead;
-    this.backgroundExecutor = backgroundExecutor;
+    this.workClass = workClass;
+    this.scheduler = scheduler;
     this.position = position;
     this.visitor = visitor;
     this.onExpired = onExpired;
@@ -88,18 +90,20 @@ public final class LogCursor implements Cancellable {
   /**
    * Visits entries until the visitor pauses or none is left. Call it again after the next commit to
    * continue. Within these calls it reads at most twice as fast as the stream grows, so it catches
-   * up at a bounded cost. Background steps add to that. They alone visit fetched entries while they
-   * are that fast themselves, or the loop is congested.
+   * up at a bounded cost. Background steps add to that. They alone read the entries that the tail
+   * cache lacks.
    */
   public void resume() {
-    if (readsFetchedEntries && reader.isCongested()) {
-      resumeLater();
-      return;
-    }
     paused = false;
     long newRecords = log.getCommitOffset() - budgetOffset;
     budgetOffset = log.getCommitOffset();
     budgetRecords = Math.min(budgetRecords + 2 * newRecords, MAX_BUDGET_RECORDS);
+    if (isBehindTailCache()) {
+      // A saved budget would be spent in one burst when the cursor reaches the cache.
+      budgetRecords = 0;
+      resumeLater();
+      return;
+    }
     long startOffset = position.offset();
     visitEntries(MAX_RESUME_BYTES, startOffset + budgetRecords);
     budgetRecords -= position.offset() - startOffset;
@@ -134,31 +138,33 @@ public final class LogCursor implements Cancellable {
   private void queueStep() {
     if (!stepQueued) {
       stepQueued = true;
-      backgroundExecutor.execute(this::runStep);
+      boolean isTailRead = workClass == WorkClass.CATCH_UP && !isBehindTailCache();
+      scheduler.accept(isTailRead ? WorkClass.TAIL_READ : workClass, this::runStep);
     }
   }
 
-  private void runStep() {
+  private boolean isBehindTailCache() {
+    return position.offset() < log.getFirstCachedOffset();
+  }
+
+  private long runStep() {
     stepQueued = false;
-    long startOffset = position.offset();
-    visitEntries(STEP_BYTES, Long.MAX_VALUE);
-    if (readsFetchedEntries) {
-      // Acknowledgements wait for resume, so it visits only what the steps leave of its budget.
-      budgetRecords =
-          Math.max(budgetRecords - (position.offset() - startOffset), -MAX_BUDGET_RECORDS);
-    }
+    return visitEntries(STEP_BYTES, Long.MAX_VALUE);
   }
 
-  /** Visits up to {@code maxBytes} and {@code lastOffset}, and queues a step for the rest. */
-  private void visitEntries(int maxBytes, long lastOffset) {
+  /**
+   * Visits up to {@code maxBytes} and {@code lastOffset}, and queues a step for the rest. Returns
+   * the visited bytes.
+   */
+  private int visitEntries(int maxBytes, long lastOffset) {
     int visitedBytes = 0;
     while (!paused && !fetching && !cancelled && log.isCommitted(position)) {
       if (visitedBytes >= maxBytes || position.offset() > lastOffset) {
         queueStep();
-        return;
+        break;
       }
-      readsFetchedEntries = fetchedEntries.isReadable();
-      Entry entry = readsFetchedEntries ? Entry.read(fetchedEntries) : log.findEntry(position);
+      Entry entry =
+          fetchedEntries.isReadable() ? Entry.read(fetchedEntries) : log.findEntry(position);
       if (entry == null) {
         fetchEntries();
         continue;
@@ -177,6 +183,7 @@ public final class LogCursor implements Cancellable {
         pauseTimer = reader.schedule(PAUSE_TIMEOUT_NANOS, this::handlePauseTimeout);
       }
     }
+    return visitedBytes;
   }
 
   /** Sets either {@code fetchedEntries} or {@code fetching}. */

@@ -7,6 +7,8 @@ import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
+import io.orderbus.node.background.BackgroundScheduler;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
@@ -44,8 +46,7 @@ public final class LogReader {
   private final Archive archive;
   private final GapFinder gapFinder;
   private final UnreadableHistory unreadableHistory;
-  private final BackgroundQueue backgroundQueue;
-  private final ReadAheadBudget readAheadBudget;
+  private final BackgroundScheduler scheduler;
   private final int fetchBytes;
   private final boolean readsTrimmedEntries;
   private final Set<Fetch> fetches = new LinkedHashSet<>();
@@ -64,8 +65,7 @@ public final class LogReader {
       Archive archive,
       GapFinder gapFinder,
       UnreadableHistory unreadableHistory,
-      BackgroundQueue backgroundQueue,
-      ReadAheadBudget readAheadBudget,
+      BackgroundScheduler scheduler,
       int fetchBytes,
       boolean readsTrimmedEntries) {
     this.log = log;
@@ -75,18 +75,18 @@ public final class LogReader {
     this.archive = archive;
     this.gapFinder = gapFinder;
     this.unreadableHistory = unreadableHistory;
-    this.backgroundQueue = backgroundQueue;
-    this.readAheadBudget = readAheadBudget;
+    this.scheduler = scheduler;
     this.fetchBytes = fetchBytes;
     this.readsTrimmedEntries = readsTrimmedEntries;
   }
 
   /** Returns a paused cursor at {@code position}. If it needs an expired entry, it stalls. */
-  public LogCursor openCursor(LogPosition position, LogCursor.Visitor visitor) {
-    return openCursor(position, visitor, () -> {});
+  public LogCursor openCursor(
+      WorkClass workClass, LogPosition position, LogCursor.Visitor visitor) {
+    return openCursor(workClass, position, visitor, () -> {}, _ -> {});
   }
 
-  /** The same, but runs {@code onExpired} then, in a task of its own. */
+  /** The same for a search, which runs {@code onExpired} then, in a task of its own. */
   public LogCursor openCursor(LogPosition position, LogCursor.Visitor visitor, Runnable onExpired) {
     return openCursor(position, visitor, onExpired, _ -> {});
   }
@@ -100,25 +100,23 @@ public final class LogReader {
       LogCursor.Visitor visitor,
       Runnable onExpired,
       Consumer<UnreadableRange> onUnreadable) {
-    var readAhead = new ReadAhead(this, eventLoop, readAheadBudget, /* isDelivery= */ false);
-    return new LogCursor(
-        log, this, readAhead, backgroundQueue::addStep, position, visitor, onExpired, onUnreadable);
+    return openCursor(WorkClass.SEARCH, position, visitor, onExpired, onUnreadable);
   }
 
-  /**
-   * Returns a paused cursor at {@code position}, for a visitor that sends each entry to a client.
-   */
-  public LogCursor openDeliveryCursor(
+  /** The same, for work of any class. */
+  public LogCursor openCursor(
+      WorkClass workClass,
       LogPosition position,
       LogCursor.Visitor visitor,
       Runnable onExpired,
       Consumer<UnreadableRange> onUnreadable) {
-    var readAhead = new ReadAhead(this, eventLoop, readAheadBudget, /* isDelivery= */ true);
+    var readAhead = new ReadAhead(this, eventLoop, scheduler, workClass);
     return new LogCursor(
         log,
         this,
         readAhead,
-        backgroundQueue::addDeliveryStep,
+        workClass,
+        scheduler::submitTask,
         position,
         visitor,
         onExpired,
@@ -160,10 +158,6 @@ public final class LogReader {
 
   Cancellable schedule(long delayNanos, Runnable task) {
     return eventLoop.schedule(delayNanos, task);
-  }
-
-  boolean isCongested() {
-    return backgroundQueue.isCongested();
   }
 
   /** Returns whether the record at {@code offset} may be in the object store only. */

@@ -1,6 +1,8 @@
 package io.orderbus.broker.read;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.node.background.BackgroundScheduler;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.transport.Cancellable;
@@ -19,7 +21,7 @@ import org.jspecify.annotations.Nullable;
 final class ReadAhead {
   private static final int MAX_RANGE_COUNT = 12;
 
-  /** Entries that stay unread for this long are discarded, so a stuck cursor holds no budget. */
+  /** Entries that stay unread for this long are discarded, so a stuck cursor holds no buffer. */
   private static final long UNREAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final class Range {
@@ -34,10 +36,10 @@ final class ReadAhead {
 
   private final LogReader reader;
   private final EventLoop eventLoop;
-  private final ReadAheadBudget budget;
-  private final boolean isDelivery;
+  private final BackgroundScheduler scheduler;
+  private final WorkClass workClass;
 
-  /** Disjoint ranges by their first index. Each holds one unit of the budget. */
+  /** Disjoint ranges by their first index. Each holds one of the scheduler's buffers. */
   private final NavigableMap<Long, Range> ranges = new TreeMap<>();
 
   /** Grows only while the cursor waits, so a slow reader has few ranges. */
@@ -49,11 +51,12 @@ final class ReadAhead {
   private long meanEntryBytes = 1;
   private @Nullable Runnable onProgress;
 
-  ReadAhead(LogReader reader, EventLoop eventLoop, ReadAheadBudget budget, boolean isDelivery) {
+  ReadAhead(
+      LogReader reader, EventLoop eventLoop, BackgroundScheduler scheduler, WorkClass workClass) {
     this.reader = reader;
     this.eventLoop = eventLoop;
-    this.budget = budget;
-    this.isDelivery = isDelivery;
+    this.scheduler = scheduler;
+    this.workClass = workClass;
   }
 
   /**
@@ -120,7 +123,7 @@ final class ReadAhead {
       Map.Entry<Long, Range> previous = ranges.floorEntry(index);
       if (previous != null && previous.getValue().lastIndex >= index) {
         index = previous.getValue().lastIndex + 1;
-      } else if (reader.mayBeOnTargets(index) && budget.tryAcquire(isDelivery)) {
+      } else if (reader.mayBeOnTargets(index) && scheduler.tryAcquireBuffer(workClass)) {
         startRead(index);
       } else {
         return;
@@ -173,7 +176,7 @@ final class ReadAhead {
     if (range.entries != null) {
       range.entries.release();
     }
-    budget.release();
+    scheduler.releaseBuffers(workClass, 1);
   }
 
   private void reportProgress() {

@@ -4,13 +4,12 @@ import io.orderbus.archive.Archive;
 import io.orderbus.archive.BucketGate;
 import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
-import io.orderbus.broker.read.BackgroundQueue;
-import io.orderbus.broker.read.ReadAheadBudget;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
 import io.orderbus.node.TickClock;
+import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.transport.EventLoop;
@@ -28,10 +27,7 @@ public record BrokerContext(
     Archive archive,
     UnreadableHistory unreadableHistory,
     TailCache cache,
-    BackgroundQueue backgroundQueue,
-    ReadAheadBudget readAheadBudget,
+    BackgroundScheduler scheduler,
     TickClock clock,
-    Permits uploadPermits,
-    WorkPacer pacer,
     BrokerCounters counters,
     NodeProblems problems) {}

@@ -5,6 +5,7 @@ import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.read.LogReader;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.node.TickClock;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
@@ -61,8 +62,12 @@ final class Subscription {
     this.start = filter.getStartPosition(reader.getRetainedStart());
     this.startsCold = reader.isCold(start.offset());
     this.cursor =
-        reader.openDeliveryCursor(
-            start, this::visitEntry, this::handleExpiry, this::handleUnreadable);
+        reader.openCursor(
+            WorkClass.CATCH_UP,
+            start,
+            this::visitEntry,
+            this::handleExpiry,
+            this::handleUnreadable);
     clients.addSubscription(this);
   }
 

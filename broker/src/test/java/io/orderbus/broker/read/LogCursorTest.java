@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.log.TestLog;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.log.LogPosition;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -68,8 +69,9 @@ class LogCursorTest {
     return new LogCursor(
         source.log,
         null,
-        new ReadAhead(null, null, new ReadAheadBudget(), /* isDelivery= */ true),
-        backgroundSteps::add,
+        new ReadAhead(null, null, null, WorkClass.CATCH_UP),
+        WorkClass.CATCH_UP,
+        (_, task) -> backgroundSteps.add(task::runStep),
         LogPosition.atOffset(0),
         entry -> {
           assertThat(entry.getBaseOffset()).isEqualTo(visitedOffset);

@@ -8,6 +8,7 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.log.TestLog;
 import io.orderbus.broker.role.BrokerTuning;
+import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -44,8 +45,7 @@ class LogSearchTest {
           null,
           null,
           null,
-          new BackgroundQueue(eventLoop),
-          new ReadAheadBudget(),
+          new BackgroundScheduler(eventLoop, () -> 0, () -> 0),
           BrokerTuning.DEFAULT.fetchBytes(),
           BrokerTuning.DEFAULT.readsTrimmedEntries());
 

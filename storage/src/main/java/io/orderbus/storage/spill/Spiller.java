@@ -1,5 +1,7 @@
 package io.orderbus.storage.spill;
 
+import io.orderbus.node.background.BackgroundScheduler;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.IoThread;
 import io.orderbus.storage.file.Blocks;
@@ -35,6 +37,7 @@ public final class Spiller implements AutoCloseable {
 
   private final Disk disk;
   private final EventLoop eventLoop;
+  private final BackgroundScheduler scheduler;
   private final GenerationReserve generations;
   private final SegmentIndex index;
   private final WalPool pool;
@@ -48,6 +51,7 @@ public final class Spiller implements AutoCloseable {
   private final Set<DataFile> failedSources = new LinkedHashSet<>();
 
   private final Queue<DataFile> compactionQueue = new ArrayDeque<>();
+  private final BackgroundScheduler.Task compactionTask = this::startCompaction;
   private boolean busy;
   private boolean measuring;
   private long lastFreeDiskBytes;
@@ -55,6 +59,7 @@ public final class Spiller implements AutoCloseable {
   public Spiller(
       Disk disk,
       EventLoop eventLoop,
+      BackgroundScheduler scheduler,
       Catalog catalog,
       SegmentIndex index,
       WalPool pool,
@@ -63,6 +68,7 @@ public final class Spiller implements AutoCloseable {
       throws IOException {
     this.disk = disk;
     this.eventLoop = eventLoop;
+    this.scheduler = scheduler;
     this.generations = new GenerationReserve(catalog);
     this.index = index;
     this.pool = pool;
@@ -119,7 +125,23 @@ public final class Spiller implements AutoCloseable {
   }
 
   private void requestCopy() {
-    if (!busy && (pool.isBelowLowWatermark() || !compactionQueue.isEmpty())) {
+    if (pool.isBelowLowWatermark()) {
+      prepareCopy();
+    } else if (!busy && !compactionQueue.isEmpty()) {
+      scheduler.submitTask(WorkClass.COMPACTION, compactionTask);
+    }
+  }
+
+  private long startCompaction() {
+    if (busy || compactionQueue.isEmpty()) {
+      return 0;
+    }
+    prepareCopy();
+    return SpillFormat.estimateFileBytes(compactionQueue.element());
+  }
+
+  private void prepareCopy() {
+    if (!busy) {
       busy = true;
       thread.submit(
           () -> disk.getFreeBytes(store.getDirectory()),
@@ -137,6 +159,10 @@ public final class Spiller implements AutoCloseable {
     if (source == null) {
       eventLoop.schedule(pool.isBelowLowWatermark() ? RETRY_DELAY_NANOS : 0, this::finishCopy);
       return;
+    }
+    if (!(source instanceof SpillFile)) {
+      // Appends would wait for this copy, so it waits for nothing.
+      scheduler.chargeBytes(SpillFormat.estimateFileBytes(source));
     }
     source.pin();
     generations.takeGeneration(generation -> copyFile(source, generation));

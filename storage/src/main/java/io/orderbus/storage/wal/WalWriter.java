@@ -59,6 +59,7 @@ public final class WalWriter implements Closeable {
   private boolean idleMarkerScheduled;
   private boolean failed;
   private long writeStartNanos;
+  private long lastWriteDurationNanos;
   private long writtenBytes;
   private long queuedBytes;
   private long failureCount;
@@ -129,6 +130,10 @@ public final class WalWriter implements Closeable {
   /** Returns the size of the frames that are accepted and not yet written. */
   public long getQueuedBytes() {
     return queuedBytes;
+  }
+
+  public long getLastWriteDurationNanos() {
+    return lastWriteDurationNanos;
   }
 
   public long getWrittenBytes() {
@@ -212,6 +217,7 @@ public final class WalWriter implements Closeable {
     queuedBytes -= group.getFrameBytes();
     writtenBytes += group.getPaddedBytes();
     long durationNanos = eventLoop.getTimeNanos() - writeStartNanos;
+    lastWriteDurationNanos = durationNanos;
     writeLatency.recordLatency(TimeUnit.NANOSECONDS.toMicros(durationNanos), 1);
     sizeLimit.recordWrite(group.getPaddedBytes(), durationNanos);
     lastWriteHadEntries = group.hasEntries();

@@ -87,6 +87,7 @@ final class SimulatedConnection implements Connection {
     ByteBuf frame = Unpooled.buffer();
     Message.CODEC.encode(message, frame);
     int length = frame.readableBytes();
+    getEventLoop().chargeTransfer(length);
     blocked |= network.exceedsMtu(local.host(), remoteHost, length);
     addQueuedBytes(length);
     if (length > Limits.MAX_FRAME_BYTES || queuedBytes > MAX_QUEUED_BYTES) {
@@ -182,6 +183,7 @@ final class SimulatedConnection implements Connection {
     if (state != State.OPEN) {
       return;
     }
+    getEventLoop().chargeTransfer(frame.readableBytes());
     try {
       handler.handleMessage(this, Message.CODEC.decode(frame));
     } catch (MalformedDataException e) {

@@ -22,6 +22,8 @@ public final class SimulatedEventLoop implements EventLoop {
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private boolean iterationScheduled;
   private long wallClockOffsetMicros;
+  private double cpuNanosPerByte;
+  private long busyEndNanos;
   private boolean running;
   private boolean paused;
   private boolean stopped;
@@ -37,6 +39,18 @@ public final class SimulatedEventLoop implements EventLoop {
   public void setPaused(boolean paused) {
     this.paused = paused;
     scheduleIteration();
+  }
+
+  /**
+   * Sets how long each byte that the loop sends or receives delays its next iteration; by default
+   * 0.
+   */
+  public void setCpuNanosPerByte(double nanos) {
+    cpuNanosPerByte = nanos;
+  }
+
+  void chargeTransfer(int byteCount) {
+    busyEndNanos = Math.max(busyEndNanos, getTimeNanos()) + (long) (byteCount * cpuNanosPerByte);
   }
 
   /** Runs no further task. {@link SimulatedNetwork#closeSockets} tells the peers. */
@@ -117,7 +131,8 @@ public final class SimulatedEventLoop implements EventLoop {
   private void scheduleIteration() {
     if (!iterationScheduled && !paused && !(readyTasks.isEmpty() && deferredTasks.isEmpty())) {
       iterationScheduled = true;
-      simulator.schedule(ITERATION_NANOS, this::runIteration);
+      simulator.schedule(
+          Math.max(ITERATION_NANOS, busyEndNanos - getTimeNanos()), this::runIteration);
     }
   }
 

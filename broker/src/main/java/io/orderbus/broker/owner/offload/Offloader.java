@@ -5,8 +5,9 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.read.LogCursor;
-import io.orderbus.broker.role.Permits;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.node.background.BackgroundScheduler;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
@@ -21,7 +22,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Uploads the committed entries as objects that end at checkpoints, and advances the watermark over
- * the objects that are stored. It holds one of the broker's upload permits for each object in
+ * the objects that are stored. It holds one of the broker's upload buffers for each object in
  * memory, so a backlog stays on the targets.
  */
 final class Offloader {
@@ -41,9 +42,9 @@ final class Offloader {
 
   private final StreamContext stream;
   private final ChangeProposer proposer;
-  private final Permits permits;
+  private final BackgroundScheduler scheduler;
   private final ByteBufAllocator allocator;
-  private final Runnable onPermitAcquired = this::startObject;
+  private final BackgroundScheduler.Task startTask = this::startObject;
 
   /** The objects after {@code storedEnd} in log order, without the one being built. */
   private final Deque<Upload> uploads = new ArrayDeque<>();
@@ -83,7 +84,7 @@ final class Offloader {
   Offloader(StreamContext stream, ChangeProposer proposer) {
     this.stream = stream;
     this.proposer = proposer;
-    this.permits = stream.broker().uploadPermits();
+    this.scheduler = stream.broker().scheduler();
     this.allocator = stream.broker().eventLoop().getAllocator();
     StreamMetadata metadata = stream.getMetadata();
     storedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
@@ -92,7 +93,7 @@ final class Offloader {
     confirmationNanos = stream.broker().clock().getTimeNanos() - CONFIRMATION_INTERVAL_NANOS;
     searchEndIndex = stream.log().getCommitIndex();
     repeatedIndex = searchEndIndex > metadata.offloadedIndex() ? searchEndIndex : 0;
-    cursor = stream.reader().openCursor(objectStart, this::addEntry);
+    cursor = stream.reader().openCursor(WorkClass.OFFLOAD, objectStart, this::addEntry);
   }
 
   /**
@@ -168,7 +169,7 @@ final class Offloader {
     repeatedIndex = Math.max(repeatedIndex, objectStart.index() - 1);
     storedEnd = confirmedEnd;
     objectStart = confirmedEnd;
-    cursor = stream.reader().openCursor(objectStart, this::addEntry);
+    cursor = stream.reader().openCursor(WorkClass.OFFLOAD, objectStart, this::addEntry);
   }
 
   private void proposeWatermark() {
@@ -178,19 +179,19 @@ final class Offloader {
   }
 
   private void cancelUploads() {
-    permits.cancel(onPermitAcquired);
+    scheduler.cancelTask(WorkClass.UPLOAD, startTask);
     cursor.cancel();
     chunks.forEach(ByteBuf::release);
     uploads.forEach(upload -> upload.operation.cancel());
     long runningCount = uploads.stream().filter(upload -> !upload.stored).count();
-    permits.release((int) runningCount + (building ? 1 : 0));
+    scheduler.releaseBuffers(WorkClass.UPLOAD, (int) runningCount + (building ? 1 : 0));
   }
 
   private void requestObject() {
     if (!building
         && uploads.size() < MAX_UPLOAD_COUNT
         && getLastCandidateIndex() >= objectStart.index()) {
-      permits.acquire(onPermitAcquired);
+      scheduler.submitTask(WorkClass.UPLOAD, startTask);
     }
   }
 
@@ -199,10 +200,11 @@ final class Offloader {
     return Math.max(dueIndex, Math.max(searchEndIndex, headerIndex));
   }
 
-  private void startObject() {
+  private long startObject() {
     building = true;
     objectBytes = 0;
     cursor.resumeLater();
+    return 0;
   }
 
   private boolean addEntry(Entry entry) {
@@ -235,15 +237,15 @@ final class Offloader {
         : Math.min(uploadedBytes, fullBytes);
   }
 
-  /** Gives up an object that no committed checkpoint ends yet, so that it holds no permit. */
+  /** Gives up an object that no committed checkpoint ends yet, so that it holds no buffer. */
   private void discardObject() {
     chunks.forEach(ByteBuf::release);
     chunks.clear();
     building = false;
     searchEndIndex = 0;
     cursor.cancel();
-    cursor = stream.reader().openCursor(objectStart, this::addEntry);
-    permits.release(1);
+    cursor = stream.reader().openCursor(WorkClass.OFFLOAD, objectStart, this::addEntry);
+    scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
   }
 
   private void uploadObject(LogPosition end) {
@@ -267,7 +269,7 @@ final class Offloader {
     while (!uploads.isEmpty() && uploads.getFirst().stored) {
       storedEnd = uploads.removeFirst().end;
     }
-    permits.release(1);
+    scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
     confirmStoredObjects();
     requestObject();
   }

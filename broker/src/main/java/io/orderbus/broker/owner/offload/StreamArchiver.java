@@ -2,6 +2,8 @@ package io.orderbus.broker.owner.offload;
 
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.node.background.BackgroundScheduler;
+import io.orderbus.node.background.WorkClass;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +19,7 @@ public final class StreamArchiver {
   private final ChangeProposer proposer;
   private final ArchiveMaintenance maintenance;
   private final long takeoverStartNanos;
+  private final BackgroundScheduler.Task startTask = this::startArchiving;
   private @Nullable Offloader offloader;
   private boolean started;
 
@@ -53,6 +56,7 @@ public final class StreamArchiver {
   }
 
   public void close() {
+    stream.broker().scheduler().cancelTask(WorkClass.ARCHIVE_START, startTask);
     maintenance.close();
     if (offloader != null) {
       offloader.close();
@@ -61,15 +65,19 @@ public final class StreamArchiver {
 
   /** Creates {@code offloader} once the bucket has the stream's descriptor. */
   private void updateMaintenance() {
-    started =
-        started
-            || (stream.broker().clock().hasElapsed(START_DELAY_NANOS, takeoverStartNanos)
-                && stream.broker().pacer().tryAcquire());
+    if (!started && stream.broker().clock().hasElapsed(START_DELAY_NANOS, takeoverStartNanos)) {
+      stream.broker().scheduler().submitTask(WorkClass.ARCHIVE_START, startTask);
+    }
     if (started || !maintenance.isStreamDescribed()) {
       maintenance.update();
     }
     if (offloader == null && started && maintenance.isStreamDescribed()) {
       offloader = new Offloader(stream, proposer);
     }
+  }
+
+  private long startArchiving() {
+    started = true;
+    return BackgroundScheduler.OPERATION_BYTES;
   }
 }

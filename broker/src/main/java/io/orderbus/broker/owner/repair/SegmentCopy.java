@@ -3,6 +3,7 @@ package io.orderbus.broker.owner.repair;
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
@@ -39,7 +40,9 @@ final class SegmentCopy {
         stream
             .reader()
             .openCursor(
-                new LogPosition(segment.startIndex(), segment.startOffset()), this::sendEntry);
+                WorkClass.REPAIR,
+                new LogPosition(segment.startIndex(), segment.startOffset()),
+                this::sendEntry);
     cursor.resumeLater();
   }
 

@@ -6,6 +6,8 @@ import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.node.TickClock;
+import io.orderbus.node.background.BackgroundScheduler;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
@@ -50,6 +52,7 @@ public final class ChainWriter {
   private final TickClock clock;
 
   private final ReplacedDisks replacedDisks = new ReplacedDisks();
+  private final BackgroundScheduler.Task rollTask = this::startRollIfDue;
 
   /** Grows while members lack space, since each rejected roll uses the space of the others. */
   private final Backoff rollBackoff = new Backoff(Duration.ofMillis(50), Duration.ofMillis(800));
@@ -147,30 +150,23 @@ public final class ChainWriter {
         return;
       }
     }
-    List<Member> ensemble =
-        replacedDisks.restrictEnsemble(
-            stream.broker().targets().getPreferredEnsemble(), stream.getMetadata().chain());
+    List<Member> ensemble = getPreferredEnsemble();
     if (next != null && shouldAbandonRoll(next, ensemble)) {
       next.close();
       next = null;
       advanceCommitIndex();
     }
-    long rollIntervalNanos =
-        rollBackoff.computeDelayNanos(rollLackedSpace ? consecutiveRollCount : 0);
-    if (next == null
-        && !deposed
-        && !ensemble.isEmpty()
-        && (current == null
-            || proposer.isRetired(current.getSegmentId())
-            || !current.isHealthyOn(ensemble))
-        && clock.hasElapsed(rollIntervalNanos, rollStartNanos)
-        && (isRollUrgent() || stream.broker().pacer().tryAcquire())) {
-      consecutiveRollCount = rollLackedSpace ? consecutiveRollCount + 1 : 1;
-      startRoll(ensemble);
+    if (isRollDue(ensemble)) {
+      if (isRollUrgent()) {
+        startRoll(ensemble);
+      } else {
+        stream.broker().scheduler().submitTask(WorkClass.ROLL, rollTask);
+      }
     }
   }
 
   public void close() {
+    stream.broker().scheduler().cancelTask(WorkClass.ROLL, rollTask);
     Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::close);
   }
 
@@ -183,6 +179,32 @@ public final class ChainWriter {
     return canCommit ? !writer.isHealthyOn(ensemble) : !writer.hasQuorumOn(ensemble);
   }
 
+  private List<Member> getPreferredEnsemble() {
+    return replacedDisks.restrictEnsemble(
+        stream.broker().targets().getPreferredEnsemble(), stream.getMetadata().chain());
+  }
+
+  private boolean isRollDue(List<Member> ensemble) {
+    return next == null
+        && !deposed
+        && !ensemble.isEmpty()
+        && (current == null
+            || proposer.isRetired(current.getSegmentId())
+            || !current.isHealthyOn(ensemble))
+        && clock.hasElapsed(
+            rollBackoff.computeDelayNanos(rollLackedSpace ? consecutiveRollCount : 0),
+            rollStartNanos);
+  }
+
+  private long startRollIfDue() {
+    List<Member> ensemble = getPreferredEnsemble();
+    if (!isRollDue(ensemble)) {
+      return 0;
+    }
+    startRoll(ensemble);
+    return BackgroundScheduler.OPERATION_BYTES;
+  }
+
   private boolean isRollUrgent() {
     return current == null || !current.hasQuorum();
   }
@@ -192,6 +214,7 @@ public final class ChainWriter {
   }
 
   private void startRoll(List<Member> ensemble) {
+    consecutiveRollCount = rollLackedSpace ? consecutiveRollCount + 1 : 1;
     next = new SegmentWriter(stream, proposer.allocateSegmentId(), ensemble);
     phase = Phase.COPYING;
     rollLackedSpace = false;

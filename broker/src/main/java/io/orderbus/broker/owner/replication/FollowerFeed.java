@@ -4,6 +4,7 @@ import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.node.ClusterClock;
+import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ReplicationMessage.Commit;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
@@ -14,7 +15,7 @@ import io.orderbus.transport.Connection;
 
 /** Sends a stream's entries, commit index and availability to one follower. */
 public final class FollowerFeed {
-  /** A new follower with a larger lag gets the entries only if the pacer permits it. */
+  /** A new follower with a larger lag gets the entries only if the scheduler permits it. */
   private static final int MAX_UNPACED_ENTRIES = 64;
 
   private final Connection connection;
@@ -43,7 +44,10 @@ public final class FollowerFeed {
     this.checkpointDue =
         isNewFollower
             && log.getCommitIndex() - nextIndex > MAX_UNPACED_ENTRIES
-            && !stream.broker().pacer().tryAcquire();
+            && !stream
+                .broker()
+                .scheduler()
+                .tryChargeBytes(BackgroundScheduler.OPERATION_BYTES + estimateBacklogBytes());
   }
 
   public void sendAvailability(Availability availability) {
@@ -95,5 +99,10 @@ public final class FollowerFeed {
     nextIndex = checkpoint.getIndex() + 1;
     checkpointDue = false;
     checkpoint.bytes().release();
+  }
+
+  private long estimateBacklogBytes() {
+    Entry first = log.findEntry(nextIndex);
+    return first == null ? 0 : (log.getCommitIndex() - nextIndex) * first.getLength();
   }
 }

@@ -6,10 +6,11 @@ import io.orderbus.broker.owner.offload.BucketRecorder;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.owner.takeover.ChainSurvey.Replica;
 import io.orderbus.broker.read.SegmentReader;
-import io.orderbus.broker.role.Permits;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.node.background.BackgroundScheduler;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
@@ -61,13 +62,17 @@ public final class LossAssessment implements StreamRole {
   private final ChainSurvey survey;
   private final ChangeProposer proposer;
   private final BucketRecorder bucketRecorder;
-  private final Permits permits;
-  private final Runnable onPermitAcquired = this::readEntries;
+  private final BackgroundScheduler scheduler;
+  private final BackgroundScheduler.Task readTask =
+      () -> {
+        readEntries();
+        return BackgroundScheduler.OPERATION_BYTES;
+      };
 
   /** The listed objects that end after {@link #end}, in the order of their ends. */
   private final Queue<ObjectKey> laterKeys = new ArrayDeque<>();
 
-  /** The running uploads by start index. Each holds a permit, as does a running read. */
+  /** The running uploads by start index. Each holds an upload buffer, as does a running read. */
   private final Map<Long, Cancellable> uploads = new TreeMap<>();
 
   /** Every entry before this position is in an object or in one of {@link #uploads}. */
@@ -84,7 +89,7 @@ public final class LossAssessment implements StreamRole {
     this.survey = new ChainSurvey(stream);
     this.proposer = new ChangeProposer(stream);
     this.bucketRecorder = new BucketRecorder(stream, proposer);
-    this.permits = stream.broker().uploadPermits();
+    this.scheduler = stream.broker().scheduler();
     StreamMetadata metadata = stream.getMetadata();
     this.end = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
     this.confirmedEnd = end;
@@ -108,8 +113,8 @@ public final class LossAssessment implements StreamRole {
     survey.cancel();
     request.cancel();
     uploads.values().forEach(Cancellable::cancel);
-    permits.cancel(onPermitAcquired);
-    permits.release(uploads.size() + (step == Step.READING ? 1 : 0));
+    scheduler.cancelTask(WorkClass.UPLOAD, readTask);
+    scheduler.releaseBuffers(WorkClass.UPLOAD, uploads.size() + (step == Step.READING ? 1 : 0));
   }
 
   @Override
@@ -149,7 +154,7 @@ public final class LossAssessment implements StreamRole {
     laterKeys.removeIf(key -> key.end().index() <= end.index());
     if (survey.findHolder(end.index()).isPresent()) {
       step = Step.WAITING;
-      requestPermit();
+      scheduleRead();
     } else {
       step = Step.UPLOADING;
     }
@@ -188,9 +193,9 @@ public final class LossAssessment implements StreamRole {
     step = Step.SURVEY;
   }
 
-  private void requestPermit() {
+  private void scheduleRead() {
     if (step == Step.WAITING && uploads.size() < MAX_UPLOAD_COUNT) {
-      permits.acquire(onPermitAcquired);
+      scheduler.submitTask(WorkClass.UPLOAD, readTask);
     }
   }
 
@@ -222,7 +227,7 @@ public final class LossAssessment implements StreamRole {
       survey.forgetReply(holder);
     }
     step = Step.SURVEY;
-    permits.release(1);
+    scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
   }
 
   private void uploadEntries(ByteBuf entries) {
@@ -233,8 +238,8 @@ public final class LossAssessment implements StreamRole {
     Runnable onStored =
         () -> {
           uploads.remove(start.index());
-          permits.release(1);
-          requestPermit();
+          scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
+          scheduleRead();
         };
     uploads.put(
         start.index(),

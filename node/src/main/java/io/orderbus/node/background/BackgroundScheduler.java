@@ -1,0 +1,243 @@
+package io.orderbus.node.background;
+
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.util.EnumMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedSet;
+import java.util.concurrent.TimeUnit;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a node's background work between the event loop's other work. Tasks are charged in bytes to
+ * one token bucket, which fills at the {@link BackgroundRate}. The {@link WorkClass}es share it by
+ * weight, and the tasks of a class run in order. See journal/background-scheduler.md.
+ */
+public final class BackgroundScheduler {
+  /** A short step of some work. */
+  @FunctionalInterface
+  public interface Task {
+    /** Returns the bytes that the step has read, sent or written. */
+    long runStep();
+  }
+
+  /**
+   * The charge for a roll, a takeover or a similar operation, whose cost is mostly on other threads
+   * and nodes.
+   */
+  public static final long OPERATION_BYTES = 1 << 20;
+
+  private static final long MIN_CHARGE_BYTES = 8 << 10;
+
+  /**
+   * What one iteration may run beyond the minimum rate. So the surplus falls at once on a busy
+   * loop.
+   */
+  private static final long BURST_BYTES = 128 << 10;
+
+  /** Also bounds how long the charges for work outside of tasks can delay a task. */
+  private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final class WorkQueue {
+    final WorkClass workClass;
+    final SequencedSet<Task> tasks = new LinkedHashSet<>();
+    int bufferCount;
+
+    /** The charges divided by the weight. The queue with the lowest value runs next. */
+    long virtualTime;
+
+    WorkQueue(WorkClass workClass) {
+      this.workClass = workClass;
+    }
+
+    boolean hasRunnableTask() {
+      return !tasks.isEmpty()
+          && (workClass != WorkClass.UPLOAD || bufferCount < workClass.maxBufferCount);
+    }
+
+    long runTask() {
+      if (workClass == WorkClass.UPLOAD) {
+        bufferCount++;
+      }
+      return Math.max(MIN_CHARGE_BYTES, tasks.removeFirst().runStep());
+    }
+  }
+
+  private final EventLoop eventLoop;
+  private final BackgroundRate rate = new BackgroundRate();
+  private final Map<WorkClass, WorkQueue> queues = new EnumMap<>(WorkClass.class);
+
+  /** Negative after a charge that exceeded it. */
+  private double tokenBytes = BURST_BYTES;
+
+  private long refillNanos;
+  private long virtualTime;
+  private boolean runRequested;
+  private @Nullable Cancellable refillTimer;
+  private long sampleNanos;
+  private long sampleAppendedBytes;
+  private long chargedBytesSinceSample;
+
+  /**
+   * Starts a scheduler.
+   *
+   * @param appendDelayNanos gives the current delay of the node's append path, or 0
+   * @param appendedBytes gives the total size of the appends that later need this node's background
+   *     work
+   */
+  public BackgroundScheduler(
+      EventLoop eventLoop, LongSupplier appendDelayNanos, LongSupplier appendedBytes) {
+    this.eventLoop = eventLoop;
+    this.refillNanos = eventLoop.getTimeNanos();
+    this.sampleNanos = refillNanos;
+    for (WorkClass workClass : WorkClass.values()) {
+      queues.put(workClass, new WorkQueue(workClass));
+    }
+    eventLoop.scheduleRepeating(
+        SAMPLE_INTERVAL_NANOS,
+        () -> updateRate(appendDelayNanos.getAsLong(), appendedBytes.getAsLong()));
+  }
+
+  /**
+   * Runs {@code task} once, never within this call. Has no effect while the same instance waits.
+   */
+  public void submitTask(WorkClass workClass, Task task) {
+    WorkQueue queue = getQueue(workClass);
+    if (queue.tasks.add(task)) {
+      wakeUpFor(queue);
+    }
+  }
+
+  public void cancelTask(WorkClass workClass, Task task) {
+    getQueue(workClass).tasks.remove(task);
+  }
+
+  /** Charges work that cannot wait, so that other work makes way for it. */
+  public void chargeBytes(long byteCount) {
+    refillTokens();
+    takeTokens(Math.clamp((long) (tokenBytes + getMaxDebtBytes()), 0, byteCount));
+  }
+
+  /** Charges optional work that can only run now. Returns false instead if the node is too busy. */
+  public boolean tryChargeBytes(long byteCount) {
+    refillTokens();
+    if (tokenBytes - byteCount < -getMaxDebtBytes()) {
+      return false;
+    }
+    takeTokens(byteCount);
+    return true;
+  }
+
+  public boolean tryAcquireBuffer(WorkClass workClass) {
+    WorkQueue queue = getQueue(workClass);
+    if (queue.bufferCount == workClass.maxBufferCount) {
+      return false;
+    }
+    queue.bufferCount++;
+    return true;
+  }
+
+  public void releaseBuffers(WorkClass workClass, int bufferCount) {
+    WorkQueue queue = getQueue(workClass);
+    queue.bufferCount -= bufferCount;
+    wakeUpFor(queue);
+  }
+
+  private WorkQueue getQueue(WorkClass workClass) {
+    return Objects.requireNonNull(queues.get(workClass));
+  }
+
+  private void updateRate(long delayNanos, long appendedBytes) {
+    refillTokens();
+    double elapsedSeconds = (refillNanos - sampleNanos) / 1e9;
+    rate.addSample(
+        delayNanos,
+        (appendedBytes - sampleAppendedBytes) / elapsedSeconds,
+        chargedBytesSinceSample / elapsedSeconds);
+    sampleNanos = refillNanos;
+    sampleAppendedBytes = appendedBytes;
+    chargedBytesSinceSample = 0;
+  }
+
+  private void wakeUpFor(WorkQueue queue) {
+    if (queue.hasRunnableTask() && (refillTimer == null || queue.workClass.unpacedBytes > 0)) {
+      if (!runRequested) {
+        refillTokens();
+      }
+      requestRun();
+    }
+  }
+
+  private void requestRun() {
+    if (!runRequested) {
+      runRequested = true;
+      // Deferred, so that the iteration writes the sockets of appends before those of the tasks.
+      eventLoop.execute(() -> eventLoop.defer(this::runTasks));
+    }
+  }
+
+  private void runTasks() {
+    for (WorkQueue queue : queues.values()) {
+      long byteCount = 0;
+      while (byteCount < queue.workClass.unpacedBytes && queue.hasRunnableTask()) {
+        byteCount += queue.runTask();
+      }
+    }
+    refillTokens();
+    WorkQueue next = findNextPacedQueue();
+    for (; next != null && tokenBytes >= 0; next = findNextPacedQueue()) {
+      // A class that was idle has saved up nothing.
+      virtualTime = Math.max(virtualTime, next.virtualTime);
+      long byteCount = next.runTask();
+      next.virtualTime = virtualTime + byteCount / next.workClass.weight;
+      takeTokens(byteCount);
+    }
+    runRequested = false;
+    if (next != null && refillTimer == null) {
+      long delayNanos = (long) Math.ceil(-tokenBytes * 1e9 / rate.getBytesPerSecond());
+      refillTimer =
+          eventLoop.schedule(Math.min(delayNanos, SAMPLE_INTERVAL_NANOS), this::handleRefillTimer);
+    }
+    queues.values().forEach(this::wakeUpFor);
+  }
+
+  private void handleRefillTimer() {
+    refillTimer = null;
+    requestRun();
+  }
+
+  private @Nullable WorkQueue findNextPacedQueue() {
+    WorkQueue next = null;
+    for (WorkQueue queue : queues.values()) {
+      if (queue.workClass.weight > 0
+          && queue.hasRunnableTask()
+          && (next == null || queue.virtualTime < next.virtualTime)) {
+        next = queue;
+      }
+    }
+    return next;
+  }
+
+  private void refillTokens() {
+    long elapsedNanos = eventLoop.getTimeNanos() - refillNanos;
+    refillNanos += elapsedNanos;
+    // Tasks that waited through a long iteration get the minimum rate for it, but not for a pause.
+    long waitNanos =
+        runRequested || refillTimer != null ? Math.min(elapsedNanos, SAMPLE_INTERVAL_NANOS / 4) : 0;
+    double limitBytes =
+        Math.max(tokenBytes, BURST_BYTES + rate.getMinBytesPerSecond() * waitNanos / 1e9);
+    tokenBytes = Math.min(tokenBytes + rate.getBytesPerSecond() * elapsedNanos / 1e9, limitBytes);
+  }
+
+  private void takeTokens(long byteCount) {
+    chargedBytesSinceSample += byteCount;
+    tokenBytes -= (double) byteCount;
+  }
+
+  private double getMaxDebtBytes() {
+    return rate.getBytesPerSecond() * SAMPLE_INTERVAL_NANOS / 1e9;
+  }
+}
