@@ -10,11 +10,12 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.AdaptiveTimeout;
-import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
+import io.orderbus.transport.KeepaliveTimer;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.RateLimitedLog;
 import io.orderbus.transport.tls.CredentialStore;
@@ -61,7 +62,7 @@ final class NettyConnection implements Connection {
   private final boolean outbound;
   private final FrameReader reader;
   private final FrameWriter writer;
-  private final Cancellable tickTimer;
+  private final KeepaliveTimer tickTimer;
   private final Runnable flushTask = this::flush;
 
   private State state = State.OPENING;
@@ -71,6 +72,7 @@ final class NettyConnection implements Connection {
   private int wireVersion;
   private int ticksSinceRead;
   private int ticksSinceWrite;
+  private boolean standbyRequested;
   private boolean flushRequested;
   private boolean writableEventPending;
 
@@ -103,7 +105,7 @@ final class NettyConnection implements Connection {
             offered -> wireVersion = wireVersions.negotiate(offered),
             this::handleFrame);
     this.writer = new FrameWriter(eventLoop.getAllocator());
-    this.tickTimer = eventLoop.scheduleRepeating(TICK_NANOS, this::handleTick);
+    this.tickTimer = new KeepaliveTimer(eventLoop, TICK_NANOS, this::handleTick);
   }
 
   @Override
@@ -121,6 +123,9 @@ final class NettyConnection implements Connection {
     eventLoop.checkThread();
     if (state != State.OPEN) {
       return;
+    }
+    if (outbound) {
+      tickTimer.setStandby(false);
     }
     if (!writer.addMessage(message)) {
       closeOnViolation(
@@ -142,6 +147,14 @@ final class NettyConnection implements Connection {
     return state == State.OPEN
         && Math.max(inFlightBytes, iterationBytes) + writer.getQueuedBytes()
             <= HIGH_WATERMARK_BYTES;
+  }
+
+  @Override
+  public void setStandby(boolean standby) {
+    standbyRequested = standby;
+    if (state == State.OPEN && !standby && tickTimer.isStandby()) {
+      sendKeepalive();
+    }
   }
 
   @Override
@@ -252,13 +265,21 @@ final class NettyConnection implements Connection {
   }
 
   private boolean handleFrame(int type, ByteBuf body) {
+    boolean isStandby =
+        type == WireFormat.STANDBY
+            && state == State.OPEN
+            && !outbound
+            && getPeer().role() != Role.CLIENT;
+    if (!outbound) {
+      tickTimer.setStandby(isStandby);
+    }
     if (state == State.OPEN && type == WireFormat.MESSAGE) {
       handler.handleMessage(this, Message.CODEC.decode(body));
     } else if (state == State.OPEN && type == WireFormat.CLOSE) {
       abort(body.toString(StandardCharsets.UTF_8));
     } else if (state == State.OPENING && type == WireFormat.HELLO) {
       handleHello(WireFormat.IDENTITY_CODEC.decode(body));
-    } else if (state != State.OPEN || type != WireFormat.KEEPALIVE) {
+    } else if (state != State.OPEN || (type != WireFormat.KEEPALIVE && !isStandby)) {
       throw new MalformedDataException("unexpected frame type=" + type);
     }
     return isReading();
@@ -297,9 +318,16 @@ final class NettyConnection implements Connection {
       tls.findCloseReason().ifPresent(this::closeOnViolation);
     }
     if (state == State.OPEN && ++ticksSinceWrite >= KEEPALIVE_TICKS && getQueuedBytes() == 0) {
-      writer.addKeepalive();
-      requestFlush();
+      sendKeepalive();
     }
+  }
+
+  private void sendKeepalive() {
+    if (outbound) {
+      tickTimer.setStandby(standbyRequested);
+    }
+    writer.addKeepalive(standbyRequested);
+    requestFlush();
   }
 
   private void requestFlush() {
