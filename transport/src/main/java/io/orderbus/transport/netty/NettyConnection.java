@@ -73,6 +73,7 @@ final class NettyConnection implements Connection {
   private int ticksSinceRead;
   private int ticksSinceWrite;
   private boolean standbyRequested;
+  private boolean hasSentSinceTick;
   private boolean flushRequested;
   private boolean writableEventPending;
 
@@ -134,6 +135,7 @@ final class NettyConnection implements Connection {
     } else if (getQueuedBytes() > MAX_QUEUED_BYTES) {
       reset("the send queue exceeds %d bytes".formatted(MAX_QUEUED_BYTES), /* timedOut= */ false);
     } else {
+      hasSentSinceTick = true;
       if (writer.getQueuedBytes() >= FULL_WRITE_BYTES) {
         writeFrames();
       }
@@ -300,9 +302,10 @@ final class NettyConnection implements Connection {
   }
 
   private void handleTick() {
-    if (ticksSinceWrite > 0) {
+    if (!hasSentSinceTick) {
       writer.releaseSpareBuffer();
     }
+    hasSentSinceTick = false;
     // The first tick comes at any time after the read, so it does not count.
     long silenceNanos = ticksSinceRead++ * TICK_NANOS;
     boolean connected = channel != null && channel.isActive();
