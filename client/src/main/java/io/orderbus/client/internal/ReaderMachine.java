@@ -1,6 +1,5 @@
 package io.orderbus.client.internal;
 
-import io.netty.buffer.ByteBufAllocator;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.StreamReader;
@@ -12,6 +11,7 @@ import io.orderbus.protocol.log.TagFilter;
 import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
+import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -23,11 +23,8 @@ import org.slf4j.LoggerFactory;
  * subscriptions deliver, and grants credit as the application consumes.
  */
 final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Sessions {
-  /** What a reader prefetches, plus one entry. */
-  static final int WINDOW_BYTES = 2 << 20;
-
   /** Credit is granted in steps of at least this size. */
-  static final int CREDIT_STEP_BYTES = WINDOW_BYTES / 4;
+  static final int CREDIT_STEP_BYTES = PrefetchWindow.MIN_BYTES / 4;
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ReaderMachine.class);
 
@@ -46,7 +43,8 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     }
   }
 
-  private final ByteBufAllocator allocator;
+  private final EventLoop eventLoop;
+  private final PrefetchWindow window;
   private final SessionTable sessions;
   private final Route route;
   private final BrokerSelector selector;
@@ -73,7 +71,8 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
       LogPosition start,
       long minTimestampMicros) {
     context.reserveMemory();
-    this.allocator = context.getEventLoop().getAllocator();
+    this.eventLoop = context.getEventLoop();
+    this.window = new PrefetchWindow(eventLoop.getTimeNanos());
     this.sessions = context.getSessions();
     this.route = route;
     this.options = options;
@@ -160,7 +159,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
       nextIndex = entry.getIndex() + 1;
       nextOffset = entry.getEndOffset();
       receivedBytes += entry.getLength();
-      handle.addEntry(entry.copy(allocator));
+      handle.addEntry(entry.copy(eventLoop.getAllocator()));
     }
     Subscription subscription = Objects.requireNonNull(subscriptions.get(broker));
     subscription.creditBytes -= entry.getLength();
@@ -278,6 +277,8 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   }
 
   private int getFreeBytes() {
-    return (int) (WINDOW_BYTES - (receivedBytes - handle.getConsumedBytes()));
+    long consumedBytes = handle.getConsumedBytes();
+    int windowBytes = window.updateSize(consumedBytes, eventLoop.getTimeNanos());
+    return (int) (windowBytes - (receivedBytes - consumedBytes));
   }
 }
