@@ -77,7 +77,7 @@ record CoreAssignment(CoreSet cores, int delayLineCoreCount) {
         .toList();
   }
 
-  private boolean isDivided() {
+  boolean isDivided() {
     return cores.getCount() >= MIN_CORE_COUNT;
   }
 

@@ -107,7 +107,7 @@ final class WorkloadRun {
       }
       Report report;
       try (ClusterAdmin admin = system.connectAdmin(deployment)) {
-        ClusterState state = startCluster(deployment, admin, load.getStreamNames());
+        ClusterState state = startCluster(deployment, admin, load.getStreamNames(), assignment);
         startWorkers(load, deployment);
         report = runTraffic(load, admin, state, floorSampler, assignment);
       }
@@ -209,9 +209,12 @@ final class WorkloadRun {
   }
 
   private ClusterState startCluster(
-      Deployment deployment, ClusterAdmin admin, List<String> streamNames) {
+      Deployment deployment,
+      ClusterAdmin admin,
+      List<String> streamNames,
+      CoreAssignment assignment) {
     log.printProgress("starting the object store and " + servers.size() + " servers");
-    startObjectStore();
+    startObjectStore(assignment);
     for (Deployment.Server server : deployment.servers()) {
       testbed
           .getMachine(server.plan().name())
@@ -228,7 +231,7 @@ final class WorkloadRun {
     return states.getLast();
   }
 
-  private void startObjectStore() {
+  private void startObjectStore(CoreAssignment assignment) {
     Machine store = testbed.getMachine(SelectorResolver.OBJECT_STORE_NAME);
     List<String> arguments =
         List.of(
@@ -238,7 +241,11 @@ final class WorkloadRun {
             store.getDisk().getDataDirectory().toString(),
             Duration.ofNanos(workload.topology().minObjectStoreLatencyNanos()).toString(),
             Duration.ofNanos(workload.topology().maxObjectStoreLatencyNanos()).toString());
-    store.startProcess(JavaCommand.buildCommand(OBJECT_STORE_JVM_OPTIONS, arguments));
+    // The floor's probes share the store's cores, and must not wait for its time slices.
+    List<String> command =
+        new ArrayList<>(assignment.isDivided() ? List.of("chrt", "--idle", "0") : List.of());
+    command.addAll(JavaCommand.buildCommand(OBJECT_STORE_JVM_OPTIONS, arguments));
+    store.startProcess(command);
     waitDuringStartup("the object store", () -> store.getHost().isListening(OBJECT_STORE_PORT));
   }
 
