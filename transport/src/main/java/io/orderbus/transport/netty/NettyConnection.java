@@ -189,6 +189,14 @@ final class NettyConnection implements Connection {
     socket.pipeline().addLast(new SocketHandler());
   }
 
+  void runOnLoop(Runnable task) {
+    if (eventLoop.isLoopThread()) {
+      task.run();
+    } else {
+      eventLoop.execute(task);
+    }
+  }
+
   boolean hasOpened() {
     return peer != null;
   }
@@ -205,7 +213,7 @@ final class NettyConnection implements Connection {
 
   void abortOnFailure(Future<?> operation) {
     if (!operation.isSuccess()) {
-      abortOnError(operation.cause());
+      runOnLoop(() -> abortOnError(operation.cause()));
     }
   }
 
@@ -352,7 +360,7 @@ final class NettyConnection implements Connection {
       ticksSinceWrite = 0;
       inFlightBytes = writer.getQueuedBytes();
       iterationBytes += inFlightBytes;
-      writer.writeTo(getChannel()).addListener(this::handleWriteCompletion);
+      writer.writeTo(getChannel()).addListener(write -> runOnLoop(() -> handleWriteCompletion(write)));
     }
   }
 
@@ -433,12 +441,15 @@ final class NettyConnection implements Connection {
   private final class SocketHandler extends ChannelInboundHandlerAdapter {
     @Override
     public void channelActive(ChannelHandlerContext context) {
-      handleConnect(context.channel());
+      runOnLoop(() -> handleConnect(context.channel()));
     }
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object bytes) {
-      ByteBuf input = (ByteBuf) bytes;
+      runOnLoop(() -> readInput((ByteBuf) bytes));
+    }
+
+    private void readInput(ByteBuf input) {
       try {
         if (!eventLoop.isStopped()) {
           handleInput(input);
@@ -452,13 +463,13 @@ final class NettyConnection implements Connection {
 
     @Override
     public void channelInactive(ChannelHandlerContext context) {
-      abortOnPeerFailure("connection closed by the peer");
+      runOnLoop(() -> abortOnPeerFailure("connection closed by the peer"));
     }
 
     @Override
     public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
       if (error instanceof IOException || TlsSession.isConnectionError(error)) {
-        abortOnError(error);
+        runOnLoop(() -> abortOnError(error));
       } else {
         eventLoop.fail(error);
       }

@@ -46,6 +46,7 @@ final class NettyEventLoop implements EventLoop {
   private final BusyPoll busyPoll;
   private final LoopPacer pacer;
   private final IoLoop ioLoop;
+  final NettyEventLoop socketLoop;
   private boolean working;
   private long workStartNanos;
   private long outputBytes;
@@ -66,6 +67,12 @@ final class NettyEventLoop implements EventLoop {
     this.socketBuffers = new SocketBuffers(allocator);
     this.memoryReserve = new MemoryReserve(allocator);
     this.fatalErrorHandler = fatalErrorHandler;
+    // Prototype: a second loop for the sockets that this one dials.
+    this.socketLoop =
+        maxPollNanos > 0 && System.getProperty("sun.java.command").contains("Main broker")
+            ? new NettyEventLoop(threadName + "-io", driver, allocator, 0, fatalErrorHandler)
+            : this;
+    termination.thenRun(socketLoop::requestStop);
     this.ioLoop = new IoLoop(threadName, driver);
     ioLoop.execute(() -> {}); // Netty starts the thread with its first task.
   }

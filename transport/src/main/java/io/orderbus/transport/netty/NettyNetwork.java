@@ -120,7 +120,7 @@ final class NettyNetwork implements Network {
           .addListener(
               closed -> {
                 if (!connection.hasOpened()) {
-                  resolver.recordFailure(address);
+                  connection.runOnLoop(() -> resolver.recordFailure(address));
                 }
               });
       channel.connect(address).addListener(connection::abortOnFailure);
@@ -130,11 +130,12 @@ final class NettyNetwork implements Network {
   }
 
   private void attachSocket(NettyConnection connection, Channel channel) {
-    eventLoop.getSocketBuffers().configureChannel(channel.config());
+    NettyEventLoop socketLoop = channel.parent() == null ? eventLoop.socketLoop : eventLoop;
+    socketLoop.getSocketBuffers().configureChannel(channel.config());
     connection.attach(channel);
     channel.config().setConnectTimeoutMillis(0); // The connection's idle timeout applies.
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    eventLoop.register(channel).addListener(connection::abortOnFailure);
+    socketLoop.register(channel).addListener(connection::abortOnFailure);
   }
 
   private static UncheckedIOException createListenError(Address address, Throwable cause) {
