@@ -29,6 +29,7 @@ public final class Archive {
   private final ObjectCatalog catalog;
   private final ObjectCache cache;
   private final ArchiveCleaner cleaner;
+  private final SnapshotArchive snapshots;
 
   /** Creates the archive of a cluster. {@code origins} returns those of a stream, by its id. */
   public Archive(
@@ -41,8 +42,13 @@ public final class Archive {
     this.store = new MonitoredObjectStore(objectStore, clusterId, loop);
     this.retries = new RetryScheduler(loop);
     this.catalog = new ObjectCatalog(clusterId, store, origins);
+    this.snapshots = new SnapshotArchive(clusterId, store, retries);
     this.cleaner = new ArchiveCleaner(clusterId, loop, store, retries, this);
     this.cache = new ObjectCache(loop, store, catalog, CACHE_BYTES);
+  }
+
+  public SnapshotArchive getSnapshots() {
+    return snapshots;
   }
 
   /** Returns the number of uploads and reads that failed and were retried. */

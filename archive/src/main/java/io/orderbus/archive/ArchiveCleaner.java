@@ -99,6 +99,7 @@ final class ArchiveCleaner {
             createSweep(
                 streamId,
                 new Selection(prefix, prefix, endKey, key -> ObjectKey.parse(key).isPresent())),
+            archive.getSnapshots().createDeletedStreamSweep(streamId),
             createDescriptorSweep(streamId, Optional.empty(), tombstoneKey)),
         onFinished);
   }

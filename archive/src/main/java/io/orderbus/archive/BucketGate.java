@@ -1,6 +1,8 @@
 package io.orderbus.archive;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.archive.ObjectStore.Page;
+import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.LogPosition;
@@ -158,6 +160,14 @@ public final class BucketGate implements ObjectStore {
             onFailure.accept(new IllegalStateException("no controller confirms the metadata"));
           }
         });
+  }
+
+  /**
+   * Checks the bucket anew. Acceptance shows that the earlier requests reached the cluster's
+   * bucket.
+   */
+  public void confirmBucket(Runnable onAccepted, Consumer<RuntimeException> onFailure) {
+    awaitCheck(new Request(/* isRead= */ false, onAccepted, onFailure));
   }
 
   @Override

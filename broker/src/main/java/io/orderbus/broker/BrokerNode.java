@@ -13,6 +13,7 @@ import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.PathMonitor;
+import io.orderbus.broker.snapshot.SnapshotSweeper;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ClusterClock;
@@ -141,6 +142,7 @@ public final class BrokerNode implements Node {
     context.problems().addSource(bucket::reportProblems);
     deletedStreamCleaner = new DeletedStreamCleaner(context);
     context.problems().addSource(unreadableHistory::reportProblems);
+    SnapshotSweeper.startSweeps(context);
     HistoryScan.startScans(eventLoop, metadata, context.self(), unreadableHistory);
     listener = peers.listen(node.listen(), connections);
     eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);

@@ -1,12 +1,14 @@
 package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.broker.snapshot.SnapshotService;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.GetCondition;
 import io.orderbus.protocol.message.Command.LookupStream;
+import io.orderbus.protocol.message.Command.SnapshotCommand;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.Command.TargetCommand;
 import io.orderbus.protocol.message.ErrorCode;
@@ -34,17 +36,25 @@ import java.util.function.Consumer;
 final class RequestRouter {
   private final BrokerContext broker;
   private final StreamRegistry streams;
+  private final SnapshotService snapshots;
 
   RequestRouter(BrokerContext broker, StreamRegistry streams) {
     this.broker = broker;
     this.streams = streams;
+    this.snapshots =
+        new SnapshotService(
+            broker,
+            (command, callback) ->
+                executeStreamCommand(command, /* isForwarded= */ false, callback));
   }
 
   void handleRequest(Connection connection, Request request) {
     Consumer<Result> callback =
         result -> connection.send(new Response(request.requestId(), result));
     switch (request.command()) {
-      case StreamCommand command -> executeStreamCommand(connection, command, callback);
+      case StreamCommand command ->
+          executeStreamCommand(command, connection.getPeer().role() == Role.BROKER, callback);
+      case SnapshotCommand command -> snapshots.executeCommand(connection, command, callback);
       case ControllerCommand command ->
           new ControllerCommands(broker, streams).executeCommand(command, callback);
       case AdminCommand command -> broker.controllers().call(command, callback);
@@ -56,11 +66,10 @@ final class RequestRouter {
     }
   }
 
+  /** A forwarded command is not forwarded again: brokers with different metadata could loop. */
   private void executeStreamCommand(
-      Connection connection, StreamCommand command, Consumer<Result> callback) {
+      StreamCommand command, boolean isForwarded, Consumer<Result> callback) {
     int streamId = command.streamId();
-    // A forwarded command is not forwarded again: brokers with different metadata could loop.
-    boolean isForwarded = connection.getPeer().role() == Role.BROKER;
     StreamMetadata tombstone = broker.metadata().findDeletedStream(streamId).orElse(null);
     if (tombstone != null) {
       callback.accept(

@@ -12,6 +12,7 @@ import io.orderbus.cli.cluster.NodeCommand;
 import io.orderbus.cli.console.CommandNameWriter;
 import io.orderbus.cli.local.LocalCommand;
 import io.orderbus.client.OrderbusException;
+import io.orderbus.protocol.message.Command.SnapshotCommand;
 import io.orderbus.server.BrokerCommand;
 import io.orderbus.server.ControllerCommand;
 import io.orderbus.server.StorageCommand;
@@ -60,6 +61,7 @@ public final class Main {
           ProduceCommand.class,
           ConsumeCommand.class,
           OutcomeCommand.class,
+          SnapshotCommand.class,
           VerifyCommand.class,
           RestoreCommand.class,
           AdoptBucketCommand.class,

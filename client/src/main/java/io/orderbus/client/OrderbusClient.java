@@ -92,6 +92,8 @@ public interface OrderbusClient extends AutoCloseable {
   CompletableFuture<Boolean> isEpochOfProducerAsync(
       String streamName, String producerName, long producerEpoch);
 
+  SnapshotStore getSnapshotStore();
+
   Admin getAdmin();
 
   /**

@@ -12,6 +12,7 @@ import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.RecordBatch;
 import io.orderbus.client.RecordHandler;
 import io.orderbus.client.RejectReason;
+import io.orderbus.client.SnapshotReader;
 import io.orderbus.client.StreamReader;
 import io.orderbus.client.WriteId;
 import io.orderbus.examples.Message.ExecutionReport;
@@ -19,7 +20,12 @@ import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One instance of a stream's matcher. Run two or more: all keep a current {@link MatchingEngine},
@@ -31,20 +37,32 @@ import org.jspecify.annotations.Nullable;
  * last cursor, so the standby continues there without a replay. A fenced instance becomes a
  * standby.
  *
- * <p>A new instance reads from offset 0. To bound that, save the engine with the reader's next
- * offset and the last event's id, and start there. For one thread, except where noted.
+ * <p>The active instance stores snapshots of its engine, and a new instance replays only the
+ * records after the latest. For one thread, except where noted.
  */
 public final class Matcher implements Runnable {
+  /**
+   * The settings of an instance.
+   *
+   * @param snapshotIntervalRecordCount the least number of records between two snapshots
+   * @param nanoClock monotonic time
+   */
+  public record Options(long snapshotIntervalRecordCount, LongSupplier nanoClock) {
+    public static final Options DEFAULT = new Options(1_000_000, System::nanoTime);
+  }
+
   public static final String PRODUCER_NAME = "matcher";
   public static final Duration SESSION_TIMEOUT = Duration.ofSeconds(1);
 
+  private static final Logger LOG = LoggerFactory.getLogger(Matcher.class);
   private static final int MAX_BATCH_RECORD_COUNT = 1024;
   private static final long IDLE_PARK_NANOS = 100_000;
 
   private final OrderbusClient client;
   private final String streamName;
   private final StreamReader reader;
-  private final MatchingEngine engine = new MatchingEngine();
+  private final Options options;
+  private final MatchingEngine engine;
   private final Handler handler = new Handler();
   private final RecordBatch batch = new RecordBatch();
   private final ByteBuffer buffer = ByteBuffer.allocate(MessageCodec.MAX_MESSAGE_BYTES);
@@ -55,19 +73,57 @@ public final class Matcher implements Runnable {
   private @Nullable CompletableFuture<Producer> takeover;
   private long takeoverEpoch;
   private long nextReportNumber;
+  private CompletableFuture<?> snapshotUpload = CompletableFuture.completedFuture(null);
+  private long snapshotOffset;
+
+  /** The ended matcher epoch that a standby has seen since {@code endedEpochNanos}, or -1. */
+  private long endedEpoch = -1;
+
+  private long endedEpochNanos;
   private volatile boolean stopRequested;
 
-  private Matcher(OrderbusClient client, String streamName, StreamReader reader) {
+  private Matcher(
+      OrderbusClient client,
+      String streamName,
+      Options options,
+      MatchingEngine engine,
+      StreamReader reader) {
     this.client = client;
     this.streamName = streamName;
+    this.options = options;
+    this.engine = engine;
     this.reader = reader;
+    this.snapshotOffset = reader.getNextOffset();
   }
 
   /** Opens a standby. It becomes active once it has caught up, unless another instance is. */
   public static CompletableFuture<Matcher> openAsync(OrderbusClient client, String streamName) {
+    return openAsync(client, streamName, Options.DEFAULT);
+  }
+
+  public static CompletableFuture<Matcher> openAsync(
+      OrderbusClient client, String streamName, Options options) {
+    BiFunction<MatchingEngine, Long, CompletableFuture<Matcher>> openAtOffset =
+        (engine, offset) ->
+            client
+                .openReaderAsync(streamName, ReaderOptions.fromOffset(offset).withProducerEvents())
+                .thenApply(reader -> new Matcher(client, streamName, options, engine, reader));
+    Function<SnapshotReader, CompletableFuture<Matcher>> openFromSnapshot =
+        snapshot ->
+            snapshot
+                .readAllBytesAsync()
+                .thenCompose(
+                    content ->
+                        openAtOffset.apply(
+                            MatchingEngine.decodeSnapshot(content), snapshot.getInfo().offset()));
     return client
-        .openReaderAsync(streamName, ReaderOptions.fromOffset(0).withProducerEvents())
-        .thenApply(reader -> new Matcher(client, streamName, reader));
+        .getSnapshotStore()
+        .openSnapshotAsync(streamName, PRODUCER_NAME)
+        .thenCompose(
+            snapshot ->
+                snapshot
+                    .map(openFromSnapshot)
+                    .orElseGet(() -> openAtOffset.apply(new MatchingEngine(), 0L)));
   }
 
   /** Polls until {@link #requestStop}, and then closes the producer, so a standby takes over. */
@@ -110,17 +166,17 @@ public final class Matcher implements Runnable {
       // After a failed append the producer rejects every batch, so no report can be skipped.
       producer.tryResume().ifPresent(this::continueFrom);
       appendReports(producer);
+      storeSnapshotIfDue(producer);
     }
     return polledCount;
   }
 
   private void pollTakeover() {
     if (takeover == null) {
-      if (reader.getState() == StreamReader.State.CAUGHT_UP
-          && engine.hasMatcherEnded(takeoverEpoch)) {
-        ProducerOptions options =
+      if (isTakeoverDue()) {
+        ProducerOptions producerOptions =
             ProducerOptions.DEFAULT.withListener(handler).withSessionTimeout(SESSION_TIMEOUT);
-        takeover = client.openProducerAsync(streamName, PRODUCER_NAME, options);
+        takeover = client.openProducerAsync(streamName, PRODUCER_NAME, producerOptions);
       }
     } else if (takeover.isDone()) {
       // An open that timed out is repeated. If it took effect, its session timeout ends it first.
@@ -130,6 +186,43 @@ public final class Matcher implements Runnable {
         continueFrom(producer.getInitialPosition());
       }
       takeover = null;
+    }
+  }
+
+  /**
+   * An instance whose writes are refused ends its epoch and opens the next. A standby's writes
+   * would be refused too, so it takes over only if that open stays absent for the session timeout.
+   */
+  private boolean isTakeoverDue() {
+    if (reader.getState() != StreamReader.State.CAUGHT_UP
+        || !engine.hasMatcherEnded(takeoverEpoch)) {
+      return false;
+    }
+    long nowNanos = options.nanoClock().getAsLong();
+    if (endedEpoch != engine.getLastMatcherEpoch()) {
+      endedEpoch = engine.getLastMatcherEpoch();
+      endedEpochNanos = nowNanos;
+    }
+    return !engine.mayMatcherReopen() || nowNanos - endedEpochNanos >= SESSION_TIMEOUT.toNanos();
+  }
+
+  /** Only the encoding delays this thread. After a failure, the previous snapshot stays valid. */
+  private void storeSnapshotIfDue(Producer active) {
+    long offset = reader.getNextOffset();
+    if (offset - snapshotOffset >= options.snapshotIntervalRecordCount()
+        && snapshotUpload.isDone()) {
+      snapshotOffset = offset;
+      snapshotUpload =
+          client
+              .getSnapshotStore()
+              .storeSnapshotAsync(active, offset, ByteBuffer.wrap(engine.encodeSnapshot()))
+              .whenComplete(
+                  (_, failure) -> {
+                    if (failure != null) {
+                      LOG.warn(
+                          "cannot store the snapshot at offset={}: {}", offset, failure.toString());
+                    }
+                  });
     }
   }
 

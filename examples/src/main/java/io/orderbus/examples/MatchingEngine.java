@@ -3,6 +3,14 @@ package io.orderbus.examples;
 import io.orderbus.client.ProducerEvent;
 import io.orderbus.examples.Message.ExecutionReport;
 import io.orderbus.examples.Message.Request;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.DataInput;
+import java.io.DataInputStream;
+import java.io.DataOutput;
+import java.io.DataOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Collection;
 import java.util.HashMap;
@@ -16,11 +24,36 @@ import java.util.TreeMap;
  * computes the same ones. Not thread-safe.
  */
 final class MatchingEngine {
+  private static final int SNAPSHOT_VERSION = 1;
+
   private final OrderBook book = new OrderBook();
   private final Map<Long, String> openProducersByEpoch = new HashMap<>();
   private final NavigableMap<Long, ExecutionReport> pendingReportsByNumber = new TreeMap<>();
   private long reportCount;
   private long lastMatcherEpoch;
+  private boolean matcherMayReopen;
+  private long lastEventId;
+
+  /** Returns the engine that {@link #encodeSnapshot} encoded. */
+  static MatchingEngine decodeSnapshot(byte[] snapshot) {
+    var engine = new MatchingEngine();
+    try (var input = new DataInputStream(new ByteArrayInputStream(snapshot))) {
+      engine.readState(input);
+    } catch (IOException e) {
+      throw new UncheckedIOException("the snapshot is not that of this matcher", e);
+    }
+    return engine;
+  }
+
+  byte[] encodeSnapshot() {
+    var snapshot = new ByteArrayOutputStream();
+    try (var output = new DataOutputStream(snapshot)) {
+      writeState(output);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return snapshot.toByteArray();
+  }
 
   /** Ignores a record that is malformed, or whose producer may not send it. */
   void applyRecord(long offset, long producerEpoch, ByteBuffer payload) {
@@ -36,6 +69,17 @@ final class MatchingEngine {
 
   /** Cancels on disconnect: a gateway's orders end with its epoch, whatever the reason. */
   void applyEvent(ProducerEvent event) {
+    // A reader that starts at a snapshot's offset gets the events at that offset again.
+    if (event.eventId() <= lastEventId) {
+      return;
+    }
+    lastEventId = event.eventId();
+    if (event.producerName().equals(Matcher.PRODUCER_NAME)) {
+      lastMatcherEpoch = event.producerEpoch();
+      matcherMayReopen =
+          event.type() == ProducerEvent.Type.WRITE_TIMEOUT
+              || event.type() == ProducerEvent.Type.OUTCOME_QUERY;
+    }
     if (event.isClose()) {
       openProducersByEpoch.remove(event.producerEpoch());
       Gateway.parseGatewayId(event.producerName())
@@ -43,15 +87,24 @@ final class MatchingEngine {
               gatewayId -> book.cancelGatewayOrders(event.offset(), gatewayId, this::addReport));
     } else {
       openProducersByEpoch.put(event.producerEpoch(), event.producerName());
-      if (event.producerName().equals(Matcher.PRODUCER_NAME)) {
-        lastMatcherEpoch = event.producerEpoch();
-      }
     }
   }
 
   /** Returns whether the last matcher epoch has ended, and is no older than {@code minEpoch}. */
   boolean hasMatcherEnded(long minEpoch) {
     return lastMatcherEpoch >= minEpoch && !openProducersByEpoch.containsKey(lastMatcherEpoch);
+  }
+
+  long getLastMatcherEpoch() {
+    return lastMatcherEpoch;
+  }
+
+  /**
+   * Returns whether the last matcher epoch ended only to decide a write. A live instance then opens
+   * the next.
+   */
+  boolean mayMatcherReopen() {
+    return matcherMayReopen;
   }
 
   /** Returns the reports from {@code firstNumber} on, which must not be in the stream yet. */
@@ -62,6 +115,42 @@ final class MatchingEngine {
   /** Returns the number of reports that have been read back from the stream. */
   long getCommittedReportCount() {
     return reportCount - pendingReportsByNumber.size();
+  }
+
+  private void writeState(DataOutput output) throws IOException {
+    output.writeInt(SNAPSHOT_VERSION);
+    output.writeLong(lastEventId);
+    output.writeLong(lastMatcherEpoch);
+    output.writeBoolean(matcherMayReopen);
+    output.writeInt(openProducersByEpoch.size());
+    for (Map.Entry<Long, String> producer : openProducersByEpoch.entrySet()) {
+      output.writeLong(producer.getKey());
+      output.writeUTF(producer.getValue());
+    }
+    output.writeLong(getCommittedReportCount());
+    output.writeInt(pendingReportsByNumber.size());
+    for (ExecutionReport report : pendingReportsByNumber.values()) {
+      MessageCodec.writeMessage(report, output);
+    }
+    book.writeState(output);
+  }
+
+  private void readState(DataInput input) throws IOException {
+    int version = input.readInt();
+    if (version != SNAPSHOT_VERSION) {
+      throw new IOException("format version=%d is not %d".formatted(version, SNAPSHOT_VERSION));
+    }
+    lastEventId = input.readLong();
+    lastMatcherEpoch = input.readLong();
+    matcherMayReopen = input.readBoolean();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      openProducersByEpoch.put(input.readLong(), input.readUTF());
+    }
+    reportCount = input.readLong();
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      addReport((ExecutionReport) MessageCodec.readMessage(input));
+    }
+    book.readState(input);
   }
 
   private void addReport(ExecutionReport report) {

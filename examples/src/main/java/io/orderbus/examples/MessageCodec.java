@@ -5,6 +5,9 @@ import io.orderbus.examples.Message.ExecutionReport;
 import io.orderbus.examples.Message.NewOrder;
 import io.orderbus.examples.Message.ReportType;
 import io.orderbus.examples.Message.Side;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
@@ -93,5 +96,21 @@ public final class MessageCodec {
     } catch (BufferUnderflowException | ArrayIndexOutOfBoundsException _) {
       return Optional.empty();
     }
+  }
+
+  /** Writes {@code message} after a one-byte length. */
+  static void writeMessage(Message message, DataOutput output) throws IOException {
+    byte[] encoded = new byte[MAX_MESSAGE_BYTES];
+    int length = encodeMessage(message, ByteBuffer.wrap(encoded)).remaining();
+    output.writeByte(length);
+    output.write(encoded, 0, length);
+  }
+
+  /** Reads a message that {@link #writeMessage} wrote. */
+  static Message readMessage(DataInput input) throws IOException {
+    byte[] encoded = new byte[input.readUnsignedByte()];
+    input.readFully(encoded);
+    return decodeMessage(ByteBuffer.wrap(encoded))
+        .orElseThrow(() -> new IOException("malformed message of length=" + encoded.length));
   }
 }

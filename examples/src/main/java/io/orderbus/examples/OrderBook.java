@@ -6,6 +6,9 @@ import io.orderbus.examples.Message.NewOrder;
 import io.orderbus.examples.Message.ReportType;
 import io.orderbus.examples.Message.Request;
 import io.orderbus.examples.Message.Side;
+import java.io.DataInput;
+import java.io.DataOutput;
+import java.io.IOException;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -69,6 +72,28 @@ public final class OrderBook {
     keys.forEach(key -> cancelOrder(offset, new CancelOrder(gatewayId, key.orderId()), reports));
   }
 
+  /** Writes the resting orders, oldest first. */
+  void writeState(DataOutput output) throws IOException {
+    output.writeInt(restingOrders.size());
+    for (OpenOrder order : restingOrders.values()) {
+      MessageCodec.writeMessage(
+          new NewOrder(
+              order.key.gatewayId(),
+              order.key.orderId(),
+              order.side,
+              order.price,
+              order.leavesQuantity),
+          output);
+    }
+  }
+
+  /** Adds the orders that {@link #writeState} wrote, with their time priority. */
+  void readState(DataInput input) throws IOException {
+    for (int remaining = input.readInt(); remaining > 0; remaining--) {
+      insertOrder(new OpenOrder((NewOrder) MessageCodec.readMessage(input)));
+    }
+  }
+
   private void addOrder(long offset, OpenOrder order, Consumer<ExecutionReport> reports) {
     int quantity = order.leavesQuantity;
     if (order.price <= 0
@@ -82,9 +107,13 @@ public final class OrderBook {
     reports.accept(order.createReport(ReportType.ACCEPTED, offset, order.price, quantity));
     matchOrder(offset, order, reports);
     if (order.leavesQuantity > 0) {
-      restingOrders.put(order.key, order);
-      getLevels(order.side).computeIfAbsent(order.price, _ -> new LinkedHashSet<>()).add(order);
+      insertOrder(order);
     }
+  }
+
+  private void insertOrder(OpenOrder order) {
+    restingOrders.put(order.key, order);
+    getLevels(order.side).computeIfAbsent(order.price, _ -> new LinkedHashSet<>()).add(order);
   }
 
   private void matchOrder(long offset, OpenOrder taker, Consumer<ExecutionReport> reports) {

@@ -27,6 +27,11 @@ public final class Limits {
   /** Shortest session timeout of a producer. It outlasts a client's move to another broker. */
   public static final int MIN_SESSION_TIMEOUT_MILLIS = 1000;
 
+  public static final long MAX_SNAPSHOT_BYTES = 16L << 30;
+
+  /** Most producer names of a stream that have a snapshot or an upload. It bounds the metadata. */
+  public static final int MAX_SNAPSHOTS_PER_STREAM = 4;
+
   public static final int MAX_NAME_LENGTH = 128;
 
   private static final Pattern NAME =

@@ -14,6 +14,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.RecordReader;
+import io.orderbus.protocol.metadata.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -169,6 +170,11 @@ public final class BucketVerifier {
         verifyObjects(stream.listObjects(bucket).filter(this::canFillGap));
       }
       StreamDescriptor descriptor = stream.descriptor();
+      var snapshots = new StoredSnapshots(bucket, descriptor);
+      for (Snapshot snapshot : snapshots.verifyNewest(parallelism, downloadPermits)) {
+        objectCount += snapshot.getPartCount();
+        sizeBytes += snapshot.sizeBytes();
+      }
       return Optional.of(
           new StreamReport(
               descriptor.name(),
@@ -177,7 +183,8 @@ public final class BucketVerifier {
               Math.max(descriptor.start().offset(), end.offset()),
               objectCount,
               sizeBytes,
-              findProblems()));
+              Stream.concat(findProblems().stream(), snapshots.confirmProblems().stream())
+                  .toList()));
     }
 
     private StoredObject extendEnd(StoredObject object) {

@@ -5,12 +5,17 @@ import io.orderbus.archive.ArchivedObject;
 import io.orderbus.archive.BucketMarkers;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore.Summary;
+import io.orderbus.archive.SnapshotObjects;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.log.Continuation;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.metadata.Snapshot;
+import io.orderbus.protocol.metadata.StreamAttribute;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;
 import io.orderbus.protocol.metadata.StreamAttribute.RetainedStart;
+import io.orderbus.protocol.metadata.StreamAttribute.Snapshots;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -48,9 +53,17 @@ public final class ClusterRestorer {
       String storedName,
       Continuation continuation,
       long omittedRecordCount,
+      List<Snapshot> snapshots,
       List<Problem> problems) {
     /** Returns the stream's state in the new cluster's controllers, at metadata version 1. */
     public StreamMetadata toMetadata() {
+      List<StreamAttribute> attributes =
+          new ArrayList<>(
+              List.of(new Origins(descriptor.origins()), new RetainedStart(descriptor.start())));
+      snapshots.stream()
+          .mapToLong(Snapshot::getId)
+          .max()
+          .ifPresent(lastId -> attributes.add(new Snapshots(lastId, List.of(), snapshots)));
       return new StreamMetadata(
           descriptor.streamId(),
           descriptor.name(),
@@ -60,8 +73,19 @@ public final class ClusterRestorer {
           /* chain= */ List.of(),
           continuation.end().index() - 1,
           continuation.end().offset(),
-          List.of(new Origins(descriptor.origins()), new RetainedStart(descriptor.start())),
+          List.copyOf(attributes),
           /* version= */ 1);
+    }
+
+    private Stream<String> listKeys() {
+      return Stream.concat(
+          Stream.of(getObjectKey().toString(), descriptor.formatKey()),
+          snapshots.stream().map(this::formatManifestKey));
+    }
+
+    private String formatManifestKey(Snapshot snapshot) {
+      return SnapshotObjects.formatManifestKey(
+          descriptor.clusterId(), descriptor.streamId(), snapshot.getId());
     }
 
     private ObjectKey getObjectKey() {
@@ -137,13 +161,16 @@ public final class ClusterRestorer {
     Continuation continuation =
         Continuation.create(old.streamId(), end.tail(), end.origins().getLast().getNextStart());
     String name = names.getOrDefault(old.streamId(), old.name());
+    var snapshots = new StoredSnapshots(bucket, old);
+    List<Snapshot> restorable = snapshots.selectRestorable(end.origins().getLast().end());
     plannedStreamCount.incrementAndGet();
     return new StreamPlan(
         new StreamDescriptor(newClusterId, old.streamId(), name, old.start(), end.origins()),
         old.name(),
         continuation,
         Math.max(0, end.listedEnd().offset() - continuation.end().offset()),
-        end.problems());
+        restorable,
+        Stream.concat(end.problems().stream(), snapshots.confirmProblems().stream()).toList());
   }
 
   /**
@@ -172,9 +199,7 @@ public final class ClusterRestorer {
 
   private void checkPrefixIsUnused(List<StreamPlan> plans, Set<String> tombstoneKeys) {
     Set<String> plannedKeys =
-        plans.stream()
-            .flatMap(plan -> Stream.of(plan.getObjectKey().toString(), plan.descriptor.formatKey()))
-            .collect(Collectors.toSet());
+        plans.stream().flatMap(StreamPlan::listKeys).collect(Collectors.toSet());
     String prefix = newClusterId + "/";
     bucket
         .listObjects(prefix, prefix)
@@ -197,6 +222,10 @@ public final class ClusterRestorer {
     bucket.writeObject(key.toString(), content);
     content.release();
     bucket.writeObject(plan.descriptor.formatKey(), plan.descriptor.encode());
+    for (Snapshot snapshot : plan.snapshots) {
+      bucket.writeObject(
+          plan.formatManifestKey(snapshot), SnapshotObjects.encodeManifest(snapshot));
+    }
     return plan;
   }
 }

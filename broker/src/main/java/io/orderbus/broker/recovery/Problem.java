@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  * A defect of one stream in the bucket, which affects the records from {@code startOffset} to
  * {@code endOffset}, exclusive.
  *
- * @param key the corrupt or archived object; null for another kind
+ * @param key the corrupt or archived object, or a snapshot's missing part; otherwise null
  */
 public record Problem(
     Kind kind, long startOffset, long endOffset, @Nullable String key, String message) {

@@ -12,6 +12,7 @@ import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
 import io.orderbus.client.RejectReason;
+import io.orderbus.client.SnapshotReader;
 import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.log.BatchWriter;
 import io.orderbus.protocol.message.ClientMessage;
@@ -179,6 +180,34 @@ class AuthorizationTest {
       try (Producer orders = gateway.openProducer("orders", "gateway-1")) {
         assertThat(orders.appendRecordAsync(new byte[1]).join())
             .isEqualTo(new AppendResult.Committed(1));
+      }
+    }
+  }
+
+  @Test
+  void snapshotsNeedTheRightsOfTheirStreamAndProducer() throws Exception {
+    int bookStreamId = cluster.createStream("orders-book");
+    try (OrderbusClient matcher = cluster.createClient("matcher");
+        OrderbusClient gateway = cluster.createClient("gateway");
+        TestPeer peer = cluster.connectPeer("gateway", "broker-a")) {
+      Producer outputs = matcher.openProducer("orders-book", "matcher");
+      long epoch = outputs.getInitialPosition().producerEpoch();
+      matcher.getSnapshotStore().storeSnapshot(outputs, 0, output -> output.write(7));
+
+      assertThat(
+              peer.callUntilAvailable(
+                  new Command.BeginSnapshot(bookStreamId, "matcher", epoch, epoch, 9, 0)))
+          .extracting("code")
+          .isEqualTo(ErrorCode.PERMISSION_DENIED);
+      assertDenied(
+          () -> gateway.getSnapshotStore().deleteSnapshot("orders-book", "matcher"),
+          "administer stream orders-book");
+      try (SnapshotReader denied =
+              gateway.getSnapshotStore().openSnapshot("orders-book", "matcher").orElseThrow();
+          SnapshotReader allowed =
+              matcher.getSnapshotStore().openSnapshot("orders-book", "matcher").orElseThrow()) {
+        assertDenied(() -> denied.read(new byte[1], 0, 1), "read stream orders-book");
+        assertThat(allowed.readAllBytes()).containsExactly(7);
       }
     }
   }

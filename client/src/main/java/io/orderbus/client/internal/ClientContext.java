@@ -1,5 +1,6 @@
 package io.orderbus.client.internal;
 
+import io.orderbus.client.internal.snapshot.DefaultSnapshotStore;
 import io.orderbus.client.internal.write.WriteRing;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
@@ -22,6 +23,7 @@ final class ClientContext {
   private final SessionTable sessions = new SessionTable();
   private final BrokerPool brokers;
   private final RouteTable routes;
+  private final DefaultSnapshotStore snapshots;
   private @Nullable WriteRing writeRing;
 
   ClientContext(ClientConfig config, EventLoop eventLoop, Network network) {
@@ -32,6 +34,9 @@ final class ClientContext {
         new IncarnationCheckingNetwork(network, eventLoop, Role.CLIENT, incarnation -> {});
     this.brokers = new BrokerPool(eventLoop, peers, config.bootstrap(), sessions);
     this.routes = new RouteTable(eventLoop, brokers, config.zone());
+    this.snapshots =
+        new DefaultSnapshotStore(
+            eventLoop, peers, new SnapshotServices(operations, routes), config.requestTimeout());
   }
 
   ClientConfig getConfig() {
@@ -56,6 +61,10 @@ final class ClientContext {
 
   RouteTable getRoutes() {
     return routes;
+  }
+
+  DefaultSnapshotStore getSnapshots() {
+    return snapshots;
   }
 
   /** Returns the ring, which a client without producers never allocates. */

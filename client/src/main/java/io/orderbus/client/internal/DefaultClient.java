@@ -8,6 +8,7 @@ import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.RejectReason;
+import io.orderbus.client.SnapshotStore;
 import io.orderbus.client.StreamReader;
 import io.orderbus.client.WriteId;
 import io.orderbus.protocol.Limits;
@@ -197,6 +198,11 @@ public final class DefaultClient implements OrderbusClient {
   }
 
   @Override
+  public SnapshotStore getSnapshotStore() {
+    return context.getSnapshots();
+  }
+
+  @Override
   public Admin getAdmin() {
     return admin;
   }
@@ -262,6 +268,7 @@ public final class DefaultClient implements OrderbusClient {
     if (!closing) {
       closing = true;
       operations.close("the client is closed");
+      context.getSnapshots().close();
       context.getSessions().closeAll();
       stopIfDrained();
     }

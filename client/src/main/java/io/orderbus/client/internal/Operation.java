@@ -94,16 +94,26 @@ final class Operation<T> {
         && failure.code() == ErrorCode.STREAM_NOT_FOUND) {
       deletionHandler = null;
       handler.run();
-    } else if (result instanceof Result.Failure failure) {
-      fail(toCode(failure.code()), failure.message());
     } else {
-      fail(Code.CORRUPT_DATA, "unexpected result " + result.getClass().getSimpleName());
+      fail(toException(result));
     }
   }
 
   void fail(Code code, String message) {
+    fail(new OrderbusException(code, message));
+  }
+
+  void fail(Throwable failure) {
     finish();
-    future.completeExceptionally(new OrderbusException(code, message));
+    future.completeExceptionally(failure);
+  }
+
+  /** Returns the exception for a {@link Result.Failure}, or for a result of an unexpected type. */
+  static OrderbusException toException(Result result) {
+    return result instanceof Result.Failure failure
+        ? new OrderbusException(toCode(failure.code()), failure.message())
+        : new OrderbusException(
+            Code.CORRUPT_DATA, "unexpected result " + result.getClass().getSimpleName());
   }
 
   private void finish() {
@@ -117,7 +127,7 @@ final class Operation<T> {
       case STREAM_NOT_FOUND -> Code.STREAM_NOT_FOUND;
       case STREAM_EXISTS -> Code.STREAM_EXISTS;
       case NODE_NOT_FOUND -> Code.NODE_NOT_FOUND;
-      case PRECONDITION_FAILED -> Code.PRECONDITION_FAILED;
+      case PRECONDITION_FAILED, PRODUCER_FENCED -> Code.PRECONDITION_FAILED;
       case LIMIT_EXCEEDED -> Code.LIMIT_EXCEEDED;
       case PERMISSION_DENIED -> Code.PERMISSION_DENIED;
       case EXPIRED -> Code.EXPIRED;

@@ -7,10 +7,12 @@ import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerPosition;
 import io.orderbus.client.RecordBatch;
+import io.orderbus.client.internal.snapshot.ClientServices;
 import io.orderbus.client.internal.write.ProducerGate;
 import io.orderbus.client.internal.write.ResultReporter;
 import io.orderbus.client.internal.write.WriteFormat;
 import io.orderbus.client.internal.write.WriteRing;
+import io.orderbus.protocol.health.ControllerReport.State;
 import io.orderbus.protocol.log.BatchFormat;
 import io.orderbus.transport.EventLoop;
 import java.nio.ByteBuffer;
@@ -113,6 +115,15 @@ final class ProducerHandle implements Producer {
     gate.close();
     eventLoop.execute(closeTask);
     return reporter.getTermination().copy();
+  }
+
+  boolean isOpenedBy(OperationRunner clientOperations) {
+    return operations.equals(clientOperations);
+  }
+
+  ClientServices.ProducerIdentity getIdentity() {
+    return new ClientServices.ProducerIdentity(
+        reporter.getStreamName(), reporter.getProducerName(), gate.getProducerEpoch());
   }
 
   private CompletableFuture<AppendResult> appendAsync(LongFunction<AppendStatus> offer) {

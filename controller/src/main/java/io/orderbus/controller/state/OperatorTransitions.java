@@ -10,6 +10,7 @@ import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.Command.SetNodeMode;
 import io.orderbus.protocol.message.Command.SetPreferredZone;
 import io.orderbus.protocol.message.Command.SetRetention;
+import io.orderbus.protocol.message.Command.SnapshotChange;
 import io.orderbus.protocol.message.Command.StreamOperatorCommand;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.metadata.ClusterMetadata;
@@ -62,7 +63,10 @@ final class OperatorTransitions {
       return changeDeletingStream(stream, command, version);
     }
     Decision decision = changeStream(stream, command, version);
-    if (!(decision instanceof PutStream(StreamMetadata changed))) {
+    // Snapshot changes have an order of their own, and must not conflict with an operator's
+    // command.
+    if (command instanceof SnapshotChange
+        || !(decision instanceof PutStream(StreamMetadata changed))) {
       return decision;
     }
     return isChangedSince(stream, command)
@@ -80,6 +84,7 @@ final class OperatorTransitions {
       // The logs of release 0.1.0 have this command without the first step.
       case CompleteDeletion complete -> completeDeletion(stream, complete, version);
       case AcceptLoss accept -> acceptLoss(stream, accept, version);
+      case SnapshotChange change -> SnapshotTransitions.decideChange(stream, change, version);
       case SetRetention set -> RetentionTransitions.setRetention(stream, set, version);
       case ConfirmObjectDeletion _ ->
           Decision.createRefusal("stream \"%s\" is not deleted".formatted(stream.name()));
@@ -203,7 +208,8 @@ final class OperatorTransitions {
           "stream \"%s\" is not blocked, so it needs no loss".formatted(stream.name()));
     }
     return new PutStream(
-        RetentionTransitions.dropMarksAboveWatermark(stream, version)
+        RetentionTransitions.dropMarksAboveWatermark(
+                SnapshotTransitions.abortUploads(stream, version), version)
             .withNextEpoch("", 0, version)
             .withAttribute(new AcceptedLoss(command.openSegmentId()), version));
   }

@@ -3,6 +3,7 @@ package io.orderbus.controller.state;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.SetRetention;
 import io.orderbus.protocol.message.StreamChange.AdvanceRetentionClock;
+import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamAttribute.RetainedStart;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention.Mark;
@@ -44,7 +45,14 @@ final class RetentionTransitions {
     long clockMillis = old.clockMillis() + change.elapsedMillis();
     LogPosition start = stream.getRetainedStart();
     List<Mark> marks = new ArrayList<>(old.marks());
+    // A replay from a snapshot also needs the events at its offset, so the comparison is strict.
+    long snapshotOffset =
+        stream.getSnapshots().listLiveUploads().stream()
+            .mapToLong(SnapshotUpload::offset)
+            .min()
+            .orElse(Long.MAX_VALUE);
     while (!marks.isEmpty()
+        && marks.getFirst().checkpoint().offset() < snapshotOffset
         && clockMillis - marks.getFirst().clockMillis() >= old.maxAgeMillis()
         && marks.getFirst().checkpoint().index() <= stream.offloadedIndex()) {
       start = marks.removeFirst().checkpoint();

@@ -56,6 +56,19 @@ public final class Permissions {
       // A query can end the producer's epoch.
       case Command.QueryOutcome query ->
           new RightById(Action.APPEND, query.streamId(), query.producerName());
+      case Command.BeginSnapshot begin ->
+          new RightById(Action.APPEND, begin.streamId(), begin.producerName());
+      case Command.StoreSnapshotPart store ->
+          new RightById(Action.APPEND, store.streamId(), store.producerName());
+      case Command.CommitSnapshot commit ->
+          new RightById(Action.APPEND, commit.streamId(), commit.producerName());
+      case Command.AbortSnapshot abort ->
+          new RightById(Action.APPEND, abort.streamId(), abort.producerName());
+      case Command.ListSnapshots list -> new RightById(Action.LOOK_UP, list.streamId());
+      case Command.ReadSnapshotPart read -> new RightById(Action.READ, read.streamId());
+      case Command.DeleteSnapshot delete -> new RightById(Action.ADMINISTER, delete.streamId());
+      case Command.RecordSnapshotUpload _, Command.RecordSnapshot _, Command.RemoveSnapshot _ ->
+          Sender.BROKER;
       case Command.ProbeTarget _, Command.PingTarget _ -> Sender.BROKER;
       case Command.LocateEntry _ -> Sender.BROKER;
       case Command.FenceSegment _, Command.ReadEntries _ -> Sender.BROKER;

@@ -7,6 +7,7 @@ import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.Snapshot;
 import java.util.List;
 
 /** The body of a response. Each {@link Command} names its results. */
@@ -17,6 +18,14 @@ public sealed interface Result {
   record Failure(ErrorCode code, String message) implements Result {
     public static Failure createUnavailable(String message) {
       return new Failure(ErrorCode.UNAVAILABLE, message);
+    }
+
+    public static Failure createUploadEnded(String producerName, long snapshotId) {
+      return new Failure(
+          ErrorCode.PRECONDITION_FAILED,
+          ("the upload of snapshotId=%d has ended: producer %s has begun a later one, or it has"
+                  + " timed out, or a loss of records was accepted")
+              .formatted(snapshotId, producerName));
     }
   }
 
@@ -121,4 +130,24 @@ public sealed interface Result {
   /** A broker's current condition. */
   @TypeId(48)
   record ConditionReported(NodeCondition condition) implements Result {}
+
+  /** The upload is in progress. */
+  @TypeId(80)
+  record SnapshotBegun(long snapshotId) implements Result {}
+
+  /** The object store has the part. The client may have {@code windowPartCount} parts in flight. */
+  @TypeId(81)
+  record SnapshotPartStored(int windowPartCount) implements Result {}
+
+  /** The snapshot has replaced its producer's previous one. */
+  @TypeId(82)
+  record SnapshotCommitted(Snapshot snapshot) implements Result {}
+
+  /** The latest snapshot of each producer name that has one. */
+  @TypeId(84)
+  record SnapshotsListed(List<Snapshot> snapshots) implements Result {}
+
+  /** A part with its header. The client may have {@code windowPartCount} requests in flight. */
+  @TypeId(85)
+  record SnapshotPartRead(int windowPartCount, ByteBuf part) implements Result {}
 }

@@ -4,6 +4,8 @@ import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * An optional part of a stream's metadata. A stream has at most one attribute of each type. The
@@ -105,4 +107,43 @@ public sealed interface StreamAttribute {
    */
   @TypeId(60)
   record RecordedBucket(String location, long offloadVersion) implements StreamAttribute {}
+
+  /**
+   * The applications' snapshots. A producer name has at most one entry in each list. An id up to
+   * {@code lastSnapshotId} that is in neither list never returns, so its objects may be deleted.
+   */
+  @TypeId(80)
+  record Snapshots(long lastSnapshotId, List<SnapshotUpload> uploads, List<Snapshot> committed)
+      implements StreamAttribute {
+    static final Snapshots NONE = new Snapshots(0, List.of(), List.of());
+
+    public Optional<SnapshotUpload> findUpload(String producerName, long snapshotId) {
+      return uploads.stream()
+          .filter(
+              upload ->
+                  upload.snapshotId() == snapshotId && upload.producerName().equals(producerName))
+          .findFirst();
+    }
+
+    public Optional<Snapshot> findCommitted(long snapshotId) {
+      return committed.stream().filter(snapshot -> snapshot.getId() == snapshotId).findFirst();
+    }
+
+    /** Returns the uploads that are in progress, and then those of the committed snapshots. */
+    public List<SnapshotUpload> listLiveUploads() {
+      return Stream.concat(uploads.stream(), committed.stream().map(Snapshot::upload)).toList();
+    }
+
+    /** Returns the live upload of {@code producerName} that began last. */
+    public Optional<SnapshotUpload> findLastUpload(String producerName) {
+      return listLiveUploads().stream()
+          .filter(upload -> upload.producerName().equals(producerName))
+          .findFirst();
+    }
+
+    public boolean isObsolete(long snapshotId) {
+      return snapshotId <= lastSnapshotId
+          && listLiveUploads().stream().noneMatch(upload -> upload.snapshotId() == snapshotId);
+    }
+  }
 }

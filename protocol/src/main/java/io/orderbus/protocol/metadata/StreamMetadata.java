@@ -117,6 +117,10 @@ public record StreamMetadata(
         .orElse(LogPosition.FIRST);
   }
 
+  public StreamAttribute.Snapshots getSnapshots() {
+    return findAttribute(StreamAttribute.Snapshots.class).orElse(StreamAttribute.Snapshots.NONE);
+  }
+
   public List<Origin> getOrigins() {
     return findAttribute(StreamAttribute.Origins.class)
         .map(StreamAttribute.Origins::origins)

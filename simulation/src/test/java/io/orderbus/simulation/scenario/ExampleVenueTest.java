@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.client.AppendListener;
+import io.orderbus.client.AppendResult;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerEvent;
 import io.orderbus.client.ReaderOptions;
@@ -44,6 +45,8 @@ final class ExampleVenueTest {
   private static final String STREAM = "orders";
 
   private SimulatedCluster cluster;
+  private ClusterConfig config = ClusterConfig.DEFAULT;
+  private long snapshotIntervalRecordCount = Matcher.Options.DEFAULT.snapshotIntervalRecordCount();
   private final Map<ClientHost, Matcher> matchers = new LinkedHashMap<>();
   private final List<Trader> traders = new ArrayList<>();
 
@@ -95,6 +98,74 @@ final class ExampleVenueTest {
   }
 
   @Test
+  void matcherRestartsFromItsSnapshotAfterTheEarlierRecordsHaveExpired() {
+    snapshotIntervalRecordCount = 100;
+    ClientHost active = startVenueWithOneMatcher();
+    waitFor(active.getClient().getAdmin().setRetentionAsync(STREAM, ofSeconds(1)));
+    Replay replay = openReplay(cluster.startClient("a"));
+    for (int restartCount = 0; restartCount < 3; restartCount++) {
+      long startOffset = getStartOffset();
+      cluster.waitUntil(
+          "an expiry", ofSeconds(30), () -> replay.pollToEnd() && getStartOffset() > startOffset);
+      active.powerOff();
+      restoreHost(active);
+      cluster.waitUntil("the takeover", RESUME_LIMIT, matchers.get(active)::isActive);
+    }
+    traders.forEach(trader -> trader.isSending = false);
+    cluster.runFor(ofSeconds(1));
+    cluster.waitUntil("the replay", ofSeconds(20), replay::pollToEnd);
+
+    assertThat(replay.found).hasSizeGreaterThan(500).isEqualTo(replay.expected);
+  }
+
+  @Test
+  void standbyDoesNotTakeOverWhileWritesAreRefused() {
+    config = ClusterConfig.DEFAULT.withStorage(256 << 10, 1 << 20);
+    startVenue(1);
+    cluster.runFor(ofSeconds(1));
+    ClientHost active = getActiveHosts().getFirst();
+    cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.FAIL, 1);
+    Producer other =
+        waitFor(cluster.startClient("a").getClient().openProducerAsync(STREAM, "other"));
+    AppendResult result;
+    do {
+      result = waitFor(other.appendRecordAsync(new byte[16 << 10]));
+    } while (result instanceof AppendResult.Committed);
+    // The cancels of this gateway's orders are reports that the matcher cannot append.
+    traders.getFirst().host.powerOff();
+
+    boolean hasChanged =
+        cluster.runUntil(() -> !getActiveHosts().equals(List.of(active)), ofSeconds(34));
+
+    assertThat(hasChanged).as("the active matcher changed").isFalse();
+    cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.NONE, 0);
+    traders.getFirst().start();
+    verifyReports();
+    assertThat(replayStream().matcherWriteTimeoutCount).isGreaterThan(10);
+  }
+
+  @Test
+  void standbyTakesOverIfTheMatcherDiesBeforeItReopens() {
+    startVenue(1);
+    cluster.runFor(ofSeconds(1));
+    long matcherEpoch = replayStream().matcherEpoch;
+    getActiveHosts().getFirst().powerOff();
+
+    // The query ends the epoch, so no session timeout follows.
+    waitFor(
+        traders
+            .getFirst()
+            .host
+            .getClient()
+            .getAppendOutcomeAsync(
+                new WriteId(STREAM, 1, Matcher.PRODUCER_NAME, matcherEpoch, Integer.MAX_VALUE)));
+
+    cluster.waitUntil(
+        "the takeover", Matcher.SESSION_TIMEOUT.plusMillis(100), () -> !getActiveHosts().isEmpty());
+    verifyReports();
+  }
+
+  @Test
   void cancelsTheOrdersOfASilentGatewayAndTellsItsSuccessor() {
     startVenue(1);
     cluster.runFor(ofSeconds(1));
@@ -133,6 +204,16 @@ final class ExampleVenueTest {
 
   @ParameterizedTest
   @MethodSource("getSeeds")
+  void appendsEachReportOnceWithSnapshotsUnderRandomFaults(long seed) {
+    snapshotIntervalRecordCount = 1;
+    appendsEachReportOnceUnderRandomFaults(seed);
+
+    assertThat(cluster.getMetadata().findStream(STREAM).orElseThrow().getSnapshots().committed())
+        .hasSize(1);
+  }
+
+  @ParameterizedTest
+  @MethodSource("getSeeds")
   void appendsEachReportOnceUnderRandomFaults(long seed) {
     startVenue(seed);
     SplittableRandom random = new SplittableRandom(seed);
@@ -162,7 +243,7 @@ final class ExampleVenueTest {
   }
 
   private void startVenue(long seed) {
-    cluster = new SimulatedCluster(seed, ClusterConfig.DEFAULT);
+    cluster = new SimulatedCluster(seed, config);
     waitFor(cluster.startClient("a").getClient().getAdmin().createStreamAsync(STREAM));
     for (String zone : SimulatedCluster.ZONES) {
       startMatcher(cluster.startClient(zone));
@@ -181,7 +262,8 @@ final class ExampleVenueTest {
   }
 
   private void startMatcher(ClientHost host) {
-    Matcher matcher = waitFor(Matcher.openAsync(host.getClient(), STREAM));
+    var options = new Matcher.Options(snapshotIntervalRecordCount, cluster::getTimeNanos);
+    Matcher matcher = waitFor(Matcher.openAsync(host.getClient(), STREAM, options));
     matchers.put(host, matcher);
     host.getEventLoop().scheduleRepeating(ofMillis(2).toNanos(), matcher::pollStream);
   }
@@ -224,19 +306,21 @@ final class ExampleVenueTest {
 
   private Replay replayStream() {
     ClientHost host = cluster.startClient("a");
-    Replay replay =
-        new Replay(
-            waitFor(
-                host.getClient()
-                    .openReaderAsync(STREAM, ReaderOptions.fromOffset(0).withProducerEvents())));
-    cluster.waitUntil(
-        "the replay",
-        ofSeconds(20),
-        () ->
-            replay.reader.pollRecords(replay, Integer.MAX_VALUE) == 0
-                && replay.reader.getState() == StreamReader.State.CAUGHT_UP);
+    Replay replay = openReplay(host);
+    cluster.waitUntil("the replay", ofSeconds(20), replay::pollToEnd);
     host.kill();
     return replay;
+  }
+
+  private Replay openReplay(ClientHost host) {
+    return new Replay(
+        waitFor(
+            host.getClient()
+                .openReaderAsync(STREAM, ReaderOptions.fromOffset(0).withProducerEvents())));
+  }
+
+  private long getStartOffset() {
+    return cluster.getMetadata().findStream(STREAM).orElseThrow().getRetainedStart().offset();
   }
 
   private <T> T waitFor(CompletableFuture<T> request) {
@@ -249,10 +333,18 @@ final class ExampleVenueTest {
     final List<ExecutionReport> expected = new ArrayList<>();
     final List<ExecutionReport> found = new ArrayList<>();
     private final OrderBook book = new OrderBook();
+    long matcherEpoch;
+    int matcherWriteTimeoutCount;
     private long otherEpoch;
 
     Replay(StreamReader reader) {
       this.reader = reader;
+    }
+
+    /** Returns whether the reader has caught up. */
+    boolean pollToEnd() {
+      return reader.pollRecords(this, Integer.MAX_VALUE) == 0
+          && reader.getState() == StreamReader.State.CAUGHT_UP;
     }
 
     @Override
@@ -272,6 +364,12 @@ final class ExampleVenueTest {
             .ifPresent(id -> book.cancelGatewayOrders(event.offset(), id, expected::add));
       } else if (event.producerName().equals("other")) {
         otherEpoch = event.producerEpoch();
+      } else if (event.producerName().equals(Matcher.PRODUCER_NAME)) {
+        matcherEpoch = event.producerEpoch();
+      }
+      if (event.type() == ProducerEvent.Type.WRITE_TIMEOUT
+          && event.producerEpoch() == matcherEpoch) {
+        matcherWriteTimeoutCount++;
       }
     }
   }

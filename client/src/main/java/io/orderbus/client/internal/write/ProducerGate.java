@@ -30,6 +30,7 @@ public final class ProducerGate {
       new AtomicReference<>();
   private volatile Producer.State state = Producer.State.OPEN;
   private volatile boolean haltingEnabled;
+  private volatile long producerEpoch;
 
   // Written only by the event loop.
   private volatile long backlogLimitBytes = AdmissionControl.NO_LIMIT;
@@ -81,6 +82,11 @@ public final class ProducerGate {
     }
     generation.incrementAndGet();
     return Optional.of(position);
+  }
+
+  /** Returns the last epoch that the instance has opened. */
+  public long getProducerEpoch() {
+    return producerEpoch;
   }
 
   public Producer.State getState() {
@@ -141,6 +147,7 @@ public final class ProducerGate {
   }
 
   public void markOpen(ProducerPosition position) {
+    producerEpoch = position.producerEpoch();
     if (resumeOfferPending) {
       resumeOfferPending = false;
       resumePosition.set(position);

@@ -44,6 +44,14 @@ public final class ResultReporter {
     this.listener = listener;
   }
 
+  public String getStreamName() {
+    return streamName;
+  }
+
+  public String getProducerName() {
+    return producerName;
+  }
+
   public int getStreamId() {
     return streamId;
   }

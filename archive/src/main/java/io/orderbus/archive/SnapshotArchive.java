@@ -1,0 +1,140 @@
+package io.orderbus.archive;
+
+import io.netty.buffer.ByteBuf;
+import io.orderbus.archive.ObjectStore.Summary;
+import io.orderbus.archive.ObjectSweep.Selection;
+import io.orderbus.archive.StepSequence.Step;
+import io.orderbus.protocol.log.SnapshotPart;
+import io.orderbus.protocol.metadata.Snapshot;
+import io.orderbus.transport.Cancellable;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+import java.util.function.Predicate;
+
+/**
+ * The objects of applications' snapshots. A sweep retries until it succeeds. Each other operation
+ * is one attempt, which the client repeats.
+ */
+public final class SnapshotArchive {
+  /** Bounds the time that the check of one page takes on the event loop. */
+  private static final int PAGE_KEY_COUNT = 512;
+
+  private final String clusterId;
+  private final ObjectStore store;
+  private final RetryScheduler retries;
+
+  SnapshotArchive(String clusterId, ObjectStore store, RetryScheduler retries) {
+    this.clusterId = clusterId;
+    this.store = store;
+    this.retries = retries;
+  }
+
+  /** Stores {@code content}, which other threads read until a callback runs. */
+  public void storePart(
+      SnapshotPart part, ByteBuf content, Runnable onStored, Consumer<RuntimeException> onFailure) {
+    store.put(
+        SnapshotObjects.formatPartKey(clusterId, part),
+        content::retainedDuplicate,
+        onStored,
+        onFailure);
+  }
+
+  /**
+   * Reads and verifies a part under the prefix of {@code storingClusterId}.
+   *
+   * @param onRead must release its argument
+   */
+  public void readPart(
+      String storingClusterId,
+      SnapshotPart part,
+      Consumer<ByteBuf> onRead,
+      Consumer<RuntimeException> onFailure) {
+    store.get(
+        new Summary(SnapshotObjects.formatPartKey(storingClusterId, part), SnapshotPart.MAX_BYTES),
+        content -> SnapshotObjects.verifyPart(part, content).retain(),
+        onRead,
+        onFailure);
+  }
+
+  /**
+   * Passes on the number of consecutive parts of {@code snapshot} that a listing shows with the
+   * expected size.
+   */
+  public void countParts(
+      int streamId,
+      Snapshot snapshot,
+      IntConsumer onCounted,
+      Consumer<RuntimeException> onFailure) {
+    countPartsFrom(0, streamId, snapshot, onCounted, onFailure);
+  }
+
+  public void storeManifest(
+      int streamId, Snapshot snapshot, Runnable onStored, Consumer<RuntimeException> onFailure) {
+    store.put(
+        SnapshotObjects.formatManifestKey(clusterId, streamId, snapshot.getId()),
+        () -> SnapshotObjects.encodeManifest(snapshot),
+        onStored,
+        onFailure);
+  }
+
+  /**
+   * Deletes the manifests, and then the parts, of the snapshot ids that satisfy {@code isObsolete}.
+   */
+  public Cancellable sweepSnapshots(int streamId, Predicate<Long> isObsolete, Runnable onFinished) {
+    return new StepSequence(
+        List.of(
+            createSweep(
+                streamId, SnapshotObjects.formatManifestPrefix(clusterId, streamId), isObsolete),
+            createSweep(streamId, SnapshotObjects.formatPrefix(clusterId, streamId), isObsolete)),
+        onFinished);
+  }
+
+  /** Returns the step that deletes all snapshots of a stream that the bucket shows as deleted. */
+  Step createDeletedStreamSweep(int streamId) {
+    return createSweep(streamId, SnapshotObjects.formatPrefix(clusterId, streamId), _ -> true);
+  }
+
+  private Step createSweep(int streamId, String prefix, Predicate<Long> isObsolete) {
+    var selection =
+        new Selection(
+            prefix,
+            prefix,
+            prefix + "~",
+            key -> SnapshotObjects.parseSnapshotId(key).filter(isObsolete).isPresent());
+    return onSwept -> new ObjectSweep(store, retries, streamId, selection, onSwept);
+  }
+
+  private void countPartsFrom(
+      int firstIndex,
+      int streamId,
+      Snapshot snapshot,
+      IntConsumer onCounted,
+      Consumer<RuntimeException> onFailure) {
+    String prefix = SnapshotObjects.formatPartPrefix(clusterId, streamId, snapshot.getId());
+    String startAfter =
+        firstIndex == 0
+            ? prefix
+            : SnapshotObjects.describePart(streamId, snapshot, firstIndex - 1).key();
+    store.list(
+        prefix,
+        startAfter,
+        PAGE_KEY_COUNT,
+        page -> {
+          int partCount = firstIndex;
+          for (Summary object : page.objects()) {
+            if (!object.equals(SnapshotObjects.describePart(streamId, snapshot, partCount))) {
+              onCounted.accept(partCount);
+              return;
+            }
+            partCount++;
+          }
+          if (page.isTruncated()) {
+            countPartsFrom(partCount, streamId, snapshot, onCounted, onFailure);
+          } else {
+            onCounted.accept(partCount);
+          }
+        },
+        onFailure);
+  }
+}
