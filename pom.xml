@@ -261,7 +261,7 @@
       </dependency>
       <dependency>
         <groupId>com.tngtech.archunit</groupId>
-        <artifactId>archunit-junit6</artifactId>
+        <artifactId>archunit</artifactId>
         <version>1.5.1</version>
       </dependency>
       <dependency>
