@@ -28,6 +28,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Seeking by time](seek-by-time.md)
 - [Retention without a wall clock](retention.md)
 - [Restore and verify](restore.md)
+- [Snapshots of applications](snapshots.md)
 - [The bucket's identity](bucket-identity.md)
 - [Unreadable history](unreadable-history.md)
 - [The state of the object store](object-store-state.md)
