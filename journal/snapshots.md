@@ -17,6 +17,9 @@ A broker first asks the owner for the producer's epoch, which costs a barrier, s
 can pause after it. So the controllers order a name's uploads by (first epoch of the instance, upload number), and only the last one can commit. The first
 epoch identifies the instance, because an instance opens a new epoch after each write timeout, and that must not end an upload of several GiB.
 
+A wrong guess: that a refused commit is final. An earlier attempt can still be running on a paused broker, and commit before the successor begins a snapshot. So after a
+refusal, the client aborts the upload and lists the snapshots, and reports that outcome.
+
 ## Interactions
 
 | With | Choice | Rejected |

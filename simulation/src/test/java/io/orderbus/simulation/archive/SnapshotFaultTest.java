@@ -20,11 +20,14 @@ import io.orderbus.client.Producer;
 import io.orderbus.client.SnapshotInfo;
 import io.orderbus.client.WriteId;
 import io.orderbus.protocol.message.Command.RecordSnapshot;
+import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -87,6 +90,40 @@ final class SnapshotFaultTest {
     assertThat(snapshots.listSnapshots()).containsExactly(stored);
     assertThat(new SnapshotCluster(venue.restoreAs("new", GapPolicy.FAIL)).loadContent())
         .isEqualTo(SECOND);
+  }
+
+  @Test
+  void storeSucceedsIfAnEarlierAttemptCommitsAfterTheRefusal() {
+    ServerHost broker = cluster.getServer("broker-b1");
+    List<Runnable> heldCallbacks = new ArrayList<>();
+    broker.setObjectStoreRouter(store -> holdManifestCallbacks(store, heldCallbacks));
+    venue.restartBrokers();
+    CompletableFuture<SnapshotInfo> upload = snapshots.startStore(producer, 0, FIRST);
+    snapshots.waitForNewKey("manifest");
+    cluster.getNetworkFaults().cutBothWays(venue.clientHost::equals, broker::equals);
+    venue.waitForResult(cluster.startClient("a").getClient().openProducerAsync(STREAM, MATCHER));
+    AtomicBoolean isRefused = new AtomicBoolean();
+    cluster
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> {
+              if (message instanceof Message.Response(_, Result.Failure failure)
+                  && failure.code() == ErrorCode.PRODUCER_FENCED
+                  && producer.getState() == Producer.State.FENCED) {
+                isRefused.set(true);
+              }
+            });
+    assertThat(cluster.getSimulator().runUntil(isRefused::get, ofSeconds(10))).isTrue();
+    venue.clientHost.setPaused(true);
+
+    heldCallbacks.forEach(broker.getEventLoop()::execute);
+    cluster.waitUntil(
+        "the late commit",
+        ofSeconds(1),
+        () -> !venue.getMetadata().getSnapshots().committed().isEmpty());
+    venue.clientHost.setPaused(false);
+
+    assertThat(snapshots.listSnapshots()).containsExactly(venue.waitForResult(upload));
   }
 
   @Test
@@ -226,5 +263,20 @@ final class SnapshotFaultTest {
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) ->
                 method.invoke(isMisrouted.get() ? otherStore : store, arguments));
+  }
+
+  private static ObjectStore holdManifestCallbacks(
+      ObjectStore store, List<Runnable> heldCallbacks) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              if (method.getName().equals("put") && ((String) arguments[0]).contains("manifest")) {
+                Runnable onStored = (Runnable) arguments[2];
+                arguments[2] = (Runnable) () -> heldCallbacks.add(onStored);
+              }
+              return method.invoke(store, arguments);
+            });
   }
 }

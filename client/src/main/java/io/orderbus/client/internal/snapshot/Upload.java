@@ -8,14 +8,17 @@ import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.AbortSnapshot;
 import io.orderbus.protocol.message.Command.BeginSnapshot;
 import io.orderbus.protocol.message.Command.CommitSnapshot;
+import io.orderbus.protocol.message.Command.ListSnapshots;
 import io.orderbus.protocol.message.Command.StoreSnapshotPart;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.SnapshotBegun;
 import io.orderbus.protocol.message.Result.SnapshotCommitted;
 import io.orderbus.protocol.message.Result.SnapshotPartStored;
+import io.orderbus.protocol.message.Result.SnapshotsListed;
 import io.orderbus.protocol.metadata.Snapshot;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -106,14 +109,17 @@ final class Upload {
                 snapshotId,
                 encoder.getSizeBytes(),
                 encoder.getChecksum());
+
     return waitUntil(() -> inFlightCount == 0)
         .thenCompose(
             unused ->
-                channel.call(
-                    commands,
-                    this::mayBeReopening,
-                    SnapshotCommitted.class,
-                    timeouts.getTransferNanos()))
+                channel
+                    .call(
+                        commands,
+                        this::mayBeReopening,
+                        SnapshotCommitted.class,
+                        timeouts.getTransferNanos())
+                    .exceptionallyCompose(this::confirmRefusal))
         .thenApply(
             committed -> {
               channel.close();
@@ -132,6 +138,32 @@ final class Upload {
                 Result.Done.class,
                 ABORT_TIMEOUT_NANOS);
     return request.exceptionally(failure -> null).thenRun(channel::close);
+  }
+
+  /**
+   * An earlier attempt of a refused commit can still be running on another broker. After an abort
+   * it cannot take effect, so a listing then gives the final outcome.
+   */
+  private CompletableFuture<SnapshotCommitted> confirmRefusal(Throwable failure) {
+    if (failure instanceof OrderbusException cause && cause.getCode() == Code.UNAVAILABLE) {
+      return CompletableFuture.failedFuture(failure);
+    }
+    return channel
+        .call(
+            new AbortSnapshot(streamId, producerName, snapshotId),
+            Result.Done.class,
+            timeouts.requestNanos())
+        .thenCompose(
+            done ->
+                channel.call(
+                    new ListSnapshots(streamId), SnapshotsListed.class, timeouts.requestNanos()))
+        .thenApply(
+            listed ->
+                listed.snapshots().stream()
+                    .filter(snapshot -> snapshot.getId() == snapshotId)
+                    .findFirst()
+                    .map(SnapshotCommitted::new)
+                    .orElseThrow(() -> new CompletionException(failure)));
   }
 
   private long getProducerEpoch() {
