@@ -64,6 +64,11 @@ public final class AdaptiveTimeout {
         && (!isExtended || silenceNanos >= configuredNanos * getFactor());
   }
 
+  public boolean isHalfExceededBy(long silenceNanos) {
+    return 2 * silenceNanos >= configuredNanos
+        && 2.0 * silenceNanos >= configuredNanos * getFactor();
+  }
+
   /** Records that {@code peer} has sent something after {@code silenceNanos}. */
   public void recordSilence(Identity peer, long silenceNanos) {
     double factor =

@@ -38,6 +38,9 @@ public interface Connection {
    */
   boolean isWritable();
 
+  /** Returns whether the open connection has received nothing for half of its idle timeout. */
+  boolean isSilent();
+
   /**
    * Sets whether an outbound connection between nodes enters standby whenever this end has nothing
    * to send. In standby, the keepalive interval and the idle timeout of both ends are 100 times as

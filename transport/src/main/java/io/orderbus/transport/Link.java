@@ -82,6 +82,11 @@ public final class Link {
     return connected && connection.isWritable();
   }
 
+  /** See {@link Connection#isSilent}. */
+  public boolean isSilent() {
+    return connected && connection.isSilent();
+  }
+
   /** Returns the other end of a link that {@link #isConnected is connected}. */
   public Identity getPeer() {
     return connection.getPeer();

@@ -60,6 +60,11 @@ class ClientConnectionTest {
     public void send(Message message) {}
 
     @Override
+    public boolean isSilent() {
+      return false;
+    }
+
+    @Override
     public boolean isWritable() {
       return false;
     }

@@ -63,6 +63,10 @@ final class BrokerLink {
     return link.isConnected();
   }
 
+  boolean isSilent() {
+    return link.isSilent();
+  }
+
   /** Returns whether the first connection is about to open. */
   boolean isStarting(long nowNanos) {
     return !everConnected && nowNanos - creationNanos < STARTUP_NANOS;

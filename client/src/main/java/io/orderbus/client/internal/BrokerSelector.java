@@ -183,6 +183,9 @@ final class BrokerSelector {
       return;
     }
     long nowNanos = eventLoop.getTimeNanos();
+    if (selected != null && selected.isSilent()) {
+      demoteSilentBrokers();
+    }
     List<BrokerLink> ranked = rankBrokers(nowNanos);
     int bestRank = findBestAvailable(ranked);
     BrokerLink best = bestRank < 0 ? null : ranked.get(bestRank);
@@ -203,6 +206,21 @@ final class BrokerSelector {
       owner.handleSelectionChange();
     }
     route.refreshIfDue(nowNanos, best);
+  }
+
+  /**
+   * The controllers replace a silent owner by now. If all are silent, the cause is the client's.
+   */
+  private void demoteSilentBrokers() {
+    List<BrokerLink> brokers = route.getBrokers();
+    if (brokers.stream().anyMatch(broker -> broker.isConnected() && !broker.isSilent())) {
+      for (BrokerLink broker : brokers) {
+        if (broker.isSilent()) {
+          rankLast(broker, DEMOTION_NANOS);
+          detachSession(broker);
+        }
+      }
+    }
   }
 
   private void rankLast(BrokerLink broker, long durationNanos) {

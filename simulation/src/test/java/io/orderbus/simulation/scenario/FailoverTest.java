@@ -154,6 +154,16 @@ final class FailoverTest {
   }
 
   @Test
+  void clientsLeavePausedOwnerBeforeTheirIdleTimeout() {
+    owner.setPaused(true);
+    List<Write> writes = venue.appendWrites();
+
+    venue.runFor(ofMillis(300));
+
+    assertThat(writes).allMatch(Write::isCommitted);
+  }
+
+  @Test
   void fencedOwnerStopsRollingBeforeItLearnsTheNewEpoch() {
     venue.appendWrites();
     owner.setPaused(true);

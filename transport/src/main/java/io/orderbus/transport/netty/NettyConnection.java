@@ -152,6 +152,11 @@ final class NettyConnection implements Connection {
   }
 
   @Override
+  public boolean isSilent() {
+    return state == State.OPEN && idleTimeout.isHalfExceededBy((ticksSinceRead - 1) * TICK_NANOS);
+  }
+
+  @Override
   public void setStandby(boolean standby) {
     standbyRequested = standby;
     if (state == State.OPEN && !standby && tickTimer.isStandby()) {

@@ -111,6 +111,12 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public boolean isSilent() {
+    return state == State.OPEN
+        && local.idleTimeout().isHalfExceededBy((ticksSinceRead - 1) * TICK_NANOS);
+  }
+
+  @Override
   public void setStandby(boolean standby) {
     standbyRequested = standby;
     if (state == State.OPEN && !standby && tickTimer.isStandby()) {
