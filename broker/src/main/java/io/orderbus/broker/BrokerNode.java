@@ -55,6 +55,7 @@ import io.orderbus.transport.Network;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -356,6 +357,11 @@ public final class BrokerNode implements Node {
     @Override
     public void handleTargetWritable() {
       streams.sendEntries();
+    }
+
+    @Override
+    public Set<String> getUsedTargetIds() {
+      return streams.getUsedTargetIds();
     }
 
     @Override

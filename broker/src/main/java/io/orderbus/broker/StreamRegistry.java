@@ -12,7 +12,9 @@ import io.orderbus.node.ClusterClock;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics;
 import java.time.Instant;
@@ -24,7 +26,9 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** All streams of a broker. It passes broker-wide events to the streams that they concern. */
@@ -138,6 +142,15 @@ final class StreamRegistry {
     return reachabilityByName;
   }
 
+  Set<String> getUsedTargetIds() {
+    return streamsById.values().stream()
+        .filter(BrokerStream::isOwnedOrFollowed)
+        .flatMap(stream -> stream.getContext().getMetadata().findOpenSegment().stream())
+        .flatMap(segment -> segment.ensemble().stream())
+        .map(Member::targetId)
+        .collect(Collectors.toSet());
+  }
+
   List<Integer> getServedStreamIds() {
     return owners.stream().filter(Owner::canCommit).map(Owner::getStreamId).sorted().toList();
   }
@@ -156,6 +169,7 @@ final class StreamRegistry {
   }
 
   void applyUpdate(MetadataUpdate update) {
+    boolean mayChangeOwners = update.streams().stream().anyMatch(this::mayChangeRole);
     update.streams().forEach(this::discardIfEnded);
     Collection<StreamMetadata> changedStreams = update.streams();
     if (!update.nodes().isEmpty()) {
@@ -169,6 +183,19 @@ final class StreamRegistry {
         getOrCreateStream(metadata.streamId()).setMetadata(metadata);
       }
     }
+    if (mayChangeOwners) {
+      collectOwners();
+    }
+  }
+
+  private boolean mayChangeRole(StreamMetadata metadata) {
+    BrokerStream stream = streamsById.get(metadata.streamId());
+    return stream == null
+        || hasEnded(stream, metadata)
+        || metadata.epoch() != stream.getContext().getMetadata().epoch();
+  }
+
+  private void collectOwners() {
     owners.clear();
     for (BrokerStream stream : streamsById.values()) {
       if (stream.getRole() instanceof Owner owner) {
@@ -178,6 +205,7 @@ final class StreamRegistry {
   }
 
   void updateRoles() {
+    peers.updateStandby(this::isBrokerSuspect);
     for (BrokerStream stream : List.copyOf(streamsById.values())) {
       if (stream.isUnused()) {
         streamsById.remove(stream.getContext().getStreamId());
@@ -200,11 +228,23 @@ final class StreamRegistry {
   /** Removes a stream that is deleted, or whose log may differ from this broker's after a loss. */
   private void discardIfEnded(StreamMetadata metadata) {
     BrokerStream stream = streamsById.get(metadata.streamId());
-    if (stream != null
-        && (metadata.isDeleted()
-            || metadata.getGeneration() != stream.getContext().getMetadata().getGeneration())) {
+    if (stream != null && hasEnded(stream, metadata)) {
       streamsById.remove(metadata.streamId());
       stream.close();
     }
+  }
+
+  private static boolean hasEnded(BrokerStream stream, StreamMetadata metadata) {
+    return metadata.isDeleted()
+        || metadata.getGeneration() != stream.getContext().getMetadata().getGeneration();
+  }
+
+  private boolean isBrokerSuspect(String brokerId) {
+    return broker
+        .metadata()
+        .findNode(brokerId)
+        .filter(node -> node.status() != NodeStatus.DOWN)
+        .filter(node -> !broker.targets().isZoneSuspect(node.info().zone()))
+        .isEmpty();
   }
 }

@@ -36,6 +36,7 @@ import io.orderbus.protocol.message.ControllerMessage.ProbeUpload;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.ControllerMessage.ReadClock;
 import io.orderbus.protocol.message.ControllerMessage.ReportCondition;
+import io.orderbus.protocol.message.ControllerMessage.ReportReachability;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.ControllerMessage.RunCounted;
 import io.orderbus.protocol.message.ControllerMessage.StreamReport;
@@ -57,6 +58,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,8 +90,10 @@ public final class ControllerNode implements Node {
   private final ZoneRegistrar zoneRegistrar;
   private final RollbackDetector rollbackDetector = new RollbackDetector(state.getMetadata());
   private final ConsensusMonitor monitor;
+  private final Map<Connection, List<String>> reachableTargetIds = new HashMap<>();
 
   private BiConsumer<String, ControllerMessage> reportListener = (_, _) -> {};
+  private boolean healthUpdateDue;
 
   private ControllerNode(
       NodeConfig config,
@@ -234,6 +238,7 @@ public final class ControllerNode implements Node {
 
   private void handleTick() {
     detector.handleTick(network.getTimeoutFactor());
+    proposer.handleTick();
     adminRequests.retryRequests();
     gracefulStop.handleTick();
     if (consensus.isLeader() && planner.needsUploadProbes()) {
@@ -245,6 +250,12 @@ public final class ControllerNode implements Node {
 
   private void broadcastHealth() {
     peers.broadcastMessage(new PeerMessage.Health(CompactReport.of(detector.createReport())));
+    requestHealthUpdate();
+  }
+
+  private void requestHealthUpdate() {
+    healthUpdateDue = true;
+    proposer.requestPlan();
     reconcileTask.request();
   }
 
@@ -253,7 +264,10 @@ public final class ControllerNode implements Node {
     publisher.publishChanges();
     adminRequests.completeDecidedRequests();
     List<HealthReport> reports = detector.getReports();
-    planner.updateHealth(reports, detector.getRunningTimeNanos());
+    if (healthUpdateDue || proposer.isAboutToPlan()) {
+      healthUpdateDue = false;
+      planner.updateHealth(reports, detector.getRunningTimeNanos());
+    }
     // Empty controllers start another cluster, whatever the nodes of an earlier one have seen.
     if (state.getIncarnation() != Incarnation.UNKNOWN) {
       rollbackDetector.updateReports(reports);
@@ -274,7 +288,9 @@ public final class ControllerNode implements Node {
     zoneWitnesses.handleHeartbeat(connection, node);
     publisher.handleNodeVersion(connection, heartbeat.metadataVersion());
     monitor.handleNodeVersion(heartbeat.metadataVersion());
-    if (detector.handleHeartbeat(connection, heartbeat)) {
+    if (detector.handleHeartbeat(
+        connection,
+        heartbeat.withReachableTargetIds(reachableTargetIds.getOrDefault(connection, List.of())))) {
       reportTask.request();
     }
   }
@@ -286,6 +302,8 @@ public final class ControllerNode implements Node {
         zoneWitnesses.handleCount(connection, count);
         consensus.handleNodeRunCount(count);
       }
+      case ReportReachability(List<String> targetIds) ->
+          reachableTargetIds.put(connection, targetIds);
       case NodeReport _, StreamReport _ ->
           reportListener.accept(connection.getPeer().nodeId(), (ControllerMessage) message);
       case ReportCondition report -> inspector.handleCondition(connection, report.condition());
@@ -333,8 +351,9 @@ public final class ControllerNode implements Node {
         inspector.handlePeerReport(connection, report);
       }
       case PeerMessage.Health(CompactReport report) -> {
-        detector.handlePeerReport(peerId, report.expandReport());
-        reconcileTask.request();
+        if (detector.handlePeerReport(peerId, report.expandReport())) {
+          requestHealthUpdate();
+        }
       }
     }
   }
@@ -365,6 +384,7 @@ public final class ControllerNode implements Node {
       inspector.handleClose(connection);
       zoneWitnesses.handleClose(connection);
       detector.handleClose(connection);
+      reachableTargetIds.remove(connection);
       reportTask.request();
     }
   }

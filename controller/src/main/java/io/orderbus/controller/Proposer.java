@@ -18,6 +18,9 @@ import java.util.random.RandomGenerator;
  * a repeated proposal is never logged twice.
  *
  * <p>Followers also keep proposals until they are applied, so that a new leader has them at once.
+ *
+ * <p>Every entry goes to every node, and every plan visits every stream. So watermarks, whose rate
+ * grows with the cluster, cause at most one entry per tick, and no plan.
  */
 final class Proposer {
   /** Keeps one batch of entries within a wire frame. */
@@ -37,6 +40,8 @@ final class Proposer {
   private final Set<Change> pendingChanges = new LinkedHashSet<>();
   private final List<Change> plannedChanges = new ArrayList<>();
   private boolean entryInFlight;
+  private boolean planDue = true;
+  private boolean watermarksDue = true;
 
   /** The metadata version in which all pending changes were effective. */
   private long checkedVersion;
@@ -58,6 +63,22 @@ final class Proposer {
     this.peers = peers;
     this.random = random;
     this.onWorkAvailable = onWorkAvailable;
+  }
+
+  void handleTick() {
+    watermarksDue = true;
+  }
+
+  /** Makes the next entry include a new plan. */
+  void requestPlan() {
+    planDue = true;
+  }
+
+  /**
+   * Returns whether {@link #replicateChanges} would ask the planner, which needs current reports.
+   */
+  boolean isAboutToPlan() {
+    return planDue && !entryInFlight && consensus.isLeader();
   }
 
   /** Queues {@code change}, and forwards it if another controller is the leader. */
@@ -98,10 +119,14 @@ final class Proposer {
       // Its request repeats it until its timeout. A much later leadership must not apply it.
       pendingChanges.removeIf(Change.ApplyCommand.class::isInstance);
       planner.clearOutages();
+      planDue = true;
       plannedChanges.clear();
     } else if (!entryInFlight) {
       List<Change> changes = collectChanges();
-      if (!changes.isEmpty()) {
+      boolean hasOnlyWatermarks = changes.stream().allMatch(Proposer::isWatermark);
+      if (!changes.isEmpty() && (watermarksDue || !hasOnlyWatermarks)) {
+        watermarksDue &= !hasOnlyWatermarks;
+        planDue |= !hasOnlyWatermarks;
         entryInFlight = true;
         consensus.replicate(changes, this::handleEntryResult);
       }
@@ -113,7 +138,8 @@ final class Proposer {
     if (state.getIncarnation() == Incarnation.UNKNOWN) {
       return List.of(new Change.Initialize(Incarnation.create(random)));
     }
-    if (plannedChanges.isEmpty()) {
+    if (planDue && plannedChanges.isEmpty()) {
+      planDue = false;
       // The zones decide which nodes the next plan registers.
       List<Change> zoneChanges = zoneRegistrar.planChanges();
       if (!zoneChanges.isEmpty()) {
@@ -138,6 +164,11 @@ final class Proposer {
   private static boolean isNewSegment(Change change) {
     return change instanceof Change.UpdateStream update
         && update.proposal().change() instanceof StreamChange.OpenSegment;
+  }
+
+  private static boolean isWatermark(Change change) {
+    return change instanceof Change.UpdateStream update
+        && update.proposal().change() instanceof StreamChange.AdvanceWatermark;
   }
 
   private void handleEntryResult(boolean applied) {

@@ -12,6 +12,7 @@ import io.orderbus.protocol.message.ControllerMessage.CountRun;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.message.ControllerMessage.ProbeUpload;
+import io.orderbus.protocol.message.ControllerMessage.ReportReachability;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
@@ -72,6 +73,7 @@ public final class ControllerClient {
   private final long requestTimeoutNanos;
   private int preferredLinkIndex;
   private int repetitionCount;
+  private List<String> reportedTargetIds = List.of();
   private @Nullable NodeCondition reportedCondition;
 
   /** Starts to connect. Calls {@code listener} only from later tasks. */
@@ -101,7 +103,7 @@ public final class ControllerClient {
 
   /** Sends a heartbeat now, in addition to the periodic ones. */
   public void sendHeartbeat() {
-    broadcast(listener.createHeartbeat());
+    broadcast(prepareHeartbeat());
   }
 
   /**
@@ -194,6 +196,16 @@ public final class ControllerClient {
         eventLoop, network, address, new LinkListener(controllerIds.get(linkIndex), linkIndex));
   }
 
+  /** Returns a heartbeat without the reachable targets, after reporting a change of those. */
+  private Heartbeat prepareHeartbeat() {
+    Heartbeat heartbeat = listener.createHeartbeat();
+    if (!heartbeat.reachableTargetIds().equals(reportedTargetIds)) {
+      reportedTargetIds = heartbeat.reachableTargetIds();
+      broadcast(new ReportReachability(reportedTargetIds));
+    }
+    return heartbeat.withReachableTargetIds(List.of());
+  }
+
   private void reportChangedCondition() {
     NodeCondition condition = listener.createCondition();
     if (!condition.equals(reportedCondition)) {
@@ -226,7 +238,10 @@ public final class ControllerClient {
     public void handleConnect() {
       LOG.info("Connected to controller {}", controllerId);
       links.get(linkIndex).send(clock.createRequest());
-      links.get(linkIndex).send(listener.createHeartbeat());
+      if (!reportedTargetIds.isEmpty()) {
+        links.get(linkIndex).send(new ReportReachability(reportedTargetIds));
+      }
+      links.get(linkIndex).send(prepareHeartbeat());
       if (reportedCondition == null) {
         reportChangedCondition();
       } else {

@@ -34,6 +34,11 @@ final class Peer implements Link.Listener {
 
   void addFollower(int streamId, Follower follower) {
     followersByStreamId.put(streamId, follower);
+    link.setStandby(false);
+  }
+
+  void updateStandby(boolean isSuspect) {
+    link.setStandby(followersByStreamId.isEmpty() && !isSuspect);
   }
 
   void removeFollower(int streamId) {

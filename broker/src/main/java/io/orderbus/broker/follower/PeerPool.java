@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Links to all other brokers. They are open before they are needed, to keep failover short. */
@@ -47,6 +48,11 @@ public final class PeerPool {
       peer.close();
     }
     peersById.put(node.nodeId(), new Peer(eventLoop, network, node.address()));
+  }
+
+  /** Puts the links without a follower in standby, except those to suspect brokers. */
+  public void updateStandby(Predicate<String> isSuspect) {
+    peersById.forEach((brokerId, peer) -> peer.updateStandby(isSuspect.test(brokerId)));
   }
 
   /** Sends {@code command} to every other broker, and passes on all results. */

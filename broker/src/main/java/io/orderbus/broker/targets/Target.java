@@ -217,6 +217,23 @@ public final class Target {
     this.node = node;
   }
 
+  /** Returns whether the registered run is up, and has answered every probe so far. */
+  boolean isResponsive() {
+    return isRunning()
+        && status != null
+        && status.bootId() == node.info().bootId()
+        && !health.isProbing();
+  }
+
+  void setStandby(boolean standby) {
+    link.setStandby(standby);
+    backgroundLink.setStandby(standby);
+    if (standby) {
+      // It has nothing to sync.
+      health.recordProgress();
+    }
+  }
+
   /** Sends a probe, or a ping if the last probe is still pending. */
   void sendProbe() {
     if (!health.isProgressing()) {

@@ -19,6 +19,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ToIntFunction;
@@ -42,6 +43,9 @@ public final class TargetPool {
 
     /** Some target's reachability, space or identity has changed. */
     void handleTargetHealthChange();
+
+    /** Returns the members of the open segments of the streams that the broker owns or follows. */
+    Set<String> getUsedTargetIds();
   }
 
   private final NodeConfig config;
@@ -52,6 +56,7 @@ public final class TargetPool {
   private final Listener listener;
   private final Map<String, Target> targetsById = new TreeMap<>();
   private final EnsembleSelector ensembleSelector = new EnsembleSelector();
+  private final ProbeScheduler probeScheduler = new ProbeScheduler();
 
   /** For each zone, its targets in this broker's order of preference. */
   private List<List<Target>> rankedTargets = List.of();
@@ -116,6 +121,11 @@ public final class TargetPool {
         .filter(target -> target.isRunning() && !target.isReachable())
         .map(Target::getId)
         .toList();
+  }
+
+  /** See {@link ProbeScheduler#isSuspect}. */
+  public boolean isZoneSuspect(String zone) {
+    return probeScheduler.isSuspect(zone);
   }
 
   /** Returns the number of targets that have only their reserve of space left. */
@@ -202,7 +212,14 @@ public final class TargetPool {
   }
 
   private void probeTargets() {
-    targetsById.values().forEach(Target::sendProbe);
+    Set<String> usedIds = listener.getUsedTargetIds();
+    probeScheduler.sendProbes(
+        rankedTargets, target -> usedIds.contains(target.getId()) || getMembers().contains(target));
+    // A target outside the cluster's zones has no rank, but can still hold segments.
+    List<String> zones = Placement.getZones(metadata, Role.STORAGE);
+    targetsById.values().stream()
+        .filter(target -> !zones.contains(target.getZone()))
+        .forEach(Target::sendProbe);
     selectEnsemble();
   }
 

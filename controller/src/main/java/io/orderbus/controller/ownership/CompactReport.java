@@ -2,7 +2,6 @@ package io.orderbus.controller.ownership;
 
 import io.orderbus.controller.ownership.HealthReport.Observation;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -53,17 +52,7 @@ public record CompactReport(
   }
 
   private static Observation replaceTargetIds(Observation observation, List<String> targetIds) {
-    Heartbeat heartbeat = observation.heartbeat();
     return new Observation(
-        new Heartbeat(
-            heartbeat.node(),
-            heartbeat.metadataVersion(),
-            heartbeat.streamVersion(),
-            heartbeat.draining(),
-            targetIds,
-            heartbeat.unavailableStreamIds(),
-            heartbeat.uploadState(),
-            heartbeat.pathStatus()),
-        observation.ageTicks());
+        observation.heartbeat().withReachableTargetIds(targetIds), observation.ageTicks());
   }
 }

@@ -62,8 +62,12 @@ public final class FailureDetector<C> {
     heartbeats.remove(connection);
   }
 
-  public void handlePeerReport(String controllerId, HealthReport report) {
-    peerReports.put(controllerId, new Received<>(report, clock.getTickCount()));
+  /** Returns whether that controller now hears or suspects other runs than before. */
+  public boolean handlePeerReport(String controllerId, HealthReport report) {
+    var previous = peerReports.put(controllerId, new Received<>(report, clock.getTickCount()));
+    return previous == null
+        || previous.value().complete() != report.complete()
+        || !previous.value().getRuns().equals(report.getRuns());
   }
 
   /** Returns the time for which this process has been running, without its pauses. */

@@ -1,6 +1,7 @@
 package io.orderbus.controller.ownership;
 
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.metadata.NodeInfo;
 import java.util.List;
 
 /**
@@ -13,4 +14,8 @@ import java.util.List;
 public record HealthReport(boolean complete, List<Observation> observations) {
   /** The last heartbeat of a connection, and the number of ticks since it arrived. */
   public record Observation(Heartbeat heartbeat, long ageTicks) {}
+
+  List<NodeInfo> getRuns() {
+    return observations.stream().map(observation -> observation.heartbeat().node()).toList();
+  }
 }

@@ -118,6 +118,7 @@ public final class Permissions {
       case ControllerMessage.ReportCondition _ -> Sender.BROKER_OR_TARGET;
 
       case ControllerMessage.ProposeChange _, ControllerMessage.LoadReport _ -> Sender.BROKER;
+      case ControllerMessage.ReportReachability _ -> Sender.BROKER;
       case ControllerMessage.MetadataChanged _ -> Sender.CONTROLLER;
       case ControllerMessage.ControllerPayload _ -> Sender.CONTROLLER;
       case ControllerMessage.ReadClock _ -> Sender.ANY_NODE;

@@ -22,7 +22,8 @@ public sealed interface ControllerMessage extends Message {
    * @param streamVersion the version of the last change to any stream that the node has seen. A
    *     target includes its earlier runs.
    * @param draining whether the node was asked to stop
-   * @param reachableTargetIds the targets that recently answered this broker's synced probe
+   * @param reachableTargetIds empty from a node. The controller inserts those of the connection's
+   *     last {@link ReportReachability}.
    * @param unavailableStreamIds the streams that this broker owns as of {@code metadataVersion} and
    *     cannot commit to: the takeover is incomplete, or the quorum is lost
    */
@@ -54,7 +55,27 @@ public sealed interface ControllerMessage extends Message {
           UploadState.IDLE,
           PathStatus.IDLE);
     }
+
+    public Heartbeat withReachableTargetIds(List<String> targetIds) {
+      return new Heartbeat(
+          node,
+          metadataVersion,
+          streamVersion,
+          draining,
+          targetIds,
+          unavailableStreamIds,
+          uploadState,
+          pathStatus);
+    }
   }
+
+  /**
+   * Broker to controller, before the first {@link Heartbeat} of a connection and with each change.
+   *
+   * @param targetIds the targets that answered this broker's last synced probe
+   */
+  @TypeId(94)
+  record ReportReachability(List<String> targetIds) implements ControllerMessage {}
 
   /**
    * Leading controller to node, repeatedly while an owner cannot upload. A broker without a recent

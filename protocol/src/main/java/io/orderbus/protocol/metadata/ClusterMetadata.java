@@ -2,10 +2,12 @@ package io.orderbus.protocol.metadata;
 
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -18,6 +20,8 @@ import java.util.stream.Stream;
  * tombstones of removed nodes and deleted streams. Not thread-safe.
  */
 public final class ClusterMetadata {
+  private record StreamVersion(long version, int streamId) {}
+
   private final Map<String, NodeMetadata> nodesById = new TreeMap<>();
   private final Map<Integer, StreamMetadata> streamsById = new TreeMap<>();
   private final Map<String, StreamMetadata> streamsByName = new HashMap<>();
@@ -28,6 +32,12 @@ public final class ClusterMetadata {
 
   /** Only their zones are meaningful. The methods that return nodes omit them. */
   private final Map<String, NodeMetadata> controllersById = new TreeMap<>();
+
+  /** The streams and their tombstones, so that an update costs only as much as it holds. */
+  private final NavigableMap<StreamVersion, StreamMetadata> streamsByVersion =
+      new TreeMap<>(
+          Comparator.comparingLong(StreamVersion::version)
+              .thenComparingInt(StreamVersion::streamId));
 
   private long version;
   private long streamVersion;
@@ -55,8 +65,13 @@ public final class ClusterMetadata {
             .flatMap(Collection::stream)
             .filter(node -> node.version() > baseVersion)
             .toList(),
-        Stream.concat(getDeletedStreams().stream(), getStreams().stream())
-            .filter(stream -> stream.version() > baseVersion)
+        streamsByVersion
+            .tailMap(new StreamVersion(baseVersion, Integer.MAX_VALUE), /* inclusive= */ false)
+            .values()
+            .stream()
+            .sorted(
+                Comparator.comparing((StreamMetadata stream) -> !stream.isDeleted())
+                    .thenComparingInt(StreamMetadata::streamId))
             .toList());
   }
 
@@ -187,6 +202,11 @@ public final class ClusterMetadata {
 
   private void putStream(StreamMetadata stream) {
     streamVersion = Math.max(streamVersion, stream.version());
+    findStream(stream.streamId())
+        .or(() -> findDeletedStream(stream.streamId()))
+        .ifPresent(
+            old -> streamsByVersion.remove(new StreamVersion(old.version(), old.streamId())));
+    streamsByVersion.put(new StreamVersion(stream.version(), stream.streamId()), stream);
     if (stream.isDeleted()) {
       deletedStreamsById.put(stream.streamId(), stream);
       // The name may belong to a newer stream already.
