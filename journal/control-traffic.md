@@ -39,11 +39,12 @@ A profile of 3 simulated seconds, with 24 nodes and 2,000 streams under load, ha
 | 304 | Each controller evaluated all nodes as often as the leader planned. | As for plans |
 
 Watermarks also cause at most 40 entries a second now, each of which goes to every node three times. A heartbeat no longer repeats the list of reachable targets.
+In one profile afterwards, on a busy machine, the controllers' `reconcileState` had 213 of 6,284 samples instead of 1,537, and the broker's updates had left the 90 most frequent methods.
 
 ## Takeovers
 
 They need no new batch message. When the leading controller's zone was cut off from 2,000 streams, all 667 takeovers and the acknowledgements of 1,334 waiting producers fell
-between 200 and 250 ms after the cut, before these changes. Each step is already one write for each connection, and one Raft entry for up to 512 streams. The simulation has no CPU time,
+between 200 and 250 ms after the cut, both before and after these changes. Each step is already one write for each connection, and one Raft entry for up to 512 streams. The simulation has no CPU time,
 and [on real machines](many-streams.md) that is the rest of the stall. It was not measured there again.
 
 ## Not changed

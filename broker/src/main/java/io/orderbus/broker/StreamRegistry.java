@@ -29,6 +29,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** All streams of a broker. It passes broker-wide events to the streams that they concern. */
@@ -143,9 +144,14 @@ final class StreamRegistry {
   }
 
   Set<String> getUsedTargetIds() {
-    return streamsById.values().stream()
-        .filter(BrokerStream::isOwnedOrFollowed)
-        .flatMap(stream -> stream.getContext().getMetadata().findOpenSegment().stream())
+    return Stream.concat(owners.stream().map(Owner::getStreamId), peers.getFollowedStreamIds())
+        .flatMap(
+            streamId ->
+                broker
+                    .metadata()
+                    .findStream(streamId)
+                    .flatMap(StreamMetadata::findOpenSegment)
+                    .stream())
         .flatMap(segment -> segment.ensemble().stream())
         .map(Member::targetId)
         .collect(Collectors.toSet());

@@ -13,6 +13,7 @@ import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
+import java.util.Set;
 
 /** The link to another broker, which all streams that it owns and this broker follows share. */
 final class Peer implements Link.Listener {
@@ -35,6 +36,10 @@ final class Peer implements Link.Listener {
   void addFollower(int streamId, Follower follower) {
     followersByStreamId.put(streamId, follower);
     link.setStandby(false);
+  }
+
+  Set<Integer> getFollowedStreamIds() {
+    return followersByStreamId.keySet();
   }
 
   void updateStandby(boolean isSuspect) {

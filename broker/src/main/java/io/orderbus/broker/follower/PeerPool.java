@@ -15,6 +15,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Links to all other brokers. They are open before they are needed, to keep failover short. */
@@ -48,6 +49,10 @@ public final class PeerPool {
       peer.close();
     }
     peersById.put(node.nodeId(), new Peer(eventLoop, network, node.address()));
+  }
+
+  public Stream<Integer> getFollowedStreamIds() {
+    return peersById.values().stream().flatMap(peer -> peer.getFollowedStreamIds().stream());
   }
 
   /** Puts the links without a follower in standby, except those to suspect brokers. */
