@@ -39,7 +39,9 @@ public interface Connection {
   boolean isWritable();
 
   /** Returns whether the open connection has received nothing for half of its idle timeout. */
-  boolean isSilent();
+  default boolean isSilent() {
+    return false;
+  }
 
   /**
    * Sets whether an outbound connection between nodes enters standby whenever this end has nothing

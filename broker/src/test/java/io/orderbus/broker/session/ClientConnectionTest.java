@@ -60,11 +60,6 @@ class ClientConnectionTest {
     public void send(Message message) {}
 
     @Override
-    public boolean isSilent() {
-      return false;
-    }
-
-    @Override
     public boolean isWritable() {
       return false;
     }
