@@ -51,6 +51,12 @@ abstract class ServerCommand implements Callable<Void> {
   /** About one group commit, which is the longest gap in the input of a loaded target. */
   private static final Duration MAX_POLL_TIME = Duration.ofNanos(400_000);
 
+  /**
+   * A broker's socket thread raises its capacity, but adds delay if it has no core to itself. See
+   * journal/socket-thread.md.
+   */
+  private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() > 4;
+
   @Option(
       names = "--config",
       paramLabel = "FILE",
@@ -73,7 +79,7 @@ abstract class ServerCommand implements Callable<Void> {
       description =
           "Run traffic and failovers in a private cluster at startup, so that the first real ones"
               + " are fast. Default: true with more than 4 cores.")
-  boolean warmUpEnabled = Runtime.getRuntime().availableProcessors() > 4;
+  boolean warmUpEnabled = HAS_SPARE_CORES;
 
   /**
    * Starts a node on a new event loop, and never returns.
@@ -93,7 +99,7 @@ abstract class ServerCommand implements Callable<Void> {
             List.of(configFile),
             new ControllerAddressLoader(config.controllers().keySet(), this::readNodeConfig));
     NettyRuntime runtime =
-        NettyRuntime.start(config.nodeId(), getMaxPollTime(role), ServerCommand::haltOnFailure);
+        NettyRuntime.start(config.nodeId(), getLoopOptions(role), ServerCommand::haltOnFailure);
     EventLoop loop = runtime.getEventLoop();
     Optional<ThreadScheduling> scheduling =
         SchedulerCalls.find()
@@ -165,7 +171,7 @@ abstract class ServerCommand implements Callable<Void> {
     if (!warmUpEnabled) {
       return CompletableFuture.completedFuture(null);
     }
-    var options = new WarmUp.Options(role, security.usesTls(), getMaxPollTime(role));
+    var options = new WarmUp.Options(role, security.usesTls(), getLoopOptions(role));
     CompletableFuture<?> warmedUp =
         CompletableFuture.runAsync(
             () -> WarmUp.runAndLog(options), Thread.ofPlatform().name("warm-up").daemon()::start);
@@ -185,8 +191,10 @@ abstract class ServerCommand implements Callable<Void> {
     return warmedUp;
   }
 
-  private static Duration getMaxPollTime(Role role) {
-    return role == Role.CONTROLLER ? Duration.ZERO : MAX_POLL_TIME;
+  private static NettyRuntime.Options getLoopOptions(Role role) {
+    return role == Role.CONTROLLER
+        ? NettyRuntime.Options.DEFAULT
+        : new NettyRuntime.Options(MAX_POLL_TIME, role == Role.BROKER && HAS_SPARE_CORES);
   }
 
   private static ReportedProblem createConfigProblem(String error) {

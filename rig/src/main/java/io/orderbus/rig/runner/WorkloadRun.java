@@ -216,9 +216,9 @@ final class WorkloadRun {
     log.printProgress("starting the object store and " + servers.size() + " servers");
     startObjectStore(assignment);
     for (Deployment.Server server : deployment.servers()) {
-      testbed
-          .getMachine(server.plan().name())
-          .startProcess(system.configureServer(deployment, server));
+      Machine machine = testbed.getMachine(server.plan().name());
+      machine.setCores(assignment.getServerCores(server.plan(), servers));
+      machine.startProcess(system.configureServer(deployment, server));
     }
     waitDuringStartup("every server to be up", () -> getHealthyState(admin, 0).isPresent());
     for (String name : streamNames) {
@@ -275,9 +275,6 @@ final class WorkloadRun {
     List<Machine> machines = servers.stream().map(s -> testbed.getMachine(s.name())).toList();
     MemoryBallast.start(estimateMemoryBytes());
     assignment.getZoneCores(null).confineProcess(ProcessHandle.current().pid());
-    for (ServerPlan server : servers) {
-      testbed.getMachine(server.name()).setCores(assignment.getServerCores(server, servers));
-    }
     for (WorkerPlan worker : load.getWorkers()) {
       testbed.getMachine(worker.name()).setCores(assignment.getClientCores(worker.zone(), servers));
     }

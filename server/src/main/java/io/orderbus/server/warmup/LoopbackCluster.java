@@ -86,7 +86,7 @@ final class LoopbackCluster implements AutoCloseable {
       }
     }
     networks = LoopbackNetworks.create(List.copyOf(identities.values()), options.usesTls());
-    sharedRuntime = startRuntime(Duration.ZERO);
+    sharedRuntime = startRuntime(NettyRuntime.Options.DEFAULT);
   }
 
   static List<String> getNodeIds(Role role) {
@@ -115,7 +115,10 @@ final class LoopbackCluster implements AutoCloseable {
     NettyRuntime runtime =
         role == Role.CONTROLLER
             ? sharedRuntime
-            : startRuntime(polls ? options.maxPollTime() : Duration.ZERO);
+            : startRuntime(
+                new NettyRuntime.Options(
+                    polls ? options.loop().maxPollTime() : Duration.ZERO,
+                    role == options.role() && options.loop().hasSocketThread()));
     try {
       Network network = networks.createNetwork(runtime, identity);
       NodeConfig config = createConfig(nodeId);
@@ -173,9 +176,8 @@ final class LoopbackCluster implements AutoCloseable {
     }
   }
 
-  private NettyRuntime startRuntime(Duration maxPollTime) {
-    return NettyRuntime.start(
-        Logging.WARM_UP_THREAD_PREFIX, maxPollTime, failure::completeExceptionally);
+  private NettyRuntime startRuntime(NettyRuntime.Options loop) {
+    return NettyRuntime.start(Logging.WARM_UP_THREAD_PREFIX, loop, failure::completeExceptionally);
   }
 
   /** A controller's code is compiled without a profile, so the class of its disk has no effect. */

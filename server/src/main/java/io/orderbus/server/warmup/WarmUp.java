@@ -8,6 +8,7 @@ import io.orderbus.client.internal.warmup.CompilationMonitor;
 import io.orderbus.client.internal.warmup.SyntheticTraffic;
 import io.orderbus.node.Node;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.netty.NettyRuntime;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -26,9 +27,9 @@ public final class WarmUp {
   /**
    * What the real node of this process uses.
    *
-   * @param maxPollTime of its event loop
+   * @param loop the options of its event loop
    */
-  public record Options(Role role, boolean usesTls, Duration maxPollTime) {}
+  public record Options(Role role, boolean usesTls, NettyRuntime.Options loop) {}
 
   /** What a warm-up did. {@code stream} is the final state of the stream that failed over. */
   record Summary(StreamDescription stream, long recordCount, boolean isCompiled) {}

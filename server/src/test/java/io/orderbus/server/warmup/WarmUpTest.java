@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.ResourceLeakDetector.Level;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.netty.NettyRuntime;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.AfterEach;
@@ -34,7 +35,10 @@ class WarmUpTest {
   void movesTheStreamTwiceAndLeavesNoThread(Role role, boolean usesTls)
       throws IOException, InterruptedException {
     WarmUp.Summary summary =
-        WarmUp.run(new WarmUp.Options(role, usesTls, Duration.ZERO), Duration.ZERO);
+        WarmUp.run(
+            new WarmUp.Options(
+                role, usesTls, new NettyRuntime.Options(Duration.ZERO, role == Role.BROKER)),
+            Duration.ZERO);
 
     assertThat(summary.stream().epoch()).isGreaterThanOrEqualTo(3);
     assertThat(summary.stream().ensemble()).contains("storage-b", "storage-c");

@@ -3,7 +3,6 @@ package io.orderbus.transport.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.ChannelOption;
 import io.netty.util.concurrent.Future;
 import io.orderbus.protocol.Limits;
@@ -19,7 +18,6 @@ import io.orderbus.transport.KeepaliveTimer;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.RateLimitedLog;
 import io.orderbus.transport.tls.CredentialStore;
-import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +25,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of one TCP connection: handshake, keepalives, backpressure and closing. */
-final class NettyConnection implements Connection {
+final class NettyConnection implements Connection, SocketHandler.Listener {
   /** States only advance, and any can be skipped. */
   private enum State {
     /** Resolving, connecting, or waiting for the peer's {@code HELLO}. */
@@ -191,15 +189,11 @@ final class NettyConnection implements Connection {
     if (credentials != null) {
       tls = new TlsSession(eventLoop, credentials, socket, outbound);
     }
-    socket.pipeline().addLast(new SocketHandler());
+    socket.pipeline().addLast(new SocketHandler(eventLoop, this));
   }
 
-  void runOnLoop(Runnable task) {
-    if (eventLoop.isLoopThread()) {
-      task.run();
-    } else {
-      eventLoop.execute(task);
-    }
+  NettyEventLoop getSocketLoop() {
+    return outbound ? eventLoop.getSocketLoop() : eventLoop;
   }
 
   boolean hasOpened() {
@@ -213,16 +207,22 @@ final class NettyConnection implements Connection {
   /** Closes the socket now, and drops the queued frames. */
   void abort(String reason) {
     reportClose(reason, /* timedOut= */ false);
-    closeSocket();
+    closeSocket(/* resets= */ false);
   }
 
   void abortOnFailure(Future<?> operation) {
     if (!operation.isSuccess()) {
-      runOnLoop(() -> abortOnError(operation.cause()));
+      eventLoop.runOnLoop(() -> handleError(operation.cause()));
     }
   }
 
-  private void abortOnError(Throwable error) {
+  @Override
+  public void handleDisconnect() {
+    abortOnPeerFailure("connection closed by the peer");
+  }
+
+  @Override
+  public void handleError(Throwable error) {
     String reason = describeError(error);
     if (state == State.OPENING) {
       reason = TlsSession.findRefusal(error).orElse(reason);
@@ -251,7 +251,8 @@ final class NettyConnection implements Connection {
     return NATIVE_CALL_PREFIX.matcher(message).replaceFirst("");
   }
 
-  private void handleConnect(Channel socket) {
+  @Override
+  public void handleConnect(Channel socket) {
     // Dialing an unbound local port in the ephemeral range can connect a socket to itself.
     if (Objects.equals(socket.localAddress(), socket.remoteAddress())) {
       reset("connection refused", /* timedOut= */ false);
@@ -264,7 +265,8 @@ final class NettyConnection implements Connection {
     }
   }
 
-  private void handleInput(ByteBuf input) {
+  @Override
+  public void handleInput(ByteBuf input) {
     if (isReading()) {
       if (peer != null && ticksSinceRead > KEEPALIVE_TICKS) {
         idleTimeout.recordSilence(peer, ticksSinceRead * TICK_NANOS);
@@ -365,7 +367,9 @@ final class NettyConnection implements Connection {
       ticksSinceWrite = 0;
       inFlightBytes = writer.getQueuedBytes();
       iterationBytes += inFlightBytes;
-      writer.writeTo(getChannel()).addListener(write -> runOnLoop(() -> handleWriteCompletion(write)));
+      writer
+          .writeTo(getChannel())
+          .addListener(write -> eventLoop.runOnLoop(() -> handleWriteCompletion(write)));
     }
   }
 
@@ -407,10 +411,7 @@ final class NettyConnection implements Connection {
   /** Aborts with a TCP reset, so that the kernel does not deliver stale bytes much later. */
   private void reset(String reason, boolean timedOut) {
     reportClose(reason, timedOut);
-    if (channel != null && channel.isActive()) {
-      channel.config().setOption(ChannelOption.SO_LINGER, 0);
-    }
-    closeSocket();
+    closeSocket(/* resets= */ true);
   }
 
   private void reportClose(String reason, boolean timedOut) {
@@ -419,15 +420,30 @@ final class NettyConnection implements Connection {
     }
   }
 
-  private void closeSocket() {
+  private void closeSocket(boolean resets) {
     state = State.ABORTED;
     tickTimer.cancel();
     reader.release();
     writer.release();
-    if (channel != null && channel.isRegistered()) {
+    Channel socket = channel;
+    if (socket != null) {
+      Runnable close = () -> closeChannel(socket, resets);
+      if (getSocketLoop().isLoopThread()) {
+        close.run();
+      } else {
+        getSocketLoop().execute(close);
+      }
+    }
+  }
+
+  private static void closeChannel(Channel socket, boolean resets) {
+    if (resets && socket.isActive()) {
+      socket.config().setOption(ChannelOption.SO_LINGER, 0);
+    }
+    if (socket.isOpen()) {
       // Bypasses TLS, whose close would wait for the socket to take its own close notification.
-      ChannelHandlerContext first = channel.pipeline().firstContext();
-      (first == null ? channel : first).close();
+      ChannelHandlerContext first = socket.pipeline().firstContext();
+      (first == null ? socket : first).close();
     }
   }
 
@@ -441,43 +457,5 @@ final class NettyConnection implements Connection {
 
   private Channel getChannel() {
     return Objects.requireNonNull(channel);
-  }
-
-  private final class SocketHandler extends ChannelInboundHandlerAdapter {
-    @Override
-    public void channelActive(ChannelHandlerContext context) {
-      runOnLoop(() -> handleConnect(context.channel()));
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object bytes) {
-      runOnLoop(() -> readInput((ByteBuf) bytes));
-    }
-
-    private void readInput(ByteBuf input) {
-      try {
-        if (!eventLoop.isStopped()) {
-          handleInput(input);
-        }
-      } catch (Throwable error) {
-        eventLoop.fail(error);
-      } finally {
-        input.release();
-      }
-    }
-
-    @Override
-    public void channelInactive(ChannelHandlerContext context) {
-      runOnLoop(() -> abortOnPeerFailure("connection closed by the peer"));
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
-      if (error instanceof IOException || TlsSession.isConnectionError(error)) {
-        runOnLoop(() -> abortOnError(error));
-      } else {
-        eventLoop.fail(error);
-      }
-    }
   }
 }

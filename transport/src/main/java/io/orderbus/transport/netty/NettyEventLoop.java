@@ -35,6 +35,7 @@ final class NettyEventLoop implements EventLoop {
   // Netty drains its own queue until it is empty, so a task that resubmitted itself there would
   // starve the sockets. An array queue, so that a thread allocates nothing to wake the loop.
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
+  private final Queue<Runnable> socketEvents = new MpscUnboundedAtomicArrayQueue<>(1024);
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
@@ -46,7 +47,7 @@ final class NettyEventLoop implements EventLoop {
   private final BusyPoll busyPoll;
   private final LoopPacer pacer;
   private final IoLoop ioLoop;
-  final NettyEventLoop socketLoop;
+  private final NettyEventLoop socketLoop;
   private boolean working;
   private long workStartNanos;
   private long outputBytes;
@@ -56,8 +57,9 @@ final class NettyEventLoop implements EventLoop {
       String threadName,
       SocketDriver driver,
       ByteBufAllocator allocator,
-      long maxPollNanos,
+      NettyRuntime.Options options,
       Consumer<Throwable> fatalErrorHandler) {
+    long maxPollNanos = options.maxPollTime().toNanos();
     this.busyPoll = new BusyPoll(maxPollNanos);
     this.pacer =
         new LoopPacer(
@@ -67,13 +69,16 @@ final class NettyEventLoop implements EventLoop {
     this.socketBuffers = new SocketBuffers(allocator);
     this.memoryReserve = new MemoryReserve(allocator);
     this.fatalErrorHandler = fatalErrorHandler;
-    // Prototype: a second loop for the sockets that this one dials.
-    this.socketLoop =
-        maxPollNanos > 0 && System.getProperty("sun.java.command").contains("Main broker")
-            ? new NettyEventLoop(threadName + "-io", driver, allocator, 0, fatalErrorHandler)
-            : this;
-    termination.thenRun(socketLoop::requestStop);
     this.ioLoop = new IoLoop(threadName, driver);
+    this.socketLoop =
+        options.hasSocketThread()
+            ? new NettyEventLoop(
+                threadName + "-io",
+                driver,
+                allocator,
+                NettyRuntime.Options.DEFAULT,
+                error -> runOnLoop(() -> fail(error)))
+            : this;
     ioLoop.execute(() -> {}); // Netty starts the thread with its first task.
   }
 
@@ -138,6 +143,24 @@ final class NettyEventLoop implements EventLoop {
   /** Runs {@code task}, which writes to a socket, after this iteration's deferred tasks. */
   void deferFlush(Runnable task) {
     flushTasks.add(task);
+  }
+
+  /**
+   * Runs {@code event} of a socket on this loop: now, if this is its thread. Unlike a task, it also
+   * runs while the loop stops, so that it can release buffers.
+   */
+  void runOnLoop(Runnable event) {
+    if (isLoopThread()) {
+      event.run();
+    } else {
+      socketEvents.add(event);
+      ioLoop.wakeUp();
+    }
+  }
+
+  /** Returns the loop that runs the sockets which this one dials. It may be this loop. */
+  NettyEventLoop getSocketLoop() {
+    return socketLoop;
   }
 
   /** Runs {@code task} now, unless the loop has stopped. An exception stops the loop. */
@@ -216,6 +239,25 @@ final class NettyEventLoop implements EventLoop {
     ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
   }
 
+  /** Runs the events that are queued now. Like input from a socket, they precede the timers. */
+  private void runSocketEvents() {
+    for (int remainingCount = socketEvents.size(); remainingCount > 0; remainingCount--) {
+      try {
+        socketEvents.remove().run();
+      } catch (Throwable error) {
+        fail(error);
+      }
+    }
+  }
+
+  private void stopSocketLoop() {
+    if (!socketLoop.equals(this)) {
+      socketLoop.requestStop();
+      socketLoop.termination.join();
+      runSocketEvents();
+    }
+  }
+
   private void finishIteration() {
     if (!tasks.isEmpty()) {
       markWorking();
@@ -269,7 +311,15 @@ final class NettyEventLoop implements EventLoop {
     protected boolean hasTasks() {
       return super.hasTasks()
           || !tasks.isEmpty()
+          || !socketEvents.isEmpty()
           || (pacer.hasFullShare() && busyPoll.shouldPoll());
+    }
+
+    @Override
+    protected int runIo() {
+      int readyCount = super.runIo();
+      runSocketEvents();
+      return readyCount;
     }
 
     @Override
@@ -288,6 +338,7 @@ final class NettyEventLoop implements EventLoop {
         // Netty closes the sockets only in an iteration that starts during shutdown.
         ioHandler().prepareToDestroy();
         runAllTasks();
+        stopSocketLoop();
         socketBuffers.release();
         memoryReserve.release();
         termination.complete(null);

@@ -118,11 +118,13 @@ final class NettyNetwork implements Network {
       channel
           .closeFuture()
           .addListener(
-              closed -> {
-                if (!connection.hasOpened()) {
-                  connection.runOnLoop(() -> resolver.recordFailure(address));
-                }
-              });
+              closed ->
+                  eventLoop.runOnLoop(
+                      () -> {
+                        if (!connection.hasOpened()) {
+                          resolver.recordFailure(address);
+                        }
+                      }));
       channel.connect(address).addListener(connection::abortOnFailure);
     } catch (ChannelException e) {
       connection.abort("cannot create a socket: " + NettyConnection.describeError(e));
@@ -130,12 +132,11 @@ final class NettyNetwork implements Network {
   }
 
   private void attachSocket(NettyConnection connection, Channel channel) {
-    NettyEventLoop socketLoop = channel.parent() == null ? eventLoop.socketLoop : eventLoop;
-    socketLoop.getSocketBuffers().configureChannel(channel.config());
+    connection.getSocketLoop().getSocketBuffers().configureChannel(channel.config());
     connection.attach(channel);
     channel.config().setConnectTimeoutMillis(0); // The connection's idle timeout applies.
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
-    socketLoop.register(channel).addListener(connection::abortOnFailure);
+    connection.getSocketLoop().register(channel).addListener(connection::abortOnFailure);
   }
 
   private static UncheckedIOException createListenError(Address address, Throwable cause) {

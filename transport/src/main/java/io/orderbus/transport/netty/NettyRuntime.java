@@ -19,6 +19,17 @@ import java.util.function.Supplier;
  * Linux, NIO elsewhere. The thread keeps the JVM alive until {@link #close}. Thread-safe.
  */
 public final class NettyRuntime implements AutoCloseable {
+  /**
+   * How the loop uses cores.
+   *
+   * @param maxPollTime how long it polls under load before it sleeps; see {@link BusyPoll}
+   * @param hasSocketThread whether a second thread reads, writes and encrypts the sockets that it
+   *     dials; see journal/socket-thread.md
+   */
+  public record Options(Duration maxPollTime, boolean hasSocketThread) {
+    public static final Options DEFAULT = new Options(Duration.ZERO, false);
+  }
+
   private final NettyEventLoop eventLoop;
   private final SocketDriver driver;
   private final HostResolver resolver;
@@ -27,10 +38,9 @@ public final class NettyRuntime implements AutoCloseable {
       String threadName,
       SocketDriver driver,
       ByteBufAllocator allocator,
-      long maxPollNanos,
+      Options options,
       Consumer<Throwable> fatalErrorHandler) {
-    this.eventLoop =
-        new NettyEventLoop(threadName, driver, allocator, maxPollNanos, fatalErrorHandler);
+    this.eventLoop = new NettyEventLoop(threadName, driver, allocator, options, fatalErrorHandler);
     this.driver = driver;
     this.resolver = new HostResolver(threadName + "-resolver", eventLoop);
   }
@@ -42,19 +52,17 @@ public final class NettyRuntime implements AutoCloseable {
    *     loop's thread. No callback runs and no byte is written after it, and the sockets close.
    */
   public static NettyRuntime start(String threadName, Consumer<Throwable> fatalErrorHandler) {
-    return start(threadName, Duration.ZERO, fatalErrorHandler);
+    return start(threadName, Options.DEFAULT, fatalErrorHandler);
   }
 
-  /**
-   * Starts a thread that, under load, polls for up to {@code maxPollTime}; see {@link BusyPoll}.
-   */
+  /** The same, with the threads of a server. */
   public static NettyRuntime start(
-      String threadName, Duration maxPollTime, Consumer<Throwable> fatalErrorHandler) {
+      String threadName, Options options, Consumer<Throwable> fatalErrorHandler) {
     return new NettyRuntime(
         threadName,
         SocketDriver.getDefault(),
         PooledByteBufAllocator.DEFAULT,
-        maxPollTime.toNanos(),
+        options,
         fatalErrorHandler);
   }
 

@@ -48,7 +48,9 @@ class ConnectionTest extends LoopbackTestBase {
           .until(
               () ->
                   runtime.getAllocatedBytes()
-                      == (long) SocketBuffers.BUFFER_COUNT * SocketBuffers.CAPACITY_BYTES);
+                      == (hasSocketThread ? 2L : 1L)
+                          * SocketBuffers.BUFFER_COUNT
+                          * SocketBuffers.CAPACITY_BYTES);
     }
   }
 

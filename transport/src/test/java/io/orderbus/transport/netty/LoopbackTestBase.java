@@ -16,23 +16,36 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Runs a subclass's tests on each socket driver, with a server runtime and a client runtime. */
+/**
+ * Runs a subclass's tests on each socket driver, with and without a socket thread, with a server
+ * runtime and a client runtime.
+ */
 @ParameterizedClass
-@MethodSource("getDrivers")
+@MethodSource("getVariants")
 @Timeout(60)
 abstract class LoopbackTestBase {
   static final Message PING = new ClientMessage.Unsubscribe(7);
 
   final RecordingHandler serverHandler = new RecordingHandler();
   final RecordingHandler clientHandler = new RecordingHandler();
-  @Parameter SocketDriver driver;
+
+  @Parameter(0)
+  SocketDriver driver;
+
+  @Parameter(1)
+  boolean hasSocketThread;
+
   @AutoClose TestRuntime server;
   @AutoClose TestRuntime client;
 
-  static List<SocketDriver> getDrivers() {
-    return Stream.of(SocketDriver.getDefault(), SocketDriver.NIO).distinct().toList();
+  static List<Arguments> getVariants() {
+    return Stream.of(SocketDriver.getDefault(), SocketDriver.NIO)
+        .distinct()
+        .flatMap(driver -> Stream.of(Arguments.of(driver, false), Arguments.of(driver, true)))
+        .toList();
   }
 
   static Message createAppend(int length) {
@@ -43,8 +56,8 @@ abstract class LoopbackTestBase {
 
   @BeforeEach
   void startRuntimes() {
-    server = new TestRuntime(driver);
-    client = new TestRuntime(driver);
+    server = new TestRuntime(driver, hasSocketThread);
+    client = new TestRuntime(driver, hasSocketThread);
   }
 
   /** Returns the client's end of a new connection, once it is open. */

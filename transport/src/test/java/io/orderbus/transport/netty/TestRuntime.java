@@ -29,8 +29,14 @@ final class TestRuntime implements AutoCloseable {
   final EventLoop eventLoop;
   private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
 
-  TestRuntime(SocketDriver driver) {
-    runtime = new NettyRuntime("test-loop", driver, allocator, 100_000, fatalErrors::add);
+  TestRuntime(SocketDriver driver, boolean hasSocketThread) {
+    runtime =
+        new NettyRuntime(
+            "test-loop",
+            driver,
+            allocator,
+            new NettyRuntime.Options(Duration.ofNanos(100_000), hasSocketThread),
+            fatalErrors::add);
     eventLoop = runtime.getEventLoop();
   }
 

@@ -1,0 +1,94 @@
+package io.orderbus.transport.netty;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.util.concurrent.atomic.AtomicInteger;
+
+/** Passes a socket's events, in order, from the thread of that socket to the event loop. */
+final class SocketHandler extends ChannelInboundHandlerAdapter {
+  /** Called on the event loop. */
+  interface Listener {
+    void handleConnect(Channel socket);
+
+    /** {@code input} is valid during the call. */
+    void handleInput(ByteBuf input);
+
+    void handleDisconnect();
+
+    void handleError(Throwable error);
+  }
+
+  /** Reading pauses while the event loop has not handled this much input. */
+  static final int MAX_PENDING_BYTES =
+      SocketBuffers.MAX_READS_PER_ITERATION * SocketBuffers.CAPACITY_BYTES;
+
+  private final NettyEventLoop eventLoop;
+  private final Listener listener;
+  private final AtomicInteger pendingBytes = new AtomicInteger();
+
+  SocketHandler(NettyEventLoop eventLoop, Listener listener) {
+    this.eventLoop = eventLoop;
+    this.listener = listener;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    eventLoop.runOnLoop(() -> listener.handleConnect(context.channel()));
+  }
+
+  @Override
+  public void channelRead(ChannelHandlerContext context, Object bytes) {
+    ByteBuf input = (ByteBuf) bytes;
+    try {
+      if (eventLoop.isLoopThread()) {
+        eventLoop.runTask(() -> listener.handleInput(input));
+      } else {
+        // A copy, because the input occupies a whole shared buffer.
+        submitInput(
+            context.channel(),
+            eventLoop.getAllocator().directBuffer(input.readableBytes()).writeBytes(input));
+      }
+    } finally {
+      input.release();
+    }
+  }
+
+  @Override
+  public void channelInactive(ChannelHandlerContext context) {
+    eventLoop.runOnLoop(listener::handleDisconnect);
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
+    if (error instanceof IOException || TlsSession.isConnectionError(error)) {
+      eventLoop.runOnLoop(() -> listener.handleError(error));
+    } else {
+      eventLoop.runOnLoop(() -> eventLoop.fail(error));
+    }
+  }
+
+  private void submitInput(Channel channel, ByteBuf input) {
+    int length = input.readableBytes();
+    if (pendingBytes.addAndGet(length) >= MAX_PENDING_BYTES) {
+      updateReading(channel);
+    }
+    eventLoop.runOnLoop(
+        () -> {
+          eventLoop.runTask(() -> listener.handleInput(input));
+          input.release();
+          int remainingBytes = pendingBytes.addAndGet(-length);
+          if (remainingBytes < MAX_PENDING_BYTES && remainingBytes + length >= MAX_PENDING_BYTES) {
+            eventLoop.getSocketLoop().execute(() -> updateReading(channel));
+          }
+        });
+  }
+
+  private void updateReading(Channel channel) {
+    if (channel.isActive()) {
+      channel.config().setAutoRead(pendingBytes.get() < MAX_PENDING_BYTES);
+    }
+  }
+}
