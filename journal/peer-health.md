@@ -58,6 +58,24 @@ Its doubling hold-down then bounds the trials.
 The limits on a relay now grow with the owner's commit delay, which `Commit` carries, and its timeout counts from its last entry. I first sent the delay of the owner's
 probes. A probe every 100 ms reported the overload too late: both followers left within 0.2 s of its start. The age of the oldest uncommitted entry is known at each tick.
 
+On real processes, a saturated follower still took a second copy from the owners, for 5 to 10% of its loop. It reads the short queues of notices before the relay's long one.
+So the permitted lateness also grows with its own loop's delay, and a gap no longer starts a hold-down. The simulation reads all input at once, and cannot show this.
+
+## Counts
+
+For the code of this entry and of the [scheduler](background-scheduler.md), from `3dceff3`, counted by hand.
+
+| | Before | After |
+|---|---|---|
+| Regulators of a broker's background work | 5 | 1 |
+| Rules that judge a target by its delay | 5: probe, ping, progress, lag, saturation | 2: outlier, no progress |
+| Doubling delays written by hand, outside the client | 10 | 1 |
+| Proposal retries | 7 | 1 |
+| The fence quorum rule | 3 | 1 |
+
+Thirteen time constants are gone, five of them copies of one request timeout. Ten are new, six of them for slow brokers, saturation and the scheduler's baseline and tolerance.
+So that count fell by only three, and the scheduler's weights and sizes are more constants than it replaced.
+
 ## A bug that this found
 
 An accepted loss now completed within 4 s of the client's last lookup in `AcceptedLossTest`. The client opened a producer with its cached route, whose generation had ended, and

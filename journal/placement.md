@@ -43,6 +43,18 @@ connection, which is all that one carries there.
    `OverloadTest` then failed. Without the reports they fail for one and two of four other seeds, so the weakness is in the client's
    admission control. A cluster with one stream has nothing to balance and sends no reports, which hides that again.
 
+## Moves that cost more than they gained
+
+On one machine at full rate, single runs: the balancer moved about 8 streams 3 to 7 s after the start of the traffic, between groups that were within 25%.
+Those seconds had an ack p99 of 20 to 80 ms. After a broker's kill it made 39 moves, some to the zone's other broker, which followed every
+stream and was saturated; they stalled for 400 to 860 ms. The model knew neither the cost of a move nor which broker was at its limit.
+
+| Option | Verdict |
+|---|---|
+| A higher tolerance | Not built. By my estimate the ideal transfer is 21% of the load at the open, and 29% for a broker that has returned empty, which must be refilled. |
+| The loop's utilization as the sign of saturation | Not built. A loop that batches is always busy, well below its capacity. |
+| **The lateness of a timer, and a verdict for each move (`MovePolicy`)** | `LoadBalanceTest` shows the decisions. The limit of 2 ms follows from P7, and was not fitted to a run. |
+
 ## What remains
 
 A broker that is slow but up keeps its share. In the 10-minute run at 0.5, one broker's machine lost 0.9 cores to other tenants on average,

@@ -18,6 +18,7 @@ import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ClusterClock;
 import io.orderbus.node.ControllerClient;
+import io.orderbus.node.LoopMonitor;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
@@ -131,6 +132,7 @@ public final class BrokerNode implements Node {
             cache,
             new BackgroundScheduler(eventLoop, targets::getSyncDelayNanos, cache::getOrderedBytes),
             clock,
+            new LoopMonitor(node, eventLoop),
             new BrokerCounters(),
             new NodeProblems());
     streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, peers));
@@ -289,7 +291,7 @@ public final class BrokerNode implements Node {
           context.targets().getReachableTargetIds(),
           streams.getUnavailableStreamIds(),
           getUploadState(),
-          pathMonitor.getStatus());
+          pathMonitor.getStatus(context.loopMonitor().isSaturated()));
     }
 
     @Override

@@ -1,6 +1,7 @@
 package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Result;
@@ -15,7 +16,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.TimeUnit;
 
 /**
  * Fences the open segment of each stream that is being deleted, and then completes the deletion.
@@ -23,8 +23,6 @@ import java.util.concurrent.TimeUnit;
  * broker does this, so any one that reaches the targets suffices. See journal/deletion-fence.md.
  */
 final class DeletionFences {
-  private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private final BrokerContext broker;
   private final Map<Integer, Fence> fencesByStreamId = new TreeMap<>();
 
@@ -89,7 +87,7 @@ final class DeletionFences {
       Link link = broker.targets().getTarget(targetId).getLink();
       link.call(
           new FenceSegment(stream.streamId(), stream.epoch(), stream.getOpenSegmentId()),
-          FENCE_TIMEOUT_NANOS,
+          Target.REQUEST_TIMEOUT_NANOS,
           result -> {
             pendingTargetIds.remove(targetId);
             if (result instanceof Result.SegmentStatus) {

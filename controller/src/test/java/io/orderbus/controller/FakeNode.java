@@ -8,7 +8,9 @@ import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.LoadReport;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.ControllerMessage.StreamRate;
+import io.orderbus.protocol.message.PathStatus;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
+import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.MetadataUpdate;
@@ -38,6 +40,7 @@ final class FakeNode implements ControllerClient.Listener {
   IntToLongFunction bytesPerSecond = _ -> 0;
 
   boolean draining;
+  PathStatus pathStatus = PathStatus.IDLE;
 
   /** While set, the broker reaches its targets but commits nothing. */
   boolean failing;
@@ -59,7 +62,15 @@ final class FakeNode implements ControllerClient.Listener {
             .map(StreamMetadata::streamId)
             .toList();
     List<String> targetIds = getReachableTargets().stream().map(Member::targetId).toList();
-    return new Heartbeat(info, metadata.getVersion(), draining, targetIds, unavailableStreamIds);
+    return new Heartbeat(
+        info,
+        metadata.getVersion(),
+        /* streamVersion= */ 0,
+        draining,
+        targetIds,
+        unavailableStreamIds,
+        UploadState.IDLE,
+        pathStatus);
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.orderbus.controller;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.protocol.message.PathStatus;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -122,6 +123,85 @@ class LoadBalanceTest {
     }
     cluster.waitUntil(cluster::areStreamsServed);
     assertThat(sumRates(rates, LoadBalanceTest::getGroup)).isEqualTo(ratesByGroup);
+  }
+
+  @Test
+  void leavesModerateImbalanceOfGroupsUntilBrokerIsSaturated() {
+    IntToLongFunction rates = createRates(stream -> getGroup(stream).equals("1") ? 8 : 5);
+    setRates(rates);
+    verifyNoMoveFor(40_000);
+
+    saturateBroker("broker-a1");
+    saturateBroker("broker-b3");
+    cluster.runMillis(10_000);
+
+    Map<String, Long> ratesByGroup = sumRates(rates, LoadBalanceTest::getGroup);
+    assertThat(ratesByGroup.get("1")).isLessThan(8 * MEGABYTE * STREAM_COUNT / GROUP_COUNT);
+    assertThat(ratesByGroup.get("3"))
+        .isLessThanOrEqualTo(5 * MEGABYTE * STREAM_COUNT / GROUP_COUNT);
+  }
+
+  @Test
+  void evensOutOwnersWithinGroupOnlyAfterLongImbalance() {
+    IntToLongFunction rates = createRates(stream -> stream.ownerId().equals("broker-a1") ? 15 : 5);
+    Map<String, Long> ratesByGroup = sumRates(rates, LoadBalanceTest::getGroup);
+    setRates(rates);
+    verifyNoMoveFor(25_000);
+
+    cluster.runMillis(15_000);
+
+    assertThat(sumRates(rates, StreamMetadata::ownerId))
+        .containsEntry("broker-a1", 3 * 15 * MEGABYTE);
+    assertThat(sumRates(rates, LoadBalanceTest::getGroup)).isEqualTo(ratesByGroup);
+  }
+
+  @Test
+  void movesNoLoadedStreamWhileBrokerIsDown() {
+    cluster.killProcess("broker-a1");
+    cluster.runMillis(2000);
+
+    setRates(createSkewedRates());
+
+    verifyNoMoveFor(70_000);
+  }
+
+  @Test
+  void replacesCongestedBrokerOnlyIfAnotherSendsTwiceAsMuch() {
+    FakeNode congested = brokers.getFirst();
+    cluster.runMillis(2000);
+    congested.pathStatus = new PathStatus(true, true, false, 100 * MEGABYTE);
+    brokers.getLast().pathStatus = new PathStatus(false, false, false, 190 * MEGABYTE);
+    verifyNoMoveFor(10_000);
+
+    congested.pathStatus = new PathStatus(true, true, false, 90 * MEGABYTE);
+    cluster.runMillis(2500);
+
+    assertThat(cluster.getMetadata().getStreams())
+        .noneMatch(stream -> stream.isOwnedBy(congested.info));
+  }
+
+  private void verifyNoMoveFor(int millis) {
+    long version = cluster.getMetadata().getVersion();
+    cluster.runMillis(millis);
+    assertThat(cluster.getMetadata().getVersion()).isEqualTo(version);
+  }
+
+  private void saturateBroker(String brokerId) {
+    brokers.stream()
+        .filter(broker -> broker.info.nodeId().equals(brokerId))
+        .forEach(
+            broker ->
+                broker.pathStatus = new PathStatus(/* loopSaturated= */ true, false, false, 0));
+  }
+
+  /** Fixes each stream's rate, in MB/s, from its current metadata. */
+  private IntToLongFunction createRates(Function<StreamMetadata, Integer> megabytesPerSecond) {
+    return cluster.getMetadata().getStreams().stream()
+            .collect(
+                Collectors.toMap(
+                    StreamMetadata::streamId,
+                    stream -> megabytesPerSecond.apply(stream) * MEGABYTE))
+        ::get;
   }
 
   /** Returns rates of about 5 MB/s for the streams that are in group 1 now, and 1 for the rest. */

@@ -45,7 +45,13 @@ final class LocalTarget implements AutoCloseable {
     Address address = findFreeAddress();
     NodeConfig nodeConfig =
         new NodeConfig(
-            "test", "target", "a", address, address, TargetFixture.NODE.controllers(), TIMEOUT);
+            "test",
+            "target",
+            "a",
+            address,
+            address,
+            TargetFixture.NODE.controllers(),
+            Duration.ofSeconds(10));
     StorageConfig config =
         new StorageConfig(
             nodeConfig,

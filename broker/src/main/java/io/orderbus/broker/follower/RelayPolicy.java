@@ -2,6 +2,8 @@ package io.orderbus.broker.follower;
 
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.targets.SyncTimeouts;
+import io.orderbus.node.LoopMonitor;
 import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
@@ -23,16 +25,23 @@ final class RelayPolicy {
   private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int LATENCIES_PER_TIMEOUT = 4;
 
-  /** How long every relayed entry may arrive over one latency after a quorum has synced it. */
-  private static final long MAX_LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  /**
+   * A loop reads a bounded part of a connection's backlog in each iteration, so a busy follower
+   * reads notices before their entries.
+   */
+  private static final int LOOP_DELAYS_PER_BACKLOG = 16;
 
   private final EventLoop eventLoop;
   private final StreamLog log;
   private final LongSupplier networkLatencyNanos;
   private final Runnable onChange;
   private final long maxTimeoutNanos;
+  private final LoopMonitor loopMonitor;
 
-  /** How long a relay that has timed out, lagged or skipped an entry is not relied on. */
+  /** How long every relayed entry may be late. */
+  private final long maxLateNanos;
+
+  /** How long a relay that has timed out or lagged is not relied on. */
   private final Backoff holdDown = new Backoff(Duration.ofMillis(100), Duration.ofMillis(800));
 
   private boolean relayed;
@@ -57,6 +66,8 @@ final class RelayPolicy {
     this.eventLoop = stream.broker().eventLoop();
     this.log = stream.log();
     this.onChange = onChange;
+    this.loopMonitor = stream.broker().loopMonitor();
+    this.maxLateNanos = SyncTimeouts.of(stream.broker().config()).congestedNanos();
     this.maxTimeoutNanos = stream.broker().config().failureTimeout().toNanos();
   }
 
@@ -80,14 +91,18 @@ final class RelayPolicy {
     boolean endsSample = relayedIndex < sampleIndex && sampleIndex <= index;
     relayedIndex = index;
     if (index > log.getLastIndex()) {
-      disableRelay();
-    } else if (index > quorumIndex || (endsSample && nowNanos - sampleNanos <= getLatencyNanos())) {
+      // The owner only has to fill the gap. A hold-down would double the input for longer.
+      switchToOwner();
+    } else if (index > quorumIndex
+        || (endsSample
+            && nowNanos - sampleNanos
+                <= getLatencyNanos() + LOOP_DELAYS_PER_BACKLOG * loopMonitor.getDelayNanos())) {
       lastTimelyNanos = nowNanos;
       if (!relayed && !holdDown.isHeldDown(nowNanos)) {
         relayed = true;
         onChange.run();
       }
-    } else if (nowNanos - lastTimelyNanos >= MAX_LATE_NANOS) {
+    } else if (nowNanos - lastTimelyNanos >= maxLateNanos) {
       disableRelay();
     }
   }
@@ -136,8 +151,14 @@ final class RelayPolicy {
 
   private void disableRelay() {
     if (relayed) {
-      reset();
       holdDown.startHoldDown(eventLoop.getTimeNanos());
+      switchToOwner();
+    }
+  }
+
+  private void switchToOwner() {
+    if (relayed) {
+      reset();
       onChange.run();
     }
   }

@@ -1,6 +1,7 @@
 package io.orderbus.broker.read;
 
 import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.protocol.log.LogPosition;
@@ -19,7 +20,6 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Link;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * also lacks the entries that were offloaded, copied or written to a later segment.
  */
 public final class GapFinder {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   /** The result of a search. */
   public sealed interface Finding {
     /** The entry is in the cache, on a target or in the object store. */
@@ -121,7 +119,7 @@ public final class GapFinder {
         if (!cluster.isLost(member.targetId())) {
           pendingReplyCount++;
           Link link = targets.getTarget(member.targetId()).getBackgroundLink();
-          link.call(request, TIMEOUT_NANOS, this::handleReply);
+          link.call(request, Target.REQUEST_TIMEOUT_NANOS, this::handleReply);
         }
       }
       confirmMetadataAfterReplies();

@@ -12,7 +12,6 @@ import io.orderbus.protocol.message.Result.EntriesRead;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Link;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -20,7 +19,6 @@ import org.slf4j.LoggerFactory;
 /** Reads entries from one member of a segment's ensemble, and checks what it returns. */
 public final class SegmentReader {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentReader.class);
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private SegmentReader() {}
 
@@ -31,7 +29,9 @@ public final class SegmentReader {
   public static Cancellable read(Target target, ReadEntries request, Consumer<Result> callback) {
     Link link = request.urgent() ? target.getLink() : target.getBackgroundLink();
     return link.call(
-        request, TIMEOUT_NANOS, result -> callback.accept(check(target, request, result)));
+        request,
+        Target.REQUEST_TIMEOUT_NANOS,
+        result -> callback.accept(check(target, request, result)));
   }
 
   private static Result check(Target target, ReadEntries request, Result result) {

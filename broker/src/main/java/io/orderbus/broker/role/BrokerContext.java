@@ -6,6 +6,7 @@ import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ControllerClient;
+import io.orderbus.node.LoopMonitor;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
 import io.orderbus.node.TickClock;
@@ -29,5 +30,6 @@ public record BrokerContext(
     TailCache cache,
     BackgroundScheduler scheduler,
     TickClock clock,
+    LoopMonitor loopMonitor,
     BrokerCounters counters,
     NodeProblems problems) {}

@@ -9,7 +9,6 @@ import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Backoff;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Network;
-import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +25,13 @@ import org.slf4j.event.Level;
 public final class PathMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(PathMonitor.class);
 
-  /** The time constant of {@code sentBytesPerSecond}. */
-  private static final int RATE_TICK_COUNT = 16;
-
   private final EventLoop eventLoop;
   private final Network network;
   private final TickClock clock;
   private final TargetPool targets;
   private final SyncTimeouts timeouts;
   private final long tickNanos;
-  private final Backoff testBackoff = new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
+  private final Backoff testBackoff = TargetHealth.createHoldDown();
   private long sampleNanos;
   private long sampleSentBytes;
   private double sentBytesPerSecond;
@@ -66,8 +62,8 @@ public final class PathMonitor {
     this.sampleNanos = eventLoop.getTimeNanos();
   }
 
-  public PathStatus getStatus() {
-    return new PathStatus(congested, failedTest, (long) sentBytesPerSecond);
+  public PathStatus getStatus(boolean loopSaturated) {
+    return new PathStatus(loopSaturated, congested, failedTest, (long) sentBytesPerSecond);
   }
 
   public void handleTick() {
@@ -112,7 +108,7 @@ public final class PathMonitor {
               Problem.Kind.BROKER_SLOW,
               "cannot send %s MB/s to the targets without delay, so it gets a stream only if no other broker can."
                   .formatted(testBytesPerSecond / 1_000_000),
-              "Check its processor, and the bandwidth, packet loss and MTU of its network. It repeats the test at least once a minute."));
+              "Check its processor, and the bandwidth, packet loss and MTU of its network. It repeats the test by itself."));
     }
   }
 
@@ -121,7 +117,8 @@ public final class PathMonitor {
     long byteCount = network.getSentBytes() - sampleSentBytes;
     sampleNanos += elapsedNanos;
     sampleSentBytes += byteCount;
-    sentBytesPerSecond += (byteCount * 1e9 / elapsedNanos - sentBytesPerSecond) / RATE_TICK_COUNT;
+    sentBytesPerSecond +=
+        (byteCount * 1e9 / elapsedNanos - sentBytesPerSecond) * tickNanos / timeouts.slowNanos();
   }
 
   private void startTest() {

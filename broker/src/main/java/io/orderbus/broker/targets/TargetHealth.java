@@ -14,7 +14,7 @@ final class TargetHealth {
 
   private final TickClock clock;
   private final SyncTimeouts timeouts;
-  private final Backoff holdDown = new Backoff(MIN_HOLD_DOWN, MAX_HOLD_DOWN);
+  private final Backoff holdDown = createHoldDown();
   private boolean probing;
   private long probeStartNanos;
   private long lastProbeDelayNanos;
@@ -28,6 +28,10 @@ final class TargetHealth {
   TargetHealth(TickClock clock, SyncTimeouts timeouts) {
     this.clock = clock;
     this.timeouts = timeouts;
+  }
+
+  static Backoff createHoldDown() {
+    return new Backoff(MIN_HOLD_DOWN, MAX_HOLD_DOWN);
   }
 
   void recordProbeStart() {

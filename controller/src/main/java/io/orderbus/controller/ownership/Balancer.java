@@ -1,5 +1,6 @@
 package io.orderbus.controller.ownership;
 
+import io.orderbus.controller.ownership.MovePolicy.Verdict;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.StreamAttribute.PinnedOwner;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -33,7 +34,9 @@ final class Balancer {
   /** A stream of twice the ideal transfer would only swap two loads. */
   private static final double MAX_OVERSHOOT = 1.5;
 
-  /** How long an imbalance of rates must last, the first time and soon after earlier moves. */
+  /**
+   * How long an imbalance of rates must last: if it is urgent and no move is recent, and otherwise.
+   */
   private static final long FIRST_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long REPEAT_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
@@ -54,6 +57,13 @@ final class Balancer {
   private long failoverEndNanos;
   private long nextRoundNanos;
   private long lastBalancedNanos;
+  private long lastNonUrgentNanos;
+
+  /**
+   * What the moves of the current series need. An urgent series continues until the loads are even.
+   */
+  private Verdict minVerdict = Verdict.COSTLY;
+
   private long lastLoadedMoveNanos = -REPEAT_WINDOW_NANOS;
 
   Balancer(ClusterMetadata metadata, BrokerStability stability, StreamRates rates) {
@@ -91,18 +101,34 @@ final class Balancer {
     }
     long timeSinceMoveNanos = nowNanos - lastLoadedMoveNanos;
     if (isLoaded && timeSinceMoveNanos > SETTLING_NANOS) {
-      if (findMove(round, health, candidates, START_TOLERANCE * measuredFraction).isEmpty()) {
-        lastBalancedNanos = nowNanos;
+      double tolerance = START_TOLERANCE * measuredFraction;
+      boolean isUrgent = findMove(round, health, candidates, tolerance, Verdict.URGENT).isPresent();
+      if (!isUrgent) {
+        lastNonUrgentNanos = nowNanos;
+        if (findMove(round, health, candidates, tolerance, Verdict.CHEAP).isEmpty()) {
+          lastBalancedNanos = nowNanos;
+        }
       }
       boolean isRepeat = timeSinceMoveNanos < REPEAT_WINDOW_NANOS;
-      if (nowNanos - lastBalancedNanos < (isRepeat ? REPEAT_DELAY_NANOS : FIRST_DELAY_NANOS)) {
+      if (nowNanos - lastNonUrgentNanos >= (isRepeat ? REPEAT_DELAY_NANOS : FIRST_DELAY_NANOS)) {
+        minVerdict = Verdict.COSTLY;
+      } else if (nowNanos - lastBalancedNanos >= REPEAT_DELAY_NANOS) {
+        minVerdict = Verdict.CHEAP;
+      } else {
         return;
       }
     }
     lastBalancedNanos = nowNanos;
+    lastNonUrgentNanos = nowNanos;
     for (int count = 0; count < maxMoveCount; count++) {
       Move move =
-          findMove(round, health, candidates, STOP_TOLERANCE * measuredFraction).orElse(null);
+          findMove(
+                  round,
+                  health,
+                  candidates,
+                  STOP_TOLERANCE * measuredFraction,
+                  isLoaded ? minVerdict : Verdict.HARMFUL)
+              .orElse(null);
       if (move == null) {
         return;
       }
@@ -130,8 +156,14 @@ final class Balancer {
       AssignmentRound round,
       ClusterHealth health,
       Map<String, List<Candidate>> candidatesByOwnerId,
-      double tolerance) {
+      double tolerance,
+      Verdict requiredVerdict) {
+    var policy = new MovePolicy(metadata, health, stability, round.getLoads());
     for (Transfer transfer : listTransfers(round, health)) {
+      if (policy.evaluateMove(transfer.source(), transfer.destination()).compareTo(requiredVerdict)
+          < 0) {
+        continue;
+      }
       double idealWeight = transfer.idealWeight();
       double ignoredWeight = tolerance * round.getLoads().getMeanLoad(transfer.source());
       double maxWeight = MAX_OVERSHOOT * (idealWeight - ignoredWeight);

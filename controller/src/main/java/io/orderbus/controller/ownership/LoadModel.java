@@ -89,6 +89,19 @@ final class LoadModel {
     return loadSum / squareSum;
   }
 
+  /**
+   * Returns the multiple of a stream's weight that its move adds to {@code node}; negative for a
+   * relief.
+   */
+  int getLoadChange(NodeHealth node, NodeHealth source, NodeHealth destination) {
+    NodeLoad load = getLoad(node.getNodeId());
+    return getFactors(destination).getOrDefault(load, 0) - getFactors(source).getOrDefault(load, 0);
+  }
+
+  boolean isFollower(NodeHealth broker, NodeHealth owner) {
+    return getFactors(owner).containsKey(getLoad(broker.getNodeId()));
+  }
+
   private Map<NodeLoad, Integer> getFactors(NodeHealth owner) {
     return factorsByOwnerId.computeIfAbsent(owner.getNodeId(), _ -> computeFactors(owner));
   }

@@ -1,6 +1,7 @@
 package io.orderbus.broker.owner.repair;
 
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.SegmentStatus;
@@ -10,13 +11,10 @@ import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Link;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 
 /** Asks the members of each segment once whether their copy is complete and intact. */
 final class ChainAudit {
-  private static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   /** Receives the bad copies. */
   interface Listener {
     /**
@@ -92,6 +90,6 @@ final class ChainAudit {
     var fence =
         new FenceSegment(stream.getStreamId(), stream.getMetadata().epoch(), segment.segmentId());
     Link link = stream.broker().targets().getTarget(member.targetId()).getLink();
-    calls.add(link.call(fence, TIMEOUT_NANOS, callback));
+    calls.add(link.call(fence, Target.REQUEST_TIMEOUT_NANOS, callback));
   }
 }

@@ -2,6 +2,7 @@ package io.orderbus.broker.owner.repair;
 
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.targets.SyncTimeouts;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.log.Entry;
@@ -12,12 +13,9 @@ import io.orderbus.protocol.metadata.Segment;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 
 /** Writes the entries of a closed segment to a new segment, on every member of its ensemble. */
 final class SegmentCopy {
-  private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   private final StreamContext stream;
   private final Segment segment;
   private final long lastIndex;
@@ -56,7 +54,10 @@ final class SegmentCopy {
 
   /** Returns whether a source or a member has stopped answering, or has rejected an entry. */
   boolean isStalled() {
-    return stream.broker().clock().hasElapsed(STALL_TIMEOUT_NANOS, progressNanos);
+    return stream
+        .broker()
+        .clock()
+        .hasElapsed(SyncTimeouts.of(stream.broker().config()).failedNanos(), progressNanos);
   }
 
   void handleSynced(Target target, long syncedIndex) {

@@ -1,6 +1,7 @@
 package io.orderbus.broker.owner.takeover;
 
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.metadata.Member;
@@ -11,12 +12,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 
 /** Asks the members of every segment what they hold, except the targets that are declared lost. */
 final class ChainSurvey {
-  private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   record Replica(long segmentId, Member member) {}
 
   private final StreamContext stream;
@@ -99,7 +97,7 @@ final class ChainSurvey {
     Link link = stream.broker().targets().getTarget(replica.member.targetId()).getLink();
     return link.call(
         fence,
-        FENCE_TIMEOUT_NANOS,
+        Target.REQUEST_TIMEOUT_NANOS,
         result -> {
           pendingFences.remove(replica);
           if (result instanceof SegmentStatus status) {

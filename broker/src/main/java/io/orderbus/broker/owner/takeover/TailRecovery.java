@@ -38,7 +38,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class TailRecovery implements LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(TailRecovery.class);
-  private static final long FENCE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
   private static final long WARNING_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final int FETCHES_PER_READ = 8;
 
@@ -88,7 +87,8 @@ public final class TailRecovery implements LogRecovery {
         pendingFences.computeIfAbsent(
             member.targetId(),
             targetId ->
-                link.call(fence, FENCE_TIMEOUT_NANOS, result -> handleFenced(targetId, result)));
+                link.call(
+                    fence, Target.REQUEST_TIMEOUT_NANOS, result -> handleFenced(targetId, result)));
       }
     }
     warnIfBlocked();
