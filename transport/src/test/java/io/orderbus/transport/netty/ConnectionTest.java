@@ -14,7 +14,9 @@ import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.netty.RecordingHandler.Closed;
 import io.orderbus.transport.netty.RecordingHandler.Writable;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
@@ -170,6 +172,25 @@ class ConnectionTest extends LoopbackTestBase {
 
       serverHandler.takeEvent(Writable.class);
       assertThat(server.runtime.invokeAndWait(connection::isWritable)).isTrue();
+    }
+  }
+
+  @Test
+  void boundsInputOfBlockedLoopAndThenDeliversAllOfIt() throws Exception {
+    openConnection(server.listen(LONG_TIMEOUT, serverHandler));
+    Connection connection = serverHandler.takeOpened();
+    List<Message> messages = Collections.nCopies(512, createAppend(64 << 10));
+
+    client.runOnLoop(
+        () -> {
+          server.runOnLoop(() -> messages.forEach(connection::send));
+          await()
+              .during(Duration.ofMillis(300))
+              .until(() -> client.getAllocatedBytes() < 8 * MEBIBYTE);
+        });
+
+    for (Message expected : messages) {
+      assertThat(clientHandler.takeEvent(Message.class)).isEqualTo(expected);
     }
   }
 

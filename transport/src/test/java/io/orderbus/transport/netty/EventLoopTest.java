@@ -71,6 +71,9 @@ class EventLoopTest extends LoopbackTestBase {
           client.runOnLoop(() -> connection.send(PING));
           client.runOnLoop(() -> {});
           client.runOnLoop(() -> {});
+          EventLoop socketLoop = ((NettyEventLoop) client.eventLoop).getSocketLoop();
+          CompletableFuture.runAsync(() -> {}, socketLoop::execute).join();
+          CompletableFuture.runAsync(() -> {}, socketLoop::execute).join();
           server.eventLoop.execute(
               () -> eventBeforeSecondRun.complete(serverHandler.events.poll()));
         });
