@@ -76,6 +76,8 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Episodes in the hot stream's tail](latency-episodes.md)
 - [Trade-offs of the append path](trade-offs.md)
 - [Pacing the event loops](loop-pacing.md)
+- [Where venue peak's tail comes from](hop-trace.md)
+- [A reader's window](reader-window.md)
 - [Background threads and the tail](background-threads.md)
 - [The warm-up](warm-up.md)
 - [The time of a failover](failover-time.md)

@@ -77,4 +77,4 @@ Then, in the product, with whole runs of 12 or 15 s. Each row is one run, so the
 - Two polling targets took the cores that their WAL writers and the uploads needed, and the test for contention did not stop them. The existing
   rule against polling on fewer than 4 cores now follows a change of the affinity.
 - Short slices showed a gain only under steal time. The client library runs on Java 17, which cannot set them.
-- **Not explained:** in quiet runs, up to half of the seconds have one quarter with a p99 of 15 to 35 ms. No order has been traced through its stages yet.
+- In quiet runs, up to half of the seconds had one quarter with a p99 of 15 to 35 ms; [hop-trace.md](hop-trace.md) explains those, and adds pinning.

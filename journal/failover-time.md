@@ -158,3 +158,9 @@ had probably held as a follower, and discarded. Keeping them is not built.
 **A kill is slower here:** 144 and 165 ms on a quiet host, and 130 to 176 ms in eight other runs. In two traces, 100 to 120 ms passed before the followers lost
 their connections, against 40 to 65 ms on the earlier machine. I guessed the heap's small pages again. But generational Shenandoah with huge pages
 enabled stalled for 145 and 163 ms, and had a higher p50. The cause is unknown, and the older commit was not run on this machine.
+
+## Clients of a silent broker
+
+At venue peak, an owner's loss of power stalled writes for 590 to 660 ms, although its successor served after about 230 ms. The rest was the clients' idle timeout of 400 ms, and their backlog.
+A shorter idle timeout would break connections over long links, and close them at every pause. So a client keeps the connection, but leaves a broker that has been silent for half of that
+timeout, which is when the controllers replace it. It stays if all brokers are silent. In simulation, all writes then commit within 300 ms of the pause.
