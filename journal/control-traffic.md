@@ -26,6 +26,7 @@ The first three were rejected by reasoning. Standby leaves a quadratic term, a h
 
 The cost is stale knowledge: with 48 targets, a broker needs up to 4.9 s to detect a fault of only the route to an unused one, or 400 ms once it uses it. A broker that
 has lost a whole zone must not try its targets one after another, so one late probe of a monitored target ends standby for that zone.
+The random simulation draws at most two brokers and targets for each zone. With two to four, seeds 920,001 to 920,250 passed.
 
 ## Work that grew with all streams
 
