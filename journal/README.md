@@ -77,6 +77,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Trade-offs of the append path](trade-offs.md)
 - [Pacing the event loops](loop-pacing.md)
 - [Where venue peak's tail comes from](hop-trace.md)
+- [A second thread for a broker's sockets](socket-thread.md)
 - [A reader's window](reader-window.md)
 - [Background threads and the tail](background-threads.md)
 - [The warm-up](warm-up.md)

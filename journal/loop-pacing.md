@@ -50,5 +50,5 @@ the receiver's TCP, which run inside those calls. No Java method has over 3%. In
 each producer's buffers, probably cache misses: a gateway's batch has about two records.
 
 With TLS, in an overloaded run, the library and its copies took about a quarter of the loop, and writes with encryption 44%.
-**A second thread for sockets and TLS is not built.** It would take about 40% off the loop. But a zone's servers already use 4.5 of their 5 cores in this rig, so
+[A second thread for sockets and TLS](socket-thread.md) would take about 40% off the loop. But a zone's servers already use 4.5 of their 5 cores in this rig, so
 I expect it to raise one stream's limit, and not to fix venue peak here. That is an estimate.
