@@ -13,7 +13,9 @@ import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +26,15 @@ import org.slf4j.LoggerFactory;
  * Restores the redundancy of a stream's segments. Offload normally removes a closed segment within
  * seconds. If the watermark is stuck, this audits the chain, and replaces a closed segment with a
  * copy if a member is damaged or fewer than two hold it. A damaged open segment is closed first.
+ *
+ * <p>If the metadata shows that a closed segment has only one disk left, the audit starts at once,
+ * and repeats with backoff. See journal/single-copy-repair.md.
  */
 public final class ChainRepair implements ChainAudit.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ChainRepair.class);
+
+  /** The ratio of the audit interval to the first retry delay of an urgent audit. */
+  private static final int URGENT_DELAY_DIVISOR = 16;
 
   private final StreamContext stream;
   private final ChangeProposer proposer;
@@ -35,7 +43,9 @@ public final class ChainRepair implements ChainAudit.Listener {
   private final GapMonitor gapMonitor;
   private final ReplacedDisks replacedDisks = new ReplacedDisks();
   private final Cancellable problemSource;
+  private final Backoff urgentAuditBackoff;
   private long auditNanos;
+  private long urgentAuditNanos;
   private long offloadedIndex;
   private @Nullable SegmentCopy copy;
   private long replacedSegmentId;
@@ -52,6 +62,10 @@ public final class ChainRepair implements ChainAudit.Listener {
     this.proposer = proposer;
     this.clock = stream.broker().clock();
     this.auditNanos = clock.getTimeNanos();
+    this.urgentAuditNanos = auditNanos;
+    Duration auditInterval = stream.broker().tuning().auditInterval();
+    this.urgentAuditBackoff =
+        new Backoff(auditInterval.dividedBy(URGENT_DELAY_DIVISOR), auditInterval);
   }
 
   public void update() {
@@ -63,6 +77,7 @@ public final class ChainRepair implements ChainAudit.Listener {
       auditNanos = clock.getTimeNanos();
     }
     if (copy == null) {
+      updateUrgentAudit();
       if (clock.hasElapsed(stream.broker().tuning().auditInterval().toNanos(), auditNanos)) {
         auditChain();
       }
@@ -106,6 +121,33 @@ public final class ChainRepair implements ChainAudit.Listener {
     audit.cancel();
     gapMonitor.cancel();
     cancelCopy();
+  }
+
+  private void updateUrgentAudit() {
+    if (!hasSingleCopySegment()) {
+      urgentAuditBackoff.reset();
+      return;
+    }
+    // A full target causes rolls, which discard a copy, so frequent attempts would use its reserve.
+    if (stream.broker().targets().getFullTargetCount() == 0
+        && clock.hasElapsed(urgentAuditBackoff.getDelayNanos(), urgentAuditNanos)) {
+      urgentAuditNanos = clock.getTimeNanos();
+      urgentAuditBackoff.increaseDelay();
+      auditChain();
+    }
+  }
+
+  /** Returns whether all members of some closed segment but one have lost their disks. */
+  private boolean hasSingleCopySegment() {
+    List<Segment> chain = stream.getMetadata().chain();
+    return chain.subList(0, chain.size() - 1).stream()
+        .anyMatch(segment -> countRemainingDisks(segment) == 1);
+  }
+
+  private long countRemainingDisks(Segment segment) {
+    return segment.ensemble().stream()
+        .filter(member -> !stream.broker().metadata().hasLostDisk(member))
+        .count();
   }
 
   /** A third copy must not take the last space of the targets. */
