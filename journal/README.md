@@ -20,6 +20,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Reads of trimmed entries](trimmed-reads.md)
 - [Catch-up reads](catch-up-reads.md)
 - [Finding bad copies, and records with no copy](scrub-and-gaps.md)
+- [Repair of a segment with one copy](single-copy-repair.md)
 - [Directories that are not what was recorded](directory-identity.md)
 
 ## Object store
@@ -43,6 +44,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [A zone loss during a controller's restart](clean-stop.md)
 - [Failure detection and assignment](ownership.md)
 - [Placement by load](placement.md)
+- [Placement by host](host-placement.md)
 - [Timeouts on starved machines](adaptive-timeouts.md)
 - [Peer health](peer-health.md)
 - [The cluster's zones](zones.md)

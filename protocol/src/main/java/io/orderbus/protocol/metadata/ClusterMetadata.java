@@ -29,6 +29,7 @@ public final class ClusterMetadata {
   private final Map<Integer, StreamMetadata> deletedStreamsById = new TreeMap<>();
   private final Map<Role, Map<String, List<NodeMetadata>>> nodesByRoleAndZone =
       new EnumMap<>(Role.class);
+  private final Map<String, TargetAssignment> targetAssignmentsByZone = new HashMap<>();
 
   /** Only their zones are meaningful. The methods that return nodes omit them. */
   private final Map<String, NodeMetadata> controllersById = new TreeMap<>();
@@ -51,6 +52,7 @@ public final class ClusterMetadata {
     update.streams().forEach(this::putStream);
     if (!update.nodes().isEmpty()) {
       nodesByRoleAndZone.clear();
+      targetAssignmentsByZone.clear();
     }
     version = update.version();
     return true;
@@ -113,6 +115,25 @@ public final class ClusterMetadata {
                 .collect(
                     Collectors.groupingBy(
                         node -> node.info().zone(), TreeMap::new, Collectors.toList())));
+  }
+
+  /** Returns the nodes of {@code role} in {@code zone}, ordered by node id. */
+  List<NodeMetadata> getZoneNodes(Role role, String zone) {
+    return getNodesByZone(role).getOrDefault(zone, List.of());
+  }
+
+  /** Returns the groups' targets in {@code zone}, which must have a target. */
+  TargetAssignment getTargetAssignment(String zone) {
+    return targetAssignmentsByZone.computeIfAbsent(
+        zone,
+        unused ->
+            new TargetAssignment(
+                getZoneNodes(Role.BROKER, zone),
+                getZoneNodes(Role.STORAGE, zone),
+                getNodesByZone(Role.BROKER).values().stream()
+                    .mapToInt(List::size)
+                    .max()
+                    .orElse(0)));
   }
 
   /** Returns a live view, ordered by stream id. */

@@ -8,7 +8,8 @@ import java.util.Set;
 
 /**
  * Which nodes serve an owner's streams. The n-th broker of a zone works with the n-th broker and
- * the n-th target of every zone, so that its streams share connections, system calls and syncs.
+ * one target of every zone, so that its streams share connections, system calls and syncs. These
+ * nodes are the n-th group, and {@link TargetAssignment} selects its targets.
  */
 public final class Placement {
   private Placement() {}
@@ -27,11 +28,18 @@ public final class Placement {
    */
   public static List<NodeMetadata> rankNodes(
       ClusterMetadata metadata, Role role, String zone, String ownerId) {
-    List<NodeMetadata> nodes = new ArrayList<>(getNodes(metadata, role, zone));
+    List<NodeMetadata> nodes = new ArrayList<>(metadata.getZoneNodes(role, zone));
     NodeMetadata owner = metadata.findNode(ownerId).orElse(null);
-    if (owner != null && nodes.size() > 1) {
+    if (owner != null && owner.info().role() == Role.BROKER && nodes.size() > 1) {
       String ownerZone = owner.info().zone();
-      Collections.rotate(nodes, -getNodes(metadata, Role.BROKER, ownerZone).indexOf(owner));
+      int groupIndex = metadata.getZoneNodes(Role.BROKER, ownerZone).indexOf(owner);
+      if (role == Role.STORAGE) {
+        TargetAssignment assignment = metadata.getTargetAssignment(zone);
+        nodes = new ArrayList<>(assignment.getOrderedTargets());
+        Collections.rotate(nodes, -nodes.indexOf(assignment.getTarget(groupIndex)));
+      } else {
+        Collections.rotate(nodes, -groupIndex);
+      }
       // The owners that share a node have different substitutes, which divide its load if it fails.
       Collections.rotate(
           nodes.subList(1, nodes.size()), -getZones(metadata, Role.BROKER).indexOf(ownerZone));
@@ -49,9 +57,5 @@ public final class Placement {
         .filter(node -> node.status() == NodeStatus.UP)
         .map(NodeMetadata::info)
         .findFirst();
-  }
-
-  private static List<NodeMetadata> getNodes(ClusterMetadata metadata, Role role, String zone) {
-    return metadata.getNodesByZone(role).getOrDefault(zone, List.of());
   }
 }

@@ -45,17 +45,24 @@ public final class ServerHost extends Host {
   private Path dataDirectory = DATA_DIRECTORY;
   private Path spillDirectory = SPILL_DIRECTORY;
   private boolean diskErrorExpected;
-  private int port = FIRST_PORT;
+  private Address address;
   private UncheckedIOException exitCause;
 
   ServerHost(SimulatedCluster cluster, String name, String zone, Role role) {
     super(cluster, name, zone, role);
     configuredZone = zone;
+    address = new Address(name, FIRST_PORT);
     disk = new SimulatedDisk(cluster.getRandom().nextLong());
   }
 
   public Address getAddress() {
-    return new Address(getName(), port);
+    return address;
+  }
+
+  /** Sets the address of the next process, which may have another server's host name. */
+  public void setAddress(Address newAddress) {
+    address = newAddress;
+    cluster.getNetwork().routeAddress(newAddress, getName());
   }
 
   /** Returns the disk. Kill the process before you erase or restore it. */
@@ -109,7 +116,7 @@ public final class ServerHost extends Host {
   public void replaceMachine() {
     kill();
     disk.erase();
-    port++;
+    address = new Address(address.host(), address.port() + 1);
   }
 
   /** Gives the running process the controllers' current addresses, like an edit of its file. */

@@ -67,7 +67,7 @@ final class SimulatedConnection implements Connection {
   static Connection connect(
       SimulatedNetwork network, Endpoint local, Address address, ConnectionHandler handler) {
     SimulatedConnection connection =
-        new SimulatedConnection(network, local, address.host(), handler);
+        new SimulatedConnection(network, local, network.resolveHost(address), handler);
     connection.outbound = true;
     connection.transmitPacket(() -> connection.dialListener(network.findListener(address)));
     return connection;

@@ -43,6 +43,7 @@ public final class SimulatedNetwork {
 
   private final Simulator simulator;
   private final Map<Address, Listener> listeners = new HashMap<>();
+  private final Map<Address, String> hostsByAddress = new HashMap<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<BiPredicate<String, String>> cuts = new ArrayList<>();
   private final List<BiPredicate<String, String>> smallMtuRoutes = new ArrayList<>();
@@ -94,6 +95,11 @@ public final class SimulatedNetwork {
         return endpoint.idleTimeout().getFactor();
       }
     };
+  }
+
+  /** Routes later connections to {@code address} to {@code host}, whichever host it names. */
+  public void routeAddress(Address address, String host) {
+    hostsByAddress.put(address, host);
   }
 
   /** Sets the one-way delay in nanoseconds of each packet, by source and destination host. */
@@ -177,6 +183,10 @@ public final class SimulatedNetwork {
 
   Simulator getSimulator() {
     return simulator;
+  }
+
+  String resolveHost(Address address) {
+    return hostsByAddress.getOrDefault(address, address.host());
   }
 
   /** Returns null if nothing listens at {@code address}. */
