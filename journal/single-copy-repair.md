@@ -23,12 +23,14 @@ With the default tuning, a known single copy stayed for 10 s after the last adva
 | A shorter audit interval | Not built. It costs requests for every segment throughout an outage, and each advance of the watermark still restarts it. |
 | One audit when the disk changes | Not built. The new disk also causes a roll, which makes a running copy obsolete. |
 | Start a copy on every tick | Not built. Each discarded copy uses space. |
-| Audit at once, and then with backoff, while the metadata shows one remaining disk | Chosen. While a target is full, the normal interval applies. |
+| Audit at once, and then with backoff, while the metadata shows one remaining disk | Failed `MissingDataTest`, which gives the three targets wrong directories 2 s apart. The repairs moved the backlog to those directories, which ends the [limit on replaced disks](directory-identity.md). |
+| The same, but only if one target has lost its disk, and without third copies | Chosen. While a target is full, the normal interval applies. |
 
-With this change on 5af3ae9, seed 50 starts the copy 5 ms after the erasure, and passes. Its later events differ, so the directed test is the evidence.
+With the fourth option on 5af3ae9, seed 50 starts the copy 5 ms after the erasure, and passes. Its later events differ, so the directed test is the evidence.
 
 ## What remains
 
 - The random run applies its lasting fault 1 s after writes resume, without checking that redundancy is restored. P3 covers one fault at a time,
   so a seed can still fail in this way if a target is full or the copy is unfinished.
 - The metadata does not show a rolled-back or corrupt disk, or a third member that lagged. Those wait for the periodic audit.
+- If every segment on the previous disk has two members, the limit on replaced disks ends for that target sooner than before.

@@ -18,6 +18,7 @@ import io.orderbus.transport.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,8 +28,8 @@ import org.slf4j.LoggerFactory;
  * seconds. If the watermark is stuck, this audits the chain, and replaces a closed segment with a
  * copy if a member is damaged or fewer than two hold it. A damaged open segment is closed first.
  *
- * <p>If the metadata shows that a closed segment has only one disk left, the audit starts at once,
- * and repeats with backoff. See journal/single-copy-repair.md.
+ * <p>If the metadata shows that one lost disk has left a closed segment with one copy, the audit
+ * starts at once, and repeats with backoff. See journal/single-copy-repair.md.
  */
 public final class ChainRepair implements ChainAudit.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ChainRepair.class);
@@ -53,6 +54,9 @@ public final class ChainRepair implements ChainAudit.Listener {
 
   /** Whether the latest audit has found a segment to repair. */
   private boolean repairNeeded;
+
+  /** Whether the latest audit is urgent, and so copies only the segments that lack a quorum. */
+  private boolean auditUrgent;
 
   public ChainRepair(StreamContext stream, ChangeProposer proposer) {
     this.audit = new ChainAudit(stream, this);
@@ -79,11 +83,11 @@ public final class ChainRepair implements ChainAudit.Listener {
     if (copy == null) {
       updateUrgentAudit();
       if (clock.hasElapsed(stream.broker().tuning().auditInterval().toNanos(), auditNanos)) {
-        auditChain();
+        auditChain(/* isUrgent= */ false);
       }
     } else if (!isInChain(replacedSegmentId)) {
       cancelCopy();
-      auditChain();
+      auditChain(auditUrgent);
     } else if (metadata.isObsolete(copy.getSegment().segmentId())) {
       cancelCopy();
     } else if (copy.isStalled() || (!copy.isComplete() && !mayUseSpace(copyRestoresQuorum))) {
@@ -105,7 +109,9 @@ public final class ChainRepair implements ChainAudit.Listener {
   public void handleBadCopy(Segment segment, long lastIndex, int copyCount, boolean isDamaged) {
     boolean lacksQuorum = copyCount < Segment.QUORUM;
     repairNeeded |= lacksQuorum || isDamaged;
-    if ((lacksQuorum || isDamaged) && mayUseSpace(lacksQuorum)) {
+    boolean shouldCopy =
+        auditUrgent ? lacksQuorum && needsUrgentRepair() : lacksQuorum || isDamaged;
+    if (shouldCopy && mayUseSpace(lacksQuorum)) {
       startCopy(segment, lastIndex, copyCount);
     }
   }
@@ -124,7 +130,7 @@ public final class ChainRepair implements ChainAudit.Listener {
   }
 
   private void updateUrgentAudit() {
-    if (!hasSingleCopySegment()) {
+    if (!needsUrgentRepair()) {
       urgentAuditBackoff.reset();
       return;
     }
@@ -133,21 +139,28 @@ public final class ChainRepair implements ChainAudit.Listener {
         && clock.hasElapsed(urgentAuditBackoff.getDelayNanos(), urgentAuditNanos)) {
       urgentAuditNanos = clock.getTimeNanos();
       urgentAuditBackoff.increaseDelay();
-      auditChain();
+      auditChain(/* isUrgent= */ true);
     }
   }
 
-  /** Returns whether all members of some closed segment but one have lost their disks. */
-  private boolean hasSingleCopySegment() {
+  /**
+   * Returns whether the loss of one target's disk has left a closed segment with one copy. Several
+   * replaced disks may be wrong directories, and a repair ends the limit of {@link ReplacedDisks}.
+   */
+  private boolean needsUrgentRepair() {
     List<Segment> chain = stream.getMetadata().chain();
-    return chain.subList(0, chain.size() - 1).stream()
-        .anyMatch(segment -> countRemainingDisks(segment) == 1);
+    return chain.subList(0, chain.size() - 1).stream().anyMatch(this::hasLostQuorum)
+        && chain.stream().flatMap(this::findLostTargetIds).distinct().count() == 1;
   }
 
-  private long countRemainingDisks(Segment segment) {
+  private boolean hasLostQuorum(Segment segment) {
+    return segment.ensemble().size() - findLostTargetIds(segment).count() < Segment.QUORUM;
+  }
+
+  private Stream<String> findLostTargetIds(Segment segment) {
     return segment.ensemble().stream()
-        .filter(member -> !stream.broker().metadata().hasLostDisk(member))
-        .count();
+        .filter(stream.broker().metadata()::hasLostDisk)
+        .map(Member::targetId);
   }
 
   /** A third copy must not take the last space of the targets. */
@@ -162,8 +175,11 @@ public final class ChainRepair implements ChainAudit.Listener {
     }
   }
 
-  private void auditChain() {
-    auditNanos = clock.getTimeNanos();
+  private void auditChain(boolean isUrgent) {
+    auditUrgent = isUrgent;
+    if (!isUrgent) {
+      auditNanos = clock.getTimeNanos();
+    }
     repairNeeded = false;
     audit.start();
   }
