@@ -69,7 +69,7 @@ For the code of this entry and of the [scheduler](background-scheduler.md), from
 |---|---|---|
 | Regulators of a broker's background work | 5 | 1 |
 | Rules that judge a target by its delay | 5: probe, ping, progress, lag, saturation | 2: outlier, no progress |
-| Doubling delays written by hand, outside the client | 10 | 1 |
+| Doubling delays written by hand, outside the client | 11 | 1 |
 | Proposal retries | 7 | 1 |
 | The fence quorum rule | 3 | 1 |
 

@@ -9,6 +9,7 @@ import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
 import java.util.HashSet;
 import java.util.Map;
@@ -29,7 +30,7 @@ import java.util.concurrent.TimeUnit;
  * at doubling intervals.
  */
 final class DeletedStreamCleaner {
-  private record Sweep(int streamId, long dueNanos, long intervalNanos) {}
+  private record Sweep(int streamId, long dueNanos, Backoff backoff) {}
 
   private static final long MIN_SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long MAX_SWEEP_INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
@@ -56,7 +57,8 @@ final class DeletedStreamCleaner {
               .filter(deleted -> !deleted.objectDeletionPending())
               .isPresent()
           && sweptStreamIds.add(stream.streamId())) {
-        scheduleSweep(stream.streamId(), MIN_SWEEP_INTERVAL_NANOS);
+        scheduleSweep(
+            stream.streamId(), new Backoff(MIN_SWEEP_INTERVAL_NANOS, MAX_SWEEP_INTERVAL_NANOS));
       }
       if (stream.findAttribute(Deleted.class).filter(Deleted::objectDeletionPending).isPresent()) {
         pendingStreamIds.add(stream.streamId());
@@ -74,9 +76,9 @@ final class DeletedStreamCleaner {
     }
   }
 
-  private void scheduleSweep(int streamId, long intervalNanos) {
+  private void scheduleSweep(int streamId, Backoff backoff) {
     sweeps.add(
-        new Sweep(streamId, broker.eventLoop().getTimeNanos() + intervalNanos, intervalNanos));
+        new Sweep(streamId, broker.eventLoop().getTimeNanos() + backoff.increaseDelay(), backoff));
   }
 
   private void startDueSweep() {
@@ -95,8 +97,7 @@ final class DeletedStreamCleaner {
             sweep.streamId,
             () -> {
               sweeping = false;
-              scheduleSweep(
-                  sweep.streamId, Math.min(2 * sweep.intervalNanos, MAX_SWEEP_INTERVAL_NANOS));
+              scheduleSweep(sweep.streamId, sweep.backoff);
               startDueSweep();
             });
   }

@@ -247,8 +247,7 @@ public final class Owner implements StreamRole {
   }
 
   private Serving startServing() {
-    if (Segment.getEpoch(stream.getMetadata().getOpenSegmentId()) != epoch
-        || stream.log().getCommitIndex() != stream.log().getLastIndex()) {
+    if (Segment.getEpoch(stream.getMetadata().getOpenSegmentId()) != epoch) {
       throw createViolation("the end of a takeover");
     }
     Sequencer sequencer = new Sequencer(stream, this::sendEntries);
