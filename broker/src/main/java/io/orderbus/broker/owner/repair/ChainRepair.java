@@ -13,9 +13,12 @@ import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,9 +27,15 @@ import org.slf4j.LoggerFactory;
  * Restores the redundancy of a stream's segments. Offload normally removes a closed segment within
  * seconds. If the watermark is stuck, this audits the chain, and replaces a closed segment with a
  * copy if a member is damaged or fewer than two hold it. A damaged open segment is closed first.
+ *
+ * <p>If the metadata shows that one lost disk has left a closed segment with one copy, the audit
+ * starts at once, and repeats with backoff. See journal/single-copy-repair.md.
  */
 public final class ChainRepair implements ChainAudit.Listener {
   private static final Logger LOG = LoggerFactory.getLogger(ChainRepair.class);
+
+  /** The ratio of the audit interval to the first retry delay of an urgent audit. */
+  private static final int URGENT_DELAY_DIVISOR = 16;
 
   private final StreamContext stream;
   private final ChangeProposer proposer;
@@ -35,7 +44,9 @@ public final class ChainRepair implements ChainAudit.Listener {
   private final GapMonitor gapMonitor;
   private final ReplacedDisks replacedDisks = new ReplacedDisks();
   private final Cancellable problemSource;
+  private final Backoff urgentAuditBackoff;
   private long auditNanos;
+  private long urgentAuditNanos;
   private long offloadedIndex;
   private @Nullable SegmentCopy copy;
   private long replacedSegmentId;
@@ -43,6 +54,9 @@ public final class ChainRepair implements ChainAudit.Listener {
 
   /** Whether the latest audit has found a segment to repair. */
   private boolean repairNeeded;
+
+  /** Whether the latest audit is urgent, and so copies only the segments that lack a quorum. */
+  private boolean auditUrgent;
 
   public ChainRepair(StreamContext stream, ChangeProposer proposer) {
     this.audit = new ChainAudit(stream, this);
@@ -52,6 +66,10 @@ public final class ChainRepair implements ChainAudit.Listener {
     this.proposer = proposer;
     this.clock = stream.broker().clock();
     this.auditNanos = clock.getTimeNanos();
+    this.urgentAuditNanos = auditNanos;
+    Duration auditInterval = stream.broker().tuning().auditInterval();
+    this.urgentAuditBackoff =
+        new Backoff(auditInterval.dividedBy(URGENT_DELAY_DIVISOR), auditInterval);
   }
 
   public void update() {
@@ -63,12 +81,13 @@ public final class ChainRepair implements ChainAudit.Listener {
       auditNanos = clock.getTimeNanos();
     }
     if (copy == null) {
+      updateUrgentAudit();
       if (clock.hasElapsed(stream.broker().tuning().auditInterval().toNanos(), auditNanos)) {
-        auditChain();
+        auditChain(/* isUrgent= */ false);
       }
     } else if (!isInChain(replacedSegmentId)) {
       cancelCopy();
-      auditChain();
+      auditChain(auditUrgent);
     } else if (metadata.isObsolete(copy.getSegment().segmentId())) {
       cancelCopy();
     } else if (copy.isStalled() || (!copy.isComplete() && !mayUseSpace(copyRestoresQuorum))) {
@@ -90,7 +109,9 @@ public final class ChainRepair implements ChainAudit.Listener {
   public void handleBadCopy(Segment segment, long lastIndex, int copyCount, boolean isDamaged) {
     boolean lacksQuorum = copyCount < Segment.QUORUM;
     repairNeeded |= lacksQuorum || isDamaged;
-    if ((lacksQuorum || isDamaged) && mayUseSpace(lacksQuorum)) {
+    boolean shouldCopy =
+        auditUrgent ? lacksQuorum && needsUrgentRepair() : lacksQuorum || isDamaged;
+    if (shouldCopy && mayUseSpace(lacksQuorum)) {
       startCopy(segment, lastIndex, copyCount);
     }
   }
@@ -108,6 +129,40 @@ public final class ChainRepair implements ChainAudit.Listener {
     cancelCopy();
   }
 
+  private void updateUrgentAudit() {
+    if (!needsUrgentRepair()) {
+      urgentAuditBackoff.reset();
+      return;
+    }
+    // A full target causes rolls, which discard a copy, so frequent attempts would use its reserve.
+    if (stream.broker().targets().getFullTargetCount() == 0
+        && clock.hasElapsed(urgentAuditBackoff.getDelayNanos(), urgentAuditNanos)) {
+      urgentAuditNanos = clock.getTimeNanos();
+      urgentAuditBackoff.increaseDelay();
+      auditChain(/* isUrgent= */ true);
+    }
+  }
+
+  /**
+   * Returns whether the loss of one target's disk has left a closed segment with one copy. Several
+   * replaced disks may be wrong directories, and a repair ends the limit of {@link ReplacedDisks}.
+   */
+  private boolean needsUrgentRepair() {
+    List<Segment> chain = stream.getMetadata().chain();
+    return chain.subList(0, chain.size() - 1).stream().anyMatch(this::hasLostQuorum)
+        && chain.stream().flatMap(this::findLostTargetIds).distinct().count() == 1;
+  }
+
+  private boolean hasLostQuorum(Segment segment) {
+    return segment.ensemble().size() - findLostTargetIds(segment).count() < Segment.QUORUM;
+  }
+
+  private Stream<String> findLostTargetIds(Segment segment) {
+    return segment.ensemble().stream()
+        .filter(stream.broker().metadata()::hasLostDisk)
+        .map(Member::targetId);
+  }
+
   /** A third copy must not take the last space of the targets. */
   private boolean mayUseSpace(boolean restoresQuorum) {
     return restoresQuorum || stream.broker().targets().getFullTargetCount() == 0;
@@ -120,8 +175,11 @@ public final class ChainRepair implements ChainAudit.Listener {
     }
   }
 
-  private void auditChain() {
-    auditNanos = clock.getTimeNanos();
+  private void auditChain(boolean isUrgent) {
+    auditUrgent = isUrgent;
+    if (!isUrgent) {
+      auditNanos = clock.getTimeNanos();
+    }
     repairNeeded = false;
     audit.start();
   }
