@@ -57,7 +57,8 @@ One run cycled through the variants for 2 s each, four times, at no steal time. 
 Three earlier runs of this kind showed gains of 4 ms, and were wrong or useless: the script assumed contiguous core numbers, and its baseline let uploads use the brokers' cores.
 In one with correct numbers, a broker period of 400 µs cost 0.4 ms at the median and gained nothing, and neither did a polling target.
 
-**Pinning is a default** (`6ee06e8`), but only where an operator has assigned 3 to 8 cores to the process. Two servers with the same set would choose the same core, so a loop is pinned only
+**Pinning is a default** (`6ee06e8`), but only where an operator has assigned 3 cores to the process. It first applied up to 8. But `availableProcessors` counts the calling thread's cores, so a pinned loop
+stopped polling, and the hot stream's p50 was 2.9 to 3.1 ms in most runs, against 2.3 in one with polling. Two servers with the same set would choose the same core, so a loop is pinned only
 under load, and is released, for a doubling time, when it waits for half as long as it runs.
 
 ## The floor was inflated

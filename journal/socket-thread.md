@@ -23,7 +23,7 @@ TLS, emulated syncs unless noted, single runs of 8 to 20 s. A broker has 4 cores
 | At 4 | 10.5, 27.9 (2.0) | 3.5, 11.4 (0.4) |
 | `venue-peak.yaml`; prototype | 3.8, 8.5 (0.2) | 5.0, 16.8 (0.6) |
 
-The second and third rows differ too much in steal time to show anything. At 4, one thread also leaves the outputs 1.2 to 1.4 s behind, against 20 to 34 ms. At 1, the second thread costs about one core in all, and perhaps 0.9 ms of p99.
+The second and third rows show nothing: they differ in steal time, and the single thread was [pinned and did not poll](hop-trace.md#placement). At 4, one thread also leaves the outputs 1.2 to 1.4 s behind, against 20 to 34 ms. At 1, the second thread costs about one core in all, and perhaps 0.9 ms of p99.
 
 **Without a core for it, the thread is harmful.** It competes with the uploads and compilers, and after a broker's kill at venue peak the prototype rejected 57,713 orders, where one thread rejected none.
 So a broker has it only with more than 4 cores. The rig's 32 cores give no broker that many, so its figures are those of one thread;

@@ -17,7 +17,7 @@ import java.util.regex.Pattern;
  * Keeps Linux from queueing the append path behind a thread that runs for milliseconds. Those
  * background threads get a lower priority, and may not use the first core of the process. All
  * others get a short time slice, with which they preempt when they wake. If the operator has
- * assigned a few cores to the process, a loaded append path is pinned to the first. See
+ * assigned three cores to the process, a loaded append path is pinned to the first. See
  * journal/background-threads.md.
  */
 final class ThreadScheduling {
@@ -36,8 +36,8 @@ final class ThreadScheduling {
   /** With fewer, the background threads need the first core too. */
   private static final int MIN_CORE_COUNT = 3;
 
-  /** One server cannot use more, so it probably shares a larger set with other processes. */
-  private static final int MAX_ASSIGNED_CORE_COUNT = 8;
+  /** With more, a loaded loop polls, and so keeps its core. A pinned loop does not poll. */
+  private static final int MAX_ASSIGNED_CORE_COUNT = 3;
 
   private static final int MIN_NICE_VALUE = -20;
   private static final long SHORT_SLICE_NANOS = 200_000;
