@@ -357,11 +357,6 @@ public final class BrokerNode implements Node {
     }
 
     @Override
-    public void handleTargetWritable() {
-      streams.sendEntries();
-    }
-
-    @Override
     public Set<String> getUsedTargetIds() {
       return streams.getUsedTargetIds();
     }

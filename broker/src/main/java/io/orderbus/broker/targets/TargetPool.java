@@ -38,9 +38,6 @@ public final class TargetPool {
 
     void handleTargetConnect(Target target);
 
-    /** Some target's link has drained its send queue. */
-    void handleTargetWritable();
-
     /** Some target's reachability, space or identity has changed. */
     void handleTargetHealthChange();
 

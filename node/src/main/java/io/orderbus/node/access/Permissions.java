@@ -97,7 +97,7 @@ public final class Permissions {
     return switch (message) {
       // A target relays it to followers.
       case TargetMessage.StoreEntry _ -> Sender.BROKER_OR_TARGET;
-      case TargetMessage.Synced _ -> Sender.TARGET;
+      case TargetMessage.Synced _, TargetMessage.StoreCredit _ -> Sender.TARGET;
       case TargetMessage.StoreRejected _, TargetMessage.SpaceLow _ -> Sender.TARGET;
       case TargetMessage.WatchStream _ -> Sender.BROKER;
     };

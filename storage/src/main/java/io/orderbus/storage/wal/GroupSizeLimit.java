@@ -32,10 +32,17 @@ final class GroupSizeLimit {
   }
 
   boolean isReachedBy(int groupBytes) {
+    return groupBytes >= getLimitBytes();
+  }
+
+  /** Returns the limit, which can exceed the capacity of a group. */
+  long getLimitBytes() {
     double writeNanos =
         Math.max(
             (double) TARGET_WRITE_NANOS, 2 * (double) Math.min(latencyNanos, previousLatencyNanos));
-    return groupBytes >= MIN_BYTES
-        && groupBytes >= Math.max(bytesPerNano, previousBytesPerNano) * writeNanos;
+    return Math.clamp(
+        (long) (Math.max(bytesPerNano, previousBytesPerNano) * writeNanos),
+        MIN_BYTES,
+        Integer.MAX_VALUE);
   }
 }

@@ -33,7 +33,13 @@ public final class WalWriter implements Closeable {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(WalWriter.class);
-  private static final int MAX_QUEUED_GROUPS = 32;
+
+  /** The queue is full at this many groups, which bounds its memory. */
+  private static final int FULL_QUEUE_GROUP_COUNT = 16;
+
+  /** It is also full at this multiple of {@link GroupSizeLimit}, which bounds a fence's wait. */
+  private static final int FULL_QUEUE_WRITE_COUNT = 4;
+
   private static final int MAX_WAITERS_PER_GROUP = 65_536;
   private static final int INITIAL_GROUP_COUNT = 3;
   private static final int RESERVED_GROUP_COUNT = 4;
@@ -50,6 +56,7 @@ public final class WalWriter implements Closeable {
   private final GroupSizeLimit sizeLimit = new GroupSizeLimit();
   private final Deque<Group> queuedGroups = new ArrayDeque<>();
   private final Deque<Group> unusedGroups = new ArrayDeque<>();
+  private Runnable dequeueListener = () -> {};
   private @Nullable Group writingGroup;
   private @Nullable WalFile activeFile;
   private int position;
@@ -118,6 +125,17 @@ public final class WalWriter implements Closeable {
     }
   }
 
+  /** Returns whether senders should get no further credit. Their entries are still accepted. */
+  public boolean isQueueFull() {
+    return queuedGroups.size() >= FULL_QUEUE_GROUP_COUNT
+        || queuedBytes >= FULL_QUEUE_WRITE_COUNT * sizeLimit.getLimitBytes();
+  }
+
+  /** Sets the task that runs after entries have left the queue, written or not. */
+  public void setDequeueListener(Runnable listener) {
+    dequeueListener = listener;
+  }
+
   /** Returns whether a write has just failed, so that entries are rejected. */
   public boolean isFailed() {
     return failed;
@@ -150,17 +168,16 @@ public final class WalWriter implements Closeable {
     output.close();
   }
 
-  /** Returns whether {@code groupCount} full groups fit in the queue and in the free files. */
+  /** Returns whether {@code groupCount} full groups fit in the free files. */
   private boolean hasCapacity(int groupCount) {
     int fileCount = Math.ceilDiv(groupCount, geometry.fileBytes() / geometry.getMaxGroupBytes());
-    return groupCount <= MAX_QUEUED_GROUPS
-        && fileCount + WalGeometry.PROBE_FILE_COUNT <= pool.getFreeFileCount();
+    return fileCount + WalGeometry.PROBE_FILE_COUNT <= pool.getFreeFileCount();
   }
 
   /** A short group takes the queue space of a full one, so this leaves space for full ones. */
   private boolean shouldEndEarly(Group group) {
     return sizeLimit.isReachedBy(group.getPaddedBytes())
-        && queuedGroups.size() < MAX_QUEUED_GROUPS / 2
+        && queuedGroups.size() < FULL_QUEUE_GROUP_COUNT
         && hasCapacity(queuedGroups.size() + RESERVED_GROUP_COUNT);
   }
 
@@ -224,6 +241,7 @@ public final class WalWriter implements Closeable {
     writingGroup = null;
     group.complete(file, groupPosition);
     unusedGroups.push(group);
+    dequeueListener.run();
     writeTask.request();
     scheduleIdleMarker();
   }
@@ -249,6 +267,7 @@ public final class WalWriter implements Closeable {
       queuedGroups.getFirst().fail();
       unusedGroups.push(queuedGroups.remove());
     }
+    dequeueListener.run();
   }
 
   private void sealActiveFile() {
