@@ -74,7 +74,7 @@ final class CreditIssuer {
 
   private void sendCredit(Connection connection, Account account, long windowBytes) {
     account.limitBytes = account.receivedBytes + windowBytes;
-    connection.send(new StoreCredit(account.limitBytes, store.getWriter().getQueuedBytes()));
+    connection.send(new StoreCredit(account.limitBytes, store.getWriter().getBaseLatencyNanos()));
   }
 
   /** All windows together get half the unreserved space, since a takeover writes them again. */

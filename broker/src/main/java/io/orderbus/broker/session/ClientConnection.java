@@ -36,6 +36,7 @@ public final class ClientConnection {
   private final EventLoop eventLoop;
   private final IntFunction<ServedStream> streams;
   private final MessageBatcher acks;
+  private final TransitDelay transitDelay = new TransitDelay();
   private final BatchReader batchReader = new BatchReader();
 
   /** By stream id, then by producer epoch: a lookup per batch must not allocate a key. */
@@ -57,7 +58,7 @@ public final class ClientConnection {
 
   public void handleMessage(Message message) {
     switch (message) {
-      case Append append -> appendBatches(append.batches());
+      case Append append -> appendBatches(append);
       case AttachProducer attach -> attachProducer(attach);
       case DetachProducer detach -> detachProducer(detach.streamId(), detach.producerEpoch());
       case ProducerHeartbeat(int streamId, long producerEpoch) -> {
@@ -147,16 +148,17 @@ public final class ClientConnection {
     connection.send(new Acks(items));
   }
 
-  private void appendBatches(ByteBuf batches) {
+  private void appendBatches(Append append) {
     long arrivalNanos = eventLoop.getTimeNanos();
+    long sendNanos = arrivalNanos - transitDelay.measureDelayNanos(append.sendNanos(), arrivalNanos);
     // A batch of this message must not be acknowledged at an earlier time.
     hasAckTime = false;
-    BatchReader batch = batchReader.reset(batches);
+    BatchReader batch = batchReader.reset(append.batches());
     while (batch.nextBatch()) {
       batch.verifyBatch();
       ProducerSession session = findSession(batch.getStreamId(), batch.getProducerEpoch());
       if (session != null) {
-        session.append(batch, arrivalNanos);
+        session.append(batch, sendNanos, arrivalNanos);
       }
     }
   }

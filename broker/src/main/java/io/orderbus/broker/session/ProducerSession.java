@@ -1,5 +1,6 @@
 package io.orderbus.broker.session;
 
+import io.orderbus.protocol.message.ClientMessage.ProducerCredit;
 import io.orderbus.broker.log.Producer;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.read.EpochSearch;
@@ -34,8 +35,6 @@ import org.jspecify.annotations.Nullable;
  * and searches the log for those that committed while it was not looking.
  */
 final class ProducerSession {
-  private static final long THROTTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
-
   private final ClientConnection client;
   private final ServedStream stream;
   private final StreamLog log;
@@ -44,6 +43,7 @@ final class ProducerSession {
   private final long producerEpoch;
   private final ArrivalTimes arrivals = new ArrivalTimes();
   private final BrokerCounters counters;
+  private final SessionWindow window;
 
   private long ackedSequence;
 
@@ -57,7 +57,6 @@ final class ProducerSession {
   private boolean caughtUp;
 
   private boolean searchingObjects;
-  private @Nullable Cancellable throttleTimer;
   private @Nullable Cancellable search;
 
   ProducerSession(ClientConnection client, ServedStream stream, AttachProducer attach) {
@@ -69,6 +68,8 @@ final class ProducerSession {
     this.producerName = attach.producerName();
     this.producerEpoch = attach.producerEpoch();
     this.ackedSequence = attach.ackedSequence();
+    this.window = new SessionWindow(stream.getContext().broker(),
+        windowBytes -> client.send(new ProducerCredit(getStreamId(), producerEpoch, windowBytes)));
     stream.getClients().addSession(this);
   }
 
@@ -84,13 +85,14 @@ final class ProducerSession {
     return producerEpoch;
   }
 
-  /** Passes the current, verified batch of {@code batch} on to the owner. */
-  void append(BatchReader batch, long arrivalNanos) {
+  /** Passes the current, verified batch of {@code batch} on to the owner. Both times are of this broker's clock. */
+  void append(BatchReader batch, long sendNanos, long arrivalNanos) {
     if (batch.getBaseSequence() > ackedSequence) {
       arrivals.addBatch(batch.getBaseSequence(), batch.getLastSequence(), arrivalNanos);
     }
-    if (suspendReason == null && !stream.getRole().append(batch)) {
-      throttle();
+    if (suspendReason == null && batch.getBaseSequence() > ackedSequence) {
+      window.handleBatch(batch, sendNanos);
+      stream.getRole().append(batch);
     }
   }
 
@@ -105,26 +107,12 @@ final class ProducerSession {
   void acknowledge(BatchReader batch, long baseOffset) {
     if (batch.getBaseSequence() == ackedSequence + 1) {
       ackedSequence = batch.getLastSequence();
-      client.sendAck(batch, baseOffset);
       if (!arrivals.isEmpty()) {
         recordLatency(batch.getRecordCount());
+        // A smaller window precedes the acknowledgement, which would let the client refill the old one.
+        window.handleAck(batch, client.getAckTimeNanos());
       }
-    }
-  }
-
-  /** Suspends the producer briefly after a dropped batch, so that it retransmits. */
-  void throttle() {
-    if (throttleTimer == null) {
-      counters.recordThrottle();
-      EventLoop eventLoop = stream.getContext().broker().eventLoop();
-      throttleTimer =
-          eventLoop.schedule(
-              eventLoop.getRandom().nextLong(THROTTLE_NANOS, 2 * THROTTLE_NANOS),
-              () -> {
-                throttleTimer = null;
-                updateReadiness();
-              });
-      updateReadiness();
+      client.sendAck(batch, baseOffset);
     }
   }
 
@@ -149,7 +137,8 @@ final class ProducerSession {
   }
 
   void close() {
-    Stream.of(throttleTimer, search).filter(Objects::nonNull).forEach(Cancellable::cancel);
+    if (search != null) {search.cancel();}
+    window.reset();
     stream.getClients().removeSession(this);
   }
 
@@ -168,7 +157,7 @@ final class ProducerSession {
         switch (stream.getClients().getAvailability()) {
           case UNAVAILABLE -> SuspendReason.UNAVAILABLE;
           case NO_SPACE -> SuspendReason.NO_SPACE;
-          case AVAILABLE -> throttleTimer == null ? null : SuspendReason.OVERLOADED;
+          case AVAILABLE -> null;
         };
     if (stream.getClients().isGapRecorded()) {
       reason = SuspendReason.UNAVAILABLE;
@@ -181,6 +170,7 @@ final class ProducerSession {
     }
     if (reason != suspendReason) {
       suspendReason = reason;
+      window.reset();
       client.send(
           reason == null
               ? new ProducerReady(getStreamId(), producerEpoch)

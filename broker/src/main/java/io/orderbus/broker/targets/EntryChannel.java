@@ -18,7 +18,7 @@ public final class EntryChannel {
   private final SequencedSet<Runnable> waiters = new LinkedHashSet<>();
   private long sentBytes;
   private long limitBytes;
-  private long targetQueueBytes;
+  private long syncLatencyNanos;
 
   EntryChannel(EventLoop eventLoop, Link link) {
     this.link = link;
@@ -29,9 +29,9 @@ public final class EntryChannel {
     return sentBytes < limitBytes && link.isWritable();
   }
 
-  /** Returns the size of the target's write queue at its last grant. */
-  public long getTargetQueueBytes() {
-    return targetQueueBytes;
+  /** Returns the duration of a small write on the target, as of its last grant. */
+  public long getSyncLatencyNanos() {
+    return syncLatencyNanos;
   }
 
   /** Sends {@code message}, and charges its entry to the credit, which it may overdraw. */
@@ -50,7 +50,7 @@ public final class EntryChannel {
 
   void handleCredit(StoreCredit credit) {
     limitBytes = credit.limitBytes();
-    targetQueueBytes = credit.queuedBytes();
+    syncLatencyNanos = credit.syncLatencyNanos();
     resumeWaiters();
   }
 
@@ -58,7 +58,7 @@ public final class EntryChannel {
   void resetCredit() {
     sentBytes = 0;
     limitBytes = 0;
-    targetQueueBytes = 0;
+    syncLatencyNanos = 0;
   }
 
   void resumeWaiters() {

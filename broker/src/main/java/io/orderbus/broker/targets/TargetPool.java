@@ -59,6 +59,7 @@ public final class TargetPool {
   private List<List<Target>> rankedTargets = List.of();
 
   private long fullTargetCount;
+  private long syncLatencyNanos;
 
   public TargetPool(
       NodeConfig config,
@@ -128,6 +129,11 @@ public final class TargetPool {
   /** Returns the number of targets that have only their reserve of space left. */
   public long getFullTargetCount() {
     return fullTargetCount;
+  }
+
+  /** Returns how long a quorum of the preferred ensemble takes for a small write, or 0. */
+  public long getSyncLatencyNanos() {
+    return syncLatencyNanos;
   }
 
   /** Returns the ensemble for new segments; empty if fewer than two zones are reachable. */
@@ -228,5 +234,6 @@ public final class TargetPool {
   private void selectEnsemble() {
     fullTargetCount = targetsById.values().stream().filter(Target::isFull).count();
     ensembleSelector.updateEnsemble(rankedTargets);
+ syncLatencyNanos = getPreferredEnsemble().stream().mapToLong(member -> getTarget(member.targetId()).getEntryChannel().getSyncLatencyNanos()).sorted().skip(Segment.QUORUM - 1).findFirst().orElse(0);
   }
 }

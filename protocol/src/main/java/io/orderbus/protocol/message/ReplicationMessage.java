@@ -49,7 +49,4 @@ public sealed interface ReplicationMessage extends Message {
   record Commit(int streamId, int epoch, long commitIndex, int commitDelayMicros)
       implements ReplicationMessage {}
 
-  /** Owner to follower: a forwarded batch was dropped, and its producer must retransmit. */
-  @TypeId(36)
-  record AppendRefused(int streamId, long producerEpoch) implements ReplicationMessage {}
 }

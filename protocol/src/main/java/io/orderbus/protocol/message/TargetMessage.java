@@ -58,10 +58,10 @@ public sealed interface TargetMessage extends Message {
    * entries that it has sent on this connection is below {@code limitBytes}. The limit starts at 0,
    * and each message replaces it. The first one precedes the result of the first probe.
    *
-   * @param queuedBytes the size of the target's write queue, from all brokers
+   * @param syncLatencyNanos the duration of a small write, which smaller windows cannot shorten
    */
   @TypeId(45)
-  record StoreCredit(long limitBytes, long queuedBytes) implements TargetMessage {}
+  record StoreCredit(long limitBytes, long syncLatencyNanos) implements TargetMessage {}
 
   /** The messages of a stream that a follower gets from a target. */
   enum WatchLevel {

@@ -1,5 +1,6 @@
 package io.orderbus.simulation.random;
 
+import io.orderbus.protocol.message.ClientMessage.ProducerCredit;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
@@ -34,7 +35,7 @@ enum RarePath {
         switch (message) {
           case ReplicationMessage.InstallCheckpoint _ -> FOLLOWER_SKIP;
           case ProposeChange(_, _, StreamChange.ReplaceSegment _) -> CHAIN_REPAIR;
-          case ProducerSuspended(_, _, var reason) when reason == SuspendReason.OVERLOADED ->
+          case ProducerCredit _ ->
               OVERLOAD;
           case ProducerSuspended(_, _, var reason) when reason == SuspendReason.NO_SPACE ->
               NO_SPACE;

@@ -85,15 +85,10 @@ final class RecoveryReserveTest {
     cluster.verifyHistories();
   }
 
-  /** The weakness in limits.md: this tail exceeds the free files of the full targets. */
+  /** The burst exceeds the free files of the full targets, so their credit must limit the tail. */
   @Test
-  void reportsTailThatDoesNotFitAndResumesWithMoreSpace() {
+  void limitsTailOnOneTargetToWhatFitsOnFullTargets() {
     failOverWithTailOnOneTarget(/* producerCount= */ 24, /* restartsTargets= */ true);
-    Operator operator = new Operator(cluster, "a");
-    operator.waitForProblem("stream_unavailable");
-    operator.waitForProblem("target_full");
-
-    cluster.getServer("target-b1").getDisk().setCapacityBytes(Long.MAX_VALUE);
 
     verifyWritesResumeWithObjectStore();
     cluster.verifyHistories();
@@ -118,7 +113,7 @@ final class RecoveryReserveTest {
         .containsOnly(RejectReason.NO_SPACE);
   }
 
-  /** Each producer adds 64 KiB to the tail. */
+  /** Each producer sends 64 KiB, and the tail gets at least 512 KiB. */
   private void failOverWithTailOnOneTarget(int producerCount, boolean restartsTargets) {
     commitBacklog(/* freeFileCount= */ 6);
     List<RecordingProducer> burstProducers =
@@ -142,7 +137,7 @@ final class RecoveryReserveTest {
     }
     cluster.runFor(ofMillis(20));
     assertThat(getWrittenBytes(thirdTarget) - writtenBytes)
-        .isGreaterThanOrEqualTo(producerCount * (64L << 10));
+        .isGreaterThanOrEqualTo(512 << 10);
     owner.kill();
     cut.cancel();
     if (restartsTargets) {

@@ -38,7 +38,7 @@ public final class WalWriter implements Closeable {
   private static final int FULL_QUEUE_GROUP_COUNT = 16;
 
   /** It is also full at this multiple of {@link GroupSizeLimit}, which bounds a fence's wait. */
-  private static final int FULL_QUEUE_WRITE_COUNT = 4;
+  private static final int FULL_QUEUE_WRITE_COUNT = 8;
 
   private static final int MAX_WAITERS_PER_GROUP = 65_536;
   private static final int INITIAL_GROUP_COUNT = 3;
@@ -154,6 +154,11 @@ public final class WalWriter implements Closeable {
     return lastWriteDurationNanos;
   }
 
+  /** Returns the duration of a write without entries. */
+  public long getBaseLatencyNanos() {
+    return sizeLimit.getBaseLatencyNanos();
+  }
+
   public long getWrittenBytes() {
     return writtenBytes;
   }
@@ -197,6 +202,7 @@ public final class WalWriter implements Closeable {
     if (writingGroup != null || queuedGroups.isEmpty()) {
       return;
     }
+    mergeFirstGroups();
     if (position > 0 && !lastWriteHadEntries && !queuedGroups.getFirst().hasEntries()) {
       // An empty group overwrites the previous one with the same bytes, so probes use no space.
       position -= Disk.BLOCK_BYTES;
@@ -227,6 +233,16 @@ public final class WalWriter implements Closeable {
         e -> handleWriteFailure(group, file, e));
   }
 
+  /** Groups that ended at an earlier, lower {@link #sizeLimit} would each cost a sync. */
+  private void mergeFirstGroups() {
+    Group first = queuedGroups.remove();
+    while (!queuedGroups.isEmpty() && first.canAbsorb(queuedGroups.getFirst(), sizeLimit.getLimitBytes())) {
+      first.absorbGroup(queuedGroups.getFirst());
+      unusedGroups.push(queuedGroups.remove());
+    }
+    queuedGroups.addFirst(first);
+  }
+
   private void finishWrite(Group group, WalFile file) {
     int groupPosition = position;
     position += group.getPaddedBytes();
@@ -241,6 +257,9 @@ public final class WalWriter implements Closeable {
     writingGroup = null;
     group.complete(file, groupPosition);
     unusedGroups.push(group);
+    if (sizeLimit.isEmptyWriteDue()) {
+      queuedGroups.addFirst(unusedGroups.pop());
+    }
     dequeueListener.run();
     writeTask.request();
     scheduleIdleMarker();

@@ -48,6 +48,7 @@ public final class SimulatedNetwork {
   private final List<BiPredicate<String, String>> cuts = new ArrayList<>();
   private final List<BiPredicate<String, String>> smallMtuRoutes = new ArrayList<>();
   private final List<MessageObserver> observers = new ArrayList<>();
+  private final Map<String, Long> bytesPerSecondByHost = new HashMap<>();
   private ToLongBiFunction<String, String> delayFunction;
   private long connectionBytesPerSecond = Long.MAX_VALUE;
   private long frameCount;
@@ -147,6 +148,12 @@ public final class SimulatedNetwork {
     connectionBytesPerSecond = bytesPerSecond;
   }
 
+  /** Limits what {@code sourceHost} sends on each connection, until the result is cancelled. */
+  public Cancellable limitThroughput(String sourceHost, long bytesPerSecond) {
+    bytesPerSecondByHost.put(sourceHost, bytesPerSecond);
+    return () -> bytesPerSecondByHost.remove(sourceHost);
+  }
+
   public void addObserver(MessageObserver observer) {
     observers.add(observer);
   }
@@ -173,8 +180,8 @@ public final class SimulatedNetwork {
     }
   }
 
-  long computeTransferNanos(int byteCount) {
-    return byteCount * 1_000_000_000L / connectionBytesPerSecond;
+  long computeTransferNanos(String sourceHost, int byteCount) {
+ return byteCount * 1_000_000_000L / bytesPerSecondByHost.getOrDefault(sourceHost, connectionBytesPerSecond);
   }
 
   int getHighWatermarkBytes() {

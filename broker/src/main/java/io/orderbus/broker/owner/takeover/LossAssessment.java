@@ -118,9 +118,7 @@ public final class LossAssessment implements StreamRole {
   }
 
   @Override
-  public boolean append(BatchReader batch) {
-    return false;
-  }
+  public void append(BatchReader batch) {}
 
   @Override
   public void execute(StreamCommand command, Consumer<Result> callback) {

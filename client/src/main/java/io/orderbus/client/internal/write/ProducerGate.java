@@ -21,6 +21,7 @@ public final class ProducerGate {
   private static final long CLOSED_BIT = Long.MIN_VALUE;
 
   private final long capacityBytes;
+  private final ClientQueue clientQueue;
 
   /** The accepted bytes that are neither transmitted nor rejected, plus {@link #CLOSED_BIT}. */
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -31,16 +32,18 @@ public final class ProducerGate {
   private volatile Producer.State state = Producer.State.OPEN;
   private volatile boolean haltingEnabled;
   private volatile long producerEpoch;
+  private volatile boolean refusedAtBacklogLimit;
 
   // Written only by the event loop.
-  private volatile long backlogLimitBytes = AdmissionControl.NO_LIMIT;
+  private volatile long backlogLimitBytes = BacklogLimit.NO_LIMIT;
   private volatile long transmittedBytes;
 
   // Confined to the event loop.
   private int minValidGeneration;
   private boolean resumeOfferPending;
 
-  public ProducerGate(long capacityBytes) {
+  public ProducerGate(long capacityBytes, ClientQueue clientQueue) {
+ this.clientQueue = clientQueue;
     this.capacityBytes = capacityBytes;
   }
 
@@ -48,9 +51,12 @@ public final class ProducerGate {
   public boolean tryReserve(int length) {
     while (true) {
       long current = queuedBytes.get();
-      if (current < 0
-          || length > capacityBytes - current
-          || current + transmittedBytes >= backlogLimitBytes) {
+      long backlogBytes = current + transmittedBytes;
+      if (current < 0 || length > capacityBytes - current || backlogBytes >= clientQueue.getProducerLimitBytes()) {
+        return false;
+      }
+      if (backlogBytes >= backlogLimitBytes) {
+        refusedAtBacklogLimit = true;
         return false;
       }
       if (queuedBytes.compareAndSet(current, current + length)) {
@@ -112,9 +118,13 @@ public final class ProducerGate {
 
   // The remaining methods are for the event loop.
 
-  /** Returns the accepted bytes that have no outcome, transmitted or not. */
-  public long getBacklogBytes() {
-    return (queuedBytes.get() & ~CLOSED_BIT) + transmittedBytes;
+  /** Returns whether the backlog limit has refused a write since the last call. */
+  public boolean takeRefusal() {
+    boolean refused = refusedAtBacklogLimit;
+    if (refused) {
+      refusedAtBacklogLimit = false;
+    }
+    return refused;
   }
 
   public void setBacklogLimit(long limitBytes) {
@@ -133,8 +143,7 @@ public final class ProducerGate {
   /** Invalidates every write that was appended before this call. */
   public void invalidateWrites() {
     // The increment precedes the read of haltingEnabled, so no write with a cursor can be
-    // invalidated
-    // without a halt.
+    // invalidated without a halt.
     minValidGeneration = generation.incrementAndGet();
     if (haltingEnabled) {
       minValidGeneration++;
