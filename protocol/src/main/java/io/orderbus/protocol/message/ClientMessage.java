@@ -61,9 +61,9 @@ public sealed interface ClientMessage extends Message {
   @TypeId(22)
   record ProducerCredit(int streamId, long producerEpoch, int windowBytes) implements ClientMessage {
     public ProducerCredit {
-      if (windowBytes < 1 || windowBytes > Limits.MAX_WINDOW_BYTES) {
+      if (windowBytes < 1) {
         throw new IllegalArgumentException(
-            "windowBytes=%d is not from 1 to %d".formatted(windowBytes, Limits.MAX_WINDOW_BYTES));
+            "windowBytes=%d is below 1".formatted(windowBytes));
       }
     }
   }
