@@ -357,6 +357,11 @@ public final class BrokerNode implements Node {
     }
 
     @Override
+    public void handleTargetWritable() {
+      streams.sendEntries();
+    }
+
+    @Override
     public Set<String> getUsedTargetIds() {
       return streams.getUsedTargetIds();
     }

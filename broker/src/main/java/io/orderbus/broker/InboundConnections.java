@@ -11,6 +11,7 @@ import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.ClientMessage.ProducerHeartbeat;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
+import io.orderbus.protocol.message.ReplicationMessage.AppendRefused;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
 import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
 import io.orderbus.transport.Connection;
@@ -111,7 +112,7 @@ final class InboundConnections implements ConnectionHandler {
   /** Ignores messages for streams of other owners: the follower's metadata will catch up. */
   private void handleFollowerMessage(Connection connection, Message message) {
     switch (message) {
-      case Append append -> appendBatches(append.batches());
+      case Append append -> appendBatches(connection, append.batches());
       case ProducerHeartbeat heartbeat ->
           Optional.ofNullable(streams.findOwner(heartbeat.streamId()))
               .ifPresent(owner -> owner.handleProducerHeartbeat(heartbeat.producerEpoch()));
@@ -125,13 +126,13 @@ final class InboundConnections implements ConnectionHandler {
     }
   }
 
-  private void appendBatches(ByteBuf batches) {
+  private void appendBatches(Connection connection, ByteBuf batches) {
     BatchReader batch = batchReader.reset(batches);
     while (batch.nextBatch()) {
       batch.verifyBatch();
       Owner owner = streams.findOwner(batch.getStreamId());
-      if (owner != null) {
- owner.append(batch);
+      if (owner != null && !owner.append(batch)) {
+        connection.send(new AppendRefused(batch.getStreamId(), batch.getProducerEpoch()));
       }
     }
   }

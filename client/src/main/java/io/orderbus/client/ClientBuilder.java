@@ -19,7 +19,6 @@ public final class ClientBuilder {
   private Duration writeTimeout = ClientConfig.DEFAULT_WRITE_TIMEOUT;
   private Duration requestTimeout = ClientConfig.DEFAULT_REQUEST_TIMEOUT;
   private long producerQueueBytes = ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES;
-  private long clientQueueBytes = ClientConfig.DEFAULT_CLIENT_QUEUE_BYTES;
   private @Nullable Path credentialsDirectory;
   private boolean warmUpEnabled;
 
@@ -73,16 +72,6 @@ public final class ClientBuilder {
   }
 
   /**
-   * Sets how many bytes of writes without an outcome all producers together may hold. Near that
-   * limit, those that hold the most report backpressure first. The default is a quarter of the
-   * JVM's limit on direct memory, and at most 512 MiB.
-   */
-  public ClientBuilder clientQueueBytes(long clientQueueBytes) {
-    this.clientQueueBytes = clientQueueBytes;
-    return this;
-  }
-
-  /**
    * Sets whether {@link #build} first has the JVM compile the client's append and read paths, once
    * in each process. That blocks for a few seconds, uses a loopback port, and sends nothing to the
    * cluster. It is off by default, since a short program gains nothing; enable it where the first
@@ -101,7 +90,7 @@ public final class ClientBuilder {
    */
   public OrderbusClient build() {
     ClientConfig config =
-        new ClientConfig(bootstrap, zone, writeTimeout, requestTimeout, producerQueueBytes, clientQueueBytes);
+        new ClientConfig(bootstrap, zone, writeTimeout, requestTimeout, producerQueueBytes);
     CredentialStore credentials =
         credentialsDirectory == null ? null : openCredentials(credentialsDirectory);
     if (warmUpEnabled) {

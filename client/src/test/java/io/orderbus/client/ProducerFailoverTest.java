@@ -1,6 +1,5 @@
 package io.orderbus.client;
 
-import io.orderbus.protocol.message.ClientMessage.ProducerCredit;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
@@ -45,7 +44,7 @@ class ProducerFailoverTest extends SimulatedClientTestBase {
     resumeBrokers();
     runForMillis(3);
     assertThat(stream.getHeldBytes()).isBetween(32L << 10, 128L << 10);
-    runForMillis(210);
+    runForMillis(70);
     assertThat(stream.getHeldBytes()).isGreaterThan(1_000_000);
     stream.releaseBatches(Integer.MAX_VALUE);
     runForMillis(10);
@@ -126,25 +125,16 @@ class ProducerFailoverTest extends SimulatedClientTestBase {
   }
 
   @Test
-  void transmitsOnlyWithinWindowAndStaysOnBroker() {
+  void waitsOnOverloadedBroker() {
     Producer producer = openProducer();
-    long epoch = producer.getInitialPosition().producerEpoch();
-    brokers.get(0).sendToClients(new ProducerCredit(producer.getStreamId(), epoch, 25_000));
-    runForMillis(5);
-    stream.holdBatches();
-    for (int correlationId = 0; correlationId < 10; correlationId++) {
-      producer.tryAppendRecord(ByteBuffer.allocate(10_000), correlationId);
-    }
+    brokers.get(0).suspend(SuspendReason.OVERLOADED);
+    appendRecords(producer, 0, 2);
     runForMillis(300);
-    assertThat(stream.getHeldBytes()).isBetween(30_000L, 31_000L);
     assertThat(getSessionCounts()).containsExactly(1, 0, 0);
 
-    brokers.get(0).sendToClients(new ProducerCredit(producer.getStreamId(), epoch, 55_000));
-    runForMillis(5);
-    assertThat(stream.getHeldBytes()).isBetween(60_000L, 61_000L);
-    stream.releaseBatches(Integer.MAX_VALUE);
+    resumeBrokers();
     runForMillis(10);
-    assertThat(listener.results).isEqualTo(formatCommits(10));
+    assertThat(listener.results).isEqualTo(formatCommits(2));
   }
 
   @Test

@@ -19,7 +19,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** Outages that outlast the write timeout. */
 class ProducerRecoveryTest extends SimulatedClientTestBase {
   @ParameterizedTest
-  @ValueSource(strings = {"UNAVAILABLE", "NO_SPACE"})
+  @ValueSource(strings = {"UNAVAILABLE", "NO_SPACE", "OVERLOADED"})
   void rejectsUntransmittedWritesAtDeadlineAndResumes(String reason) {
     Producer producer = openProducer();
     suspendBrokers(SuspendReason.valueOf(reason));

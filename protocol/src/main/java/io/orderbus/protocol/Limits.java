@@ -12,9 +12,6 @@ public final class Limits {
 
   public static final int MAX_BATCH_RECORDS = 65_535;
 
-  /** Largest window of a producer session: the unacknowledged bytes at which it sends no batch. */
-  public static final int MAX_WINDOW_BYTES = 2 << 20;
-
   /** Largest log entry, including its header. */
   public static final int MAX_ENTRY_BYTES = 4 << 20;
 

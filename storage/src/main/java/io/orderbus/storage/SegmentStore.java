@@ -166,19 +166,11 @@ final class SegmentStore implements Closeable {
 
   /** Returns the level of the WAL, which holds the part of the reserve that spill cannot free. */
   SpaceLevel getSpaceLevel() {
-    return pool.getSpaceLevel(getReservedWalBytes());
-  }
-
-  /** Returns the free space of the WAL that neither the reserve nor the write queue needs. */
-  long getUnreservedBytes() {
-    return pool.getFreeEntryBytes() - Math.max(getReservedWalBytes(), writer.getQueuedBytes());
-  }
-
-  private long getReservedWalBytes() {
-    return reserve.getReservedBytes()
-        + reserveMarginBytes
-        + writer.getQueuedBytes()
-        - spiller.getFreeBytes();
+    return pool.getSpaceLevel(
+        reserve.getReservedBytes()
+            + reserveMarginBytes
+            + writer.getQueuedBytes()
+            - spiller.getFreeBytes());
   }
 
   /** Queues the entry of {@code request} and returns null, or returns why it does not. */

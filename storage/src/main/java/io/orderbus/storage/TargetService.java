@@ -36,13 +36,11 @@ final class TargetService implements ConnectionHandler {
   private static final int FIRST_RUN = 1;
 
   private final SegmentStore store;
-  private final CreditIssuer credits;
   private final long bootId;
   private boolean hadSpace = true;
 
   TargetService(SegmentStore store, long bootId) {
     this.store = store;
-    this.credits = new CreditIssuer(store);
     this.bootId = bootId;
   }
 
@@ -61,18 +59,15 @@ final class TargetService implements ConnectionHandler {
         } else if (!store.hasSpace()) {
           connection.send(new SpaceLow(store.getSpaceLevel()));
         }
-        credits.handleEntry(connection, request.entry().getLength());
       }
       case Request(long requestId, PingTarget _) ->
           createResponder(connection, requestId, this::getTargetStatus).handleCompletion(true);
       case WatchStream(int streamId, WatchLevel level) ->
           store.getIndex().getOrCreateStream(streamId).setWatchLevel(connection, level);
-      case Request(long requestId, ProbeTarget _) -> {
-        credits.handleProbe(connection);
-        store
-            .getWriter()
-            .waitForNextWrite(createResponder(connection, requestId, this::getTargetStatus));
-      }
+      case Request(long requestId, ProbeTarget _) ->
+          store
+              .getWriter()
+              .waitForNextWrite(createResponder(connection, requestId, this::getTargetStatus));
       case Request(long requestId, FenceSegment fence) -> {
         StoredStream stream = store.getIndex().getOrCreateStream(fence.streamId());
         stream.raiseFence(fence.epoch());
@@ -102,7 +97,6 @@ final class TargetService implements ConnectionHandler {
   @Override
   public void handleClose(Connection connection, String reason, boolean timedOut) {
     LOG.debug("A connection closed: {}", reason);
-    credits.handleClose(connection);
     store.getIndex().removeWatcher(connection);
     store.getReadQueue(true).cancelReads(connection);
     store.getReadQueue(false).cancelReads(connection);

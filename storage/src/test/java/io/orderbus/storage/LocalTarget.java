@@ -7,7 +7,6 @@ import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.message.TargetMessage.StoreCredit;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Cancellable;
@@ -142,9 +141,7 @@ final class LocalTarget implements AutoCloseable {
 
           @Override
           public void handleMessage(Message message) {
-            if (!(message instanceof StoreCredit)) {
-              noticeConsumer.accept(message);
-            }
+            noticeConsumer.accept(message);
           }
 
           @Override

@@ -15,7 +15,6 @@ import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class SegmentProtocolTest {
@@ -207,7 +206,7 @@ class SegmentProtocolTest {
   }
 
   @Test
-  void withholdsCreditAndRejectsNothingWhileWriteQueueIsFull() {
+  void rejectsEntriesBeyondWriteQueue() {
     target.config =
         new StorageConfig(
             TargetFixture.NODE,
@@ -217,20 +216,12 @@ class SegmentProtocolTest {
             StorageConfig.NO_SPILL_LIMIT,
             TargetFixture.FILE_BYTES);
     target.restart();
-    target.call(new ProbeTarget());
-    assertThat(target.creditLimitBytes).isEqualTo(CreditIssuer.MAX_WINDOW_BYTES);
-    target.disk.setLatency(10_000_000, 10_000_000);
-    long sentBytes =
-        LongStream.rangeClosed(10, 6000).map(index -> segment.createEntry(index).getLength()).sum();
-
-    target.sendEntries(segment, 10, 6000);
-    target.runForMillis(5);
-    assertThat(target.creditLimitBytes).isLessThan(sentBytes);
+    target.sendEntries(segment, 10, 4000);
     SegmentStatus status = target.getStatus(segment);
 
-    assertThat(target.creditLimitBytes).isGreaterThan(sentBytes);
-    assertThat(target.notices).noneMatch(StoreRejected.class::isInstance);
-    assertThat(status.lastIndex()).isEqualTo(6000);
+    assertThat(target.notices.getFirst())
+        .isEqualTo(new StoreRejected(1, segment.segmentId(), RejectReason.NO_SPACE));
+    assertThat(status.lastIndex()).isBetween(2000L, 3000L);
     assertThat(target.findMissingIndexes(segment, 10, status.lastIndex())).isEmpty();
   }
 

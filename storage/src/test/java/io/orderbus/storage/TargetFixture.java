@@ -27,7 +27,6 @@ import io.orderbus.protocol.message.Result.EntryLocated;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
-import io.orderbus.protocol.message.TargetMessage.StoreCredit;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Member;
@@ -85,7 +84,6 @@ final class TargetFixture {
   StorageNode node;
   Heartbeat lastHeartbeat;
   String lastDisconnectReason;
-  long creditLimitBytes;
 
   private final Simulator simulator;
   private final SimulatedNetwork network;
@@ -384,10 +382,6 @@ final class TargetFixture {
 
     @Override
     public void handleMessage(Message message) {
-      if (message instanceof StoreCredit credit) {
-        creditLimitBytes = credit.limitBytes();
-        return;
-      }
       notices.add(message);
       if (message instanceof Synced(int streamId, long segmentId, long syncedIndex)) {
         syncedIndexes.merge(List.of((long) streamId, segmentId), syncedIndex, Math::max);

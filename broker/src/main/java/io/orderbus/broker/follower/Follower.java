@@ -11,6 +11,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ClientMessage.ProducerHeartbeat;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ReplicationMessage;
+import io.orderbus.protocol.message.ReplicationMessage.AppendRefused;
 import io.orderbus.protocol.message.ReplicationMessage.Commit;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
 import io.orderbus.protocol.message.ReplicationMessage.InstallCheckpoint;
@@ -65,13 +66,13 @@ public final class Follower implements StreamRole {
   }
 
   @Override
-  public void append(BatchReader batch) {
-    if (owner != null) {owner.forward(batch);}
+  public boolean append(BatchReader batch) {
+    return owner != null && owner.forward(batch);
   }
 
   @Override
   public void handleProducerHeartbeat(long producerEpoch) {
-    if (owner != null) {
+    if (owner != null && owner.getLink().isWritable()) {
       owner.getLink().send(new ProducerHeartbeat(log.getStreamId(), producerEpoch));
     }
   }
@@ -187,6 +188,7 @@ public final class Follower implements StreamRole {
           skipTo(install.checkpoint().verify());
       case OwnerStatus status when status.epoch() == epoch ->
           setAvailability(Availability.of(status.hasQuorum(), status.hasSpace()));
+      case AppendRefused refused -> stream.listener().handleAppendRefused(refused.producerEpoch());
       case Replicate _, Commit _, InstallCheckpoint _, OwnerStatus _ -> {} // Of an earlier epoch.
 
       case Follow _, Unfollow _ -> throw MalformedDataException.createUnexpected(message);

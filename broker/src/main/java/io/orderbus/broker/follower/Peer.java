@@ -51,9 +51,13 @@ final class Peer implements Link.Listener {
     link.send(new Unfollow(streamId));
   }
 
-  /** Forwards the current batch of {@code batch}. The windows of the sessions bound the queue. */
-  void forward(BatchReader batch) {
+  /** Forwards the current batch of {@code batch}, unless the link is congested. */
+  boolean forward(BatchReader batch) {
+    if (!link.isWritable()) {
+      return false;
+    }
     batch.copyBatchTo(appends.startItem());
+    return true;
   }
 
   void close() {

@@ -106,10 +106,10 @@ public final class Owner implements StreamRole {
   }
 
   @Override
-  public void append(BatchReader batch) {
-    if (state instanceof Serving serving && availability == Availability.AVAILABLE) {
-      serving.sequencer.append(batch);
-    }
+  public boolean append(BatchReader batch) {
+    return state instanceof Serving serving
+        && availability == Availability.AVAILABLE
+        && serving.sequencer.append(batch);
   }
 
   @Override

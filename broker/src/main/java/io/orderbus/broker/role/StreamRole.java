@@ -12,12 +12,16 @@ public interface StreamRole {
   /** Receives the events of a role that concern the stream's clients. */
   interface Listener {
     void handleAvailabilityChange(Availability availability);
+
+    /** The owner dropped a batch of {@code producerEpoch} that was forwarded to it. */
+    void handleAppendRefused(long producerEpoch);
   }
 
   /**
-   * Orders or forwards the current, verified batch of {@code batch}. A role that is not available drops it.
+   * Orders or forwards the current, verified batch of {@code batch}. Returns false if it was
+   * dropped for lack of capacity.
    */
-  void append(BatchReader batch);
+  boolean append(BatchReader batch);
 
   /** Restarts the session timeout of {@code producerEpoch}, or forwards the heartbeat. */
   void handleProducerHeartbeat(long producerEpoch);

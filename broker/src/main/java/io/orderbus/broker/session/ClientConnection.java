@@ -36,7 +36,6 @@ public final class ClientConnection {
   private final EventLoop eventLoop;
   private final IntFunction<ServedStream> streams;
   private final MessageBatcher acks;
-  private final TransitDelay transitDelay = new TransitDelay();
   private final BatchReader batchReader = new BatchReader();
 
   /** By stream id, then by producer epoch: a lookup per batch must not allocate a key. */
@@ -58,7 +57,7 @@ public final class ClientConnection {
 
   public void handleMessage(Message message) {
     switch (message) {
-      case Append append -> appendBatches(append);
+      case Append append -> appendBatches(append.batches());
       case AttachProducer attach -> attachProducer(attach);
       case DetachProducer detach -> detachProducer(detach.streamId(), detach.producerEpoch());
       case ProducerHeartbeat(int streamId, long producerEpoch) -> {
@@ -148,17 +147,16 @@ public final class ClientConnection {
     connection.send(new Acks(items));
   }
 
-  private void appendBatches(Append append) {
+  private void appendBatches(ByteBuf batches) {
     long arrivalNanos = eventLoop.getTimeNanos();
-    long sendNanos = arrivalNanos - transitDelay.measureDelayNanos(append.sendNanos(), arrivalNanos);
     // A batch of this message must not be acknowledged at an earlier time.
     hasAckTime = false;
-    BatchReader batch = batchReader.reset(append.batches());
+    BatchReader batch = batchReader.reset(batches);
     while (batch.nextBatch()) {
       batch.verifyBatch();
       ProducerSession session = findSession(batch.getStreamId(), batch.getProducerEpoch());
       if (session != null) {
-        session.append(batch, sendNanos, arrivalNanos);
+        session.append(batch, arrivalNanos);
       }
     }
   }

@@ -1,6 +1,5 @@
 package io.orderbus.broker.session;
 
-import io.orderbus.protocol.message.ClientMessage.ProducerCredit;
 import io.orderbus.broker.log.Producer;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.read.EpochSearch;
@@ -35,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * and searches the log for those that committed while it was not looking.
  */
 final class ProducerSession {
+  private static final long THROTTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
+
   private final ClientConnection client;
   private final ServedStream stream;
   private final StreamLog log;
@@ -43,7 +44,6 @@ final class ProducerSession {
   private final long producerEpoch;
   private final ArrivalTimes arrivals = new ArrivalTimes();
   private final BrokerCounters counters;
-  private final SessionWindow window;
 
   private long ackedSequence;
 
@@ -57,6 +57,7 @@ final class ProducerSession {
   private boolean caughtUp;
 
   private boolean searchingObjects;
+  private @Nullable Cancellable throttleTimer;
   private @Nullable Cancellable search;
 
   ProducerSession(ClientConnection client, ServedStream stream, AttachProducer attach) {
@@ -68,8 +69,6 @@ final class ProducerSession {
     this.producerName = attach.producerName();
     this.producerEpoch = attach.producerEpoch();
     this.ackedSequence = attach.ackedSequence();
-    this.window = new SessionWindow(stream.getContext().broker(),
-        windowBytes -> client.send(new ProducerCredit(getStreamId(), producerEpoch, windowBytes)));
     stream.getClients().addSession(this);
   }
 
@@ -85,14 +84,13 @@ final class ProducerSession {
     return producerEpoch;
   }
 
-  /** Passes the current, verified batch of {@code batch} on to the owner. Both times are of this broker's clock. */
-  void append(BatchReader batch, long sendNanos, long arrivalNanos) {
+  /** Passes the current, verified batch of {@code batch} on to the owner. */
+  void append(BatchReader batch, long arrivalNanos) {
     if (batch.getBaseSequence() > ackedSequence) {
       arrivals.addBatch(batch.getBaseSequence(), batch.getLastSequence(), arrivalNanos);
     }
-    if (suspendReason == null && batch.getBaseSequence() > ackedSequence) {
-      window.handleBatch(batch, sendNanos);
-      stream.getRole().append(batch);
+    if (suspendReason == null && !stream.getRole().append(batch)) {
+      throttle();
     }
   }
 
@@ -107,12 +105,26 @@ final class ProducerSession {
   void acknowledge(BatchReader batch, long baseOffset) {
     if (batch.getBaseSequence() == ackedSequence + 1) {
       ackedSequence = batch.getLastSequence();
+      client.sendAck(batch, baseOffset);
       if (!arrivals.isEmpty()) {
         recordLatency(batch.getRecordCount());
-        // A smaller window precedes the acknowledgement, which would let the client refill the old one.
-        window.handleAck(batch, client.getAckTimeNanos());
       }
-      client.sendAck(batch, baseOffset);
+    }
+  }
+
+  /** Suspends the producer briefly after a dropped batch, so that it retransmits. */
+  void throttle() {
+    if (throttleTimer == null) {
+      counters.recordThrottle();
+      EventLoop eventLoop = stream.getContext().broker().eventLoop();
+      throttleTimer =
+          eventLoop.schedule(
+              eventLoop.getRandom().nextLong(THROTTLE_NANOS, 2 * THROTTLE_NANOS),
+              () -> {
+                throttleTimer = null;
+                updateReadiness();
+              });
+      updateReadiness();
     }
   }
 
@@ -137,8 +149,7 @@ final class ProducerSession {
   }
 
   void close() {
-    if (search != null) {search.cancel();}
-    window.reset();
+    Stream.of(throttleTimer, search).filter(Objects::nonNull).forEach(Cancellable::cancel);
     stream.getClients().removeSession(this);
   }
 
@@ -157,7 +168,7 @@ final class ProducerSession {
         switch (stream.getClients().getAvailability()) {
           case UNAVAILABLE -> SuspendReason.UNAVAILABLE;
           case NO_SPACE -> SuspendReason.NO_SPACE;
-          case AVAILABLE -> null;
+          case AVAILABLE -> throttleTimer == null ? null : SuspendReason.OVERLOADED;
         };
     if (stream.getClients().isGapRecorded()) {
       reason = SuspendReason.UNAVAILABLE;
@@ -170,7 +181,6 @@ final class ProducerSession {
     }
     if (reason != suspendReason) {
       suspendReason = reason;
-      window.reset();
       client.send(
           reason == null
               ? new ProducerReady(getStreamId(), producerEpoch)

@@ -66,6 +66,11 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     subscriptions.forEach(Subscription::updateStatus);
   }
 
+  @Override
+  public void handleAppendRefused(long producerEpoch) {
+    getSessions(producerEpoch).forEach(ProducerSession::throttle);
+  }
+
   /** Returns the number of producer epochs that have a session. */
   public int getProducerCount() {
     return sessionsByEpoch.size();

@@ -10,7 +10,6 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.TargetStatus;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
-import io.orderbus.protocol.message.TargetMessage.StoreCredit;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -56,7 +55,6 @@ public final class Target {
   private final Runnable onHealthChange;
   private final SyncTimeouts timeouts;
   private final Link link;
-  private final EntryChannel entryChannel;
   private final Link backgroundLink;
   private final TargetHealth health;
 
@@ -84,7 +82,6 @@ public final class Target {
     this.onHealthChange = onHealthChange;
     this.health = new TargetHealth(clock, timeouts);
     this.link = new Link(eventLoop, network, node.info().address(), new LinkListener());
-    this.entryChannel = new EntryChannel(eventLoop, link);
     this.backgroundLink = new Link(eventLoop, network, node.info().address());
     if (node.mode() == NodeMode.REMOVED) {
       close();
@@ -101,10 +98,6 @@ public final class Target {
 
   public Link getLink() {
     return link;
-  }
-
-  public EntryChannel getEntryChannel() {
-    return entryChannel;
   }
 
   /** Returns a second link, so that large reads do not delay entries and sync notices. */
@@ -321,7 +314,6 @@ public final class Target {
   private final class LinkListener implements Link.Listener {
     @Override
     public void handleConnect() {
-      entryChannel.resetCredit();
       connectionCount++;
       sendProbe();
       listener.handleTargetConnect(Target.this);
@@ -335,7 +327,6 @@ public final class Target {
           listener.handleSynced(Target.this, synced);
         }
         case StoreEntry relayed -> listener.handleRelayedEntry(relayed);
-        case StoreCredit credit -> entryChannel.handleCredit(credit);
         case StoreRejected rejected -> listener.handleStoreRejected(Target.this, rejected);
         case SpaceLow(SpaceLevel level) -> setSpaceLevel(level);
         default -> throw MalformedDataException.createUnexpected(message);
@@ -344,12 +335,11 @@ public final class Target {
 
     @Override
     public void handleWritable() {
-      entryChannel.resumeWaiters();
+      listener.handleTargetWritable();
     }
 
     @Override
     public void handleDisconnect(String reason) {
-      entryChannel.resetCredit();
       markUnreachable(reason);
     }
   }

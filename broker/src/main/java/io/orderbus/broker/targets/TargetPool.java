@@ -38,6 +38,9 @@ public final class TargetPool {
 
     void handleTargetConnect(Target target);
 
+    /** Some target's link has drained its send queue. */
+    void handleTargetWritable();
+
     /** Some target's reachability, space or identity has changed. */
     void handleTargetHealthChange();
 
@@ -59,7 +62,6 @@ public final class TargetPool {
   private List<List<Target>> rankedTargets = List.of();
 
   private long fullTargetCount;
-  private long syncLatencyNanos;
 
   public TargetPool(
       NodeConfig config,
@@ -129,11 +131,6 @@ public final class TargetPool {
   /** Returns the number of targets that have only their reserve of space left. */
   public long getFullTargetCount() {
     return fullTargetCount;
-  }
-
-  /** Returns how long a quorum of the preferred ensemble takes for a small write, or 0. */
-  public long getSyncLatencyNanos() {
-    return syncLatencyNanos;
   }
 
   /** Returns the ensemble for new segments; empty if fewer than two zones are reachable. */
@@ -234,6 +231,5 @@ public final class TargetPool {
   private void selectEnsemble() {
     fullTargetCount = targetsById.values().stream().filter(Target::isFull).count();
     ensembleSelector.updateEnsemble(rankedTargets);
- syncLatencyNanos = getPreferredEnsemble().stream().mapToLong(member -> getTarget(member.targetId()).getEntryChannel().getSyncLatencyNanos()).sorted().skip(Segment.QUORUM - 1).findFirst().orElse(0);
   }
 }

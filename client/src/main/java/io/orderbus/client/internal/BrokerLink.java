@@ -52,7 +52,7 @@ final class BrokerLink {
     this.link = new Link(eventLoop, network, address, new LinkListener());
     this.appends =
         new MessageBatcher(
-            eventLoop, FULL_APPEND_BYTES, batches -> link.send(new ClientMessage.Append(eventLoop.getTimeNanos(), batches)));
+            eventLoop, FULL_APPEND_BYTES, batches -> link.send(new ClientMessage.Append(batches)));
   }
 
   Address getAddress() {

@@ -57,6 +57,9 @@ final class BrokerSelector {
     }
   }
 
+  private static final long SECOND_BROKER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long NEXT_BROKER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+
   private static final int ZONE_COUNT = 3;
   private static final int PREFERRED_BROKER_COUNT =
       ZONE_COUNT * StreamRoute.PREFERRED_BROKERS_PER_ZONE;
@@ -256,9 +259,10 @@ final class BrokerSelector {
   }
 
   private void attachWhileUnavailable(List<BrokerLink> ranked, long nowNanos) {
-    long delayNanos = route.getSecondBrokerDelayNanos();
-    long overdueNanos = nowNanos - unavailableSinceNanos - delayNanos;
-    long remainingCount = overdueNanos < 0 ? 1 : 2 + overdueNanos / (delayNanos / 2);
+    int delayFactor = route.getDelayFactor();
+    long overdueNanos =
+        (nowNanos - unavailableSinceNanos) / delayFactor - SECOND_BROKER_DELAY_NANOS;
+    long remainingCount = overdueNanos < 0 ? 1 : 2 + overdueNanos / NEXT_BROKER_DELAY_NANOS;
     if (overdueNanos >= 0) {
       route.markStale();
     }
@@ -274,7 +278,7 @@ final class BrokerSelector {
           && nowNanos - session.readStartNanos < READ_TIMEOUT_NANOS) {
         detachBelow(ranked, rank);
         // After the timeout, brokers are again added one at a time.
-        unavailableSinceNanos = nowNanos - delayNanos;
+        unavailableSinceNanos = nowNanos - delayFactor * SECOND_BROKER_DELAY_NANOS;
         fallbackStartNanos = OptionalLong.of(unavailableSinceNanos);
         return;
       }

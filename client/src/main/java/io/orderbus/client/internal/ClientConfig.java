@@ -1,6 +1,5 @@
 package io.orderbus.client.internal;
 
-import io.netty.util.internal.PlatformDependent;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.Limits;
 import java.time.Duration;
@@ -16,17 +15,14 @@ public record ClientConfig(
     String zone,
     Duration writeTimeout,
     Duration requestTimeout,
-    long producerQueueBytes, long clientQueueBytes) {
+    long producerQueueBytes) {
   public static final Duration DEFAULT_WRITE_TIMEOUT = Duration.ofMillis(1500);
   public static final Duration DEFAULT_REQUEST_TIMEOUT = Duration.ofSeconds(10);
   public static final long DEFAULT_PRODUCER_QUEUE_BYTES = 64 << 20;
 
-  /** Chunks that are half empty can double the memory of a queue, and the application needs some. */
-  public static final long DEFAULT_CLIENT_QUEUE_BYTES = Math.max(2L * Limits.MAX_BATCH_BYTES, Math.min(PlatformDependent.maxDirectMemory() / 4, 512 << 20));
-
   private static final Duration MIN_TIMEOUT = Duration.ofMillis(50);
   private static final Duration MAX_TIMEOUT = Duration.ofDays(1);
-  private static final long MIN_QUEUE_BYTES = 2L * Limits.MAX_BATCH_BYTES;
+  private static final long MIN_PRODUCER_QUEUE_BYTES = 2L * Limits.MAX_BATCH_BYTES;
 
   public ClientConfig {
     bootstrap = List.copyOf(bootstrap);
@@ -38,8 +34,11 @@ public record ClientConfig(
     }
     checkTimeout("writeTimeout", writeTimeout);
     checkTimeout("requestTimeout", requestTimeout);
-    checkQueueBytes("producerQueueBytes", producerQueueBytes);
-    checkQueueBytes("clientQueueBytes", clientQueueBytes);
+    if (producerQueueBytes < MIN_PRODUCER_QUEUE_BYTES) {
+      throw new IllegalArgumentException(
+          "producerQueueBytes=%d is below the minimum of %d"
+              .formatted(producerQueueBytes, MIN_PRODUCER_QUEUE_BYTES));
+    }
   }
 
   /** Returns the default settings. */
@@ -49,13 +48,7 @@ public record ClientConfig(
         zone,
         DEFAULT_WRITE_TIMEOUT,
         DEFAULT_REQUEST_TIMEOUT,
-        DEFAULT_PRODUCER_QUEUE_BYTES, DEFAULT_CLIENT_QUEUE_BYTES);
-  }
-
-  private static void checkQueueBytes(String name, long byteCount) {
-    if (byteCount < MIN_QUEUE_BYTES) {
-      throw new IllegalArgumentException("%s=%d is below the minimum of %d".formatted(name, byteCount, MIN_QUEUE_BYTES));
-    }
+        DEFAULT_PRODUCER_QUEUE_BYTES);
   }
 
   private static void checkTimeout(String name, Duration timeout) {

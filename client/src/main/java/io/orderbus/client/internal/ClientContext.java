@@ -1,8 +1,6 @@
 package io.orderbus.client.internal;
 
 import io.orderbus.client.internal.snapshot.DefaultSnapshotStore;
-import io.orderbus.client.internal.write.WriteTimeouts;
-import io.orderbus.client.internal.write.ClientQueue;
 import io.orderbus.client.internal.write.WriteRing;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
@@ -20,8 +18,6 @@ final class ClientContext {
   private static final long RESERVED_BYTES = 16 << 20;
 
   private final ClientConfig config;
-  private final WriteTimeouts timeouts;
-  private final ClientQueue queue;
   private final EventLoop eventLoop;
   private final OperationRunner operations;
   private final SessionTable sessions = new SessionTable();
@@ -32,14 +28,12 @@ final class ClientContext {
 
   ClientContext(ClientConfig config, EventLoop eventLoop, Network network) {
     this.config = config;
- this.timeouts = WriteTimeouts.of(config.writeTimeout());
- this.queue = new ClientQueue(config.clientQueueBytes());
     this.eventLoop = eventLoop;
     this.operations = new OperationRunner(eventLoop, config.requestTimeout().toNanos());
     Network peers =
         new IncarnationCheckingNetwork(network, eventLoop, Role.CLIENT, incarnation -> {});
     this.brokers = new BrokerPool(eventLoop, peers, config.bootstrap(), sessions);
-    this.routes = new RouteTable(eventLoop, brokers, config.zone(), timeouts);
+    this.routes = new RouteTable(eventLoop, brokers, config.zone());
     this.snapshots =
         new DefaultSnapshotStore(
             eventLoop, peers, new SnapshotServices(operations, routes), config.requestTimeout());
@@ -48,10 +42,6 @@ final class ClientContext {
   ClientConfig getConfig() {
     return config;
   }
-
-  WriteTimeouts getTimeouts() {return timeouts;}
-
-  ClientQueue getQueue() {return queue;}
 
   EventLoop getEventLoop() {
     return eventLoop;

@@ -1,11 +1,10 @@
 package io.orderbus.client.internal;
 
-import io.orderbus.client.internal.write.WriteTimeouts;
-import io.orderbus.client.internal.write.BacklogLimit;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.ProducerPosition;
 import io.orderbus.client.RejectReason;
+import io.orderbus.client.internal.write.AdmissionControl;
 import io.orderbus.client.internal.write.ProducerGate;
 import io.orderbus.client.internal.write.ResultReporter;
 import io.orderbus.client.internal.write.TransmittedWrites;
@@ -73,9 +72,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private final Route route;
   private final String producerName;
   private final int producerId;
-  private final WriteTimeouts timeouts;
+  private final long writeTimeoutNanos;
   private final int sessionTimeoutMillis;
-  private final BacklogLimit backlogLimit;
+  private final AdmissionControl admission;
   private final ProducerGate gate;
   private final ResultReporter reporter;
   private final WritePipeline pipeline;
@@ -106,10 +105,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     this.route = route;
     this.producerName = producerName;
     this.producerId = sessions.createId();
-    this.timeouts = context.getTimeouts();
+    this.writeTimeoutNanos = context.getConfig().writeTimeout().toNanos();
     this.sessionTimeoutMillis = ProducerOpener.getSessionTimeoutMillis(options);
-    this.backlogLimit = new BacklogLimit(timeouts, eventLoop.getTimeNanos());
-    this.gate = new ProducerGate(context.getConfig().producerQueueBytes(), context.getQueue());
+    this.admission = new AdmissionControl(writeTimeoutNanos, eventLoop.getTimeNanos());
+    this.gate = new ProducerGate(context.getConfig().producerQueueBytes());
     this.reporter =
         new ResultReporter(
             route.getStreamName(),
@@ -117,8 +116,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
             producerName,
             options.getListener().orElse(null));
     this.pipeline =
-        new WritePipeline(eventLoop.getAllocator(), route.getStreamId(), gate, context.getQueue(), reporter);
-    Consumer<RejectReason> onResume = cause -> rejectBacklogIfDue(timeouts.writeNanos() - timeouts.backlogNanos(), cause);
+        new WritePipeline(eventLoop.getAllocator(), route.getStreamId(), gate, reporter);
+    Consumer<RejectReason> onResume = cause -> rejectBacklogIfDue(writeTimeoutNanos / 4, cause);
     this.sender =
         new ProducerSender(
             eventLoop, route, producerName, sessionTimeoutMillis, pipeline, onResume);
@@ -156,11 +155,6 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   }
 
   @Override
-  public void handleCredit(BrokerLink broker, int windowBytes) {
-    sender.handleCredit(broker, windowBytes);
-  }
-
-  @Override
   public void handleSuspended(BrokerLink broker, SuspendReason reason) {
     sender.handleSuspended(broker, reason);
   }
@@ -195,10 +189,11 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
       return;
     }
     if (pipeline.isDue(nowNanos + EXPIRY_MARGIN_NANOS)) {
+      admission.handleExpiry(pipeline.getWindow().getSentBytes());
       expireWrites(sender.getDelayCause());
     }
-    updateBacklogLimit(nowNanos);
-    sender.handleTick(nowNanos, backlogLimit.getLatencyNanos());
+    updateAdmission(nowNanos);
+    sender.handleTick(nowNanos, admission.getLatencyNanos());
     if (++idleTickCount == IDLE_TICK_COUNT && pipeline.isEmpty()) {
       pipeline.clear();
     }
@@ -242,17 +237,12 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     }
   }
 
-  private void updateBacklogLimit(long nowNanos) {
-    // Application threads write the gate's cache line, so a tick without a limit does not touch it.
-    long oldLimitBytes = backlogLimit.getLimitBytes();
-    if (oldLimitBytes != BacklogLimit.NO_LIMIT && gate.takeRefusal()) {
-      backlogLimit.handleRefusal(nowNanos);
-    }
-    long ageNanos = Math.max(0, timeouts.writeNanos() - pipeline.getRemainingNanos(nowNanos));
-    backlogLimit.updateLimit(nowNanos, pipeline.getBacklogBytes(), ageNanos, pipeline.getAckedWriteBytes(), pipeline.getWindowBytes());
-    if (backlogLimit.getLimitBytes() != oldLimitBytes) {
-      gate.setBacklogLimit(backlogLimit.getLimitBytes());
-    }
+  private void updateAdmission(long nowNanos) {
+    long ageNanos = Math.max(0, writeTimeoutNanos - pipeline.getRemainingNanos(nowNanos));
+    admission.setHasReadyBroker(phase != Phase.ACTIVE || sender.hasReadyBroker());
+    admission.update(nowNanos, gate.getBacklogBytes(), ageNanos, pipeline.getAckedWriteBytes());
+    gate.setBacklogLimit(
+        phase == Phase.FENCED ? AdmissionControl.NO_LIMIT : admission.getLimitBytes());
   }
 
   private void beginEpoch(ProducerPosition position) {
@@ -369,7 +359,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     }
     // On a slow stream, the writes that waited for each new epoch would otherwise end it again.
     long latencyNanos =
-        Math.min(eventLoop.getTimeNanos() - startNanos, backlogLimit.getLatencyNanos());
+        Math.min(eventLoop.getTimeNanos() - startNanos, admission.getLatencyNanos());
     if (latencyNanos > 0) {
       rejectBacklogIfDue(
           2 * latencyNanos, sender.findSuspensionCause().orElse(RejectReason.OVERLOADED));

@@ -1,7 +1,5 @@
 package io.orderbus.client.internal;
 
-import io.orderbus.protocol.Limits;
-import java.util.HashMap;
 import io.orderbus.client.RejectReason;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.SuspendReason;
@@ -20,11 +18,10 @@ import java.util.function.Consumer;
  * that is ready, which is the proof of a quorum.
  */
 final class ProducerSender implements BrokerSelector.Sessions {
-  /** The stall timeout doubles up to this often, so that a search of a long log can finish. */
-  private static final int MAX_STALL_COUNT = 4;
+  /** A selected session that gives no acknowledgement for this long is replaced. */
+  private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  /** After a failover, no producer's oldest writes may wait behind the others' whole backlogs. */
-  private static final int SLOW_START_BYTES = 32 << 10;
+  private static final long MAX_STALL_TIMEOUT_NANOS = 16 * MIN_STALL_TIMEOUT_NANOS;
 
   private static final int HEARTBEATS_PER_SESSION_TIMEOUT = 8;
 
@@ -45,16 +42,15 @@ final class ProducerSender implements BrokerSelector.Sessions {
   /** The specific causes that connected brokers have given since a session was last ready. */
   private final Map<BrokerLink, RejectReason> suspensionCauses = new LinkedHashMap<>();
 
-  /** The last grant of each session that has had one since it became ready. */
-  private final Map<BrokerLink, Integer> windowBytesByBroker = new HashMap<>();
+  /** Brokers that have a quorum, but take no batches now. Moving would only evade fair sharing. */
+  private final Set<BrokerLink> overloadedBrokers = new HashSet<>();
 
   private boolean transmissionEnabled;
   private boolean resuming;
   private RejectReason resumeCause = RejectReason.UNAVAILABLE;
   private long heartbeatNanos;
   private long waitingSinceNanos;
-  private long slowStartEndNanos;
-  private int stallCount;
+  private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
   private boolean ackedSinceTick;
 
   ProducerSender(
@@ -78,7 +74,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   /** Starts sessions for the pipeline's epoch. */
   void start() {
     transmissionEnabled = true;
-    stallCount = 0;
+    stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
     selector.start();
   }
 
@@ -111,13 +107,16 @@ final class ProducerSender implements BrokerSelector.Sessions {
     if (broker == null) {
       return findSuspensionCause().orElse(RejectReason.UNAVAILABLE);
     }
-    return transmissionEnabled && stallCount == 0 ? RejectReason.OVERLOADED : RejectReason.UNAVAILABLE;
+    boolean progressing = transmissionEnabled && stallTimeoutNanos == MIN_STALL_TIMEOUT_NANOS;
+    return progressing || overloadedBrokers.contains(broker)
+        ? RejectReason.OVERLOADED
+        : RejectReason.UNAVAILABLE;
   }
 
   void handleReady(BrokerLink broker) {
     resumeCause = findSuspensionCause().orElse(resumeCause);
     suspensionCauses.clear();
-    windowBytesByBroker.remove(broker);
+    overloadedBrokers.remove(broker);
     selector.setAvailable(broker, true);
     if (selector.isSelected(broker)) {
       handleSelectionChange();
@@ -129,25 +128,22 @@ final class ProducerSender implements BrokerSelector.Sessions {
       selector.setReading(broker);
       return;
     }
+    boolean overloaded = reason == SuspendReason.OVERLOADED;
+    if (overloaded) {
+      overloadedBrokers.add(broker);
+      pipeline.getWindow().handleOverload();
+    }
     switch (reason) {
       case NO_SPACE -> suspensionCauses.put(broker, RejectReason.NO_SPACE);
       case PERMISSION_DENIED -> suspensionCauses.put(broker, RejectReason.PERMISSION_DENIED);
       default -> suspensionCauses.remove(broker);
     }
-    selector.setAvailable(broker, false);
-  }
-
-  void handleCredit(BrokerLink broker, int windowBytes) {
-    windowBytesByBroker.put(broker, windowBytes);
-    if (selector.isSelected(broker)) {
-      pipeline.setWindowBytes(windowBytes);
-      requestTransmission();
-    }
+    selector.setAvailable(broker, overloaded);
   }
 
   void handleAck() {
     ackedSinceTick = true;
-    stallCount = 0;
+    stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
     if (pipeline.canTransmit()) {
       requestTransmission();
     }
@@ -168,17 +164,16 @@ final class ProducerSender implements BrokerSelector.Sessions {
       waitingSinceNanos = nowNanos;
       ackedSinceTick = false;
     } else if (nowNanos - waitingSinceNanos
-        >= latencyNanos + (route.getStallTimeoutNanos() << stallCount)) {
-      stallCount = Math.min(stallCount + 1, MAX_STALL_COUNT);
+        >= latencyNanos + route.getDelayFactor() * stallTimeoutNanos) {
+      // The timeout grows, so that a session whose broker searches a long log can finish.
+      stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS);
       selector.demoteBroker(broker);
     }
     selector.updateSessions();
     if (nowNanos - heartbeatNanos >= heartbeatIntervalNanos) {
       sendHeartbeat(nowNanos);
     }
-    // With a long round trip, a slow start that only acknowledgements end would outlast the writes.
-    if (pipeline.isInSlowStart() && nowNanos - slowStartEndNanos >= 0) {
-      pipeline.setSlowStartBytes(Limits.MAX_WINDOW_BYTES);
+    if (broker != null && pipeline.getWindow().advanceSlowStart()) {
       requestTransmission();
     }
   }
@@ -190,7 +185,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   @Override
   public void detach(BrokerLink broker) {
-    windowBytesByBroker.remove(broker);
+    overloadedBrokers.remove(broker);
     broker.send(new ClientMessage.DetachProducer(route.getStreamId(), pipeline.getProducerEpoch()));
   }
 
@@ -199,18 +194,16 @@ final class ProducerSender implements BrokerSelector.Sessions {
     waitingSinceNanos = eventLoop.getTimeNanos();
     sendHeartbeat(waitingSinceNanos);
     resuming = true;
-    pipeline.setWindowBytes(windowBytesByBroker.getOrDefault(selector.getSelected(), Limits.MAX_WINDOW_BYTES));
     if (!pipeline.isEmpty()) {
-      pipeline.setSlowStartBytes(SLOW_START_BYTES);
-      slowStartEndNanos = waitingSinceNanos + route.getStallTimeoutNanos() / 2;
+      pipeline.getWindow().beginSlowStart();
     }
-    pipeline.rewindTransmission();
+    pipeline.getWindow().rewind();
     requestTransmission();
   }
 
   private void transmitBatches() {
     BrokerLink broker = selector.getSelected();
-    if (!transmissionEnabled || broker == null) {
+    if (!transmissionEnabled || broker == null || overloadedBrokers.contains(broker)) {
       return;
     }
     if (resuming) {

@@ -1,6 +1,5 @@
 package io.orderbus.client.internal;
 
-import io.orderbus.client.internal.write.WriteTimeouts;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.internal.write.TransmittedWrites;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
@@ -28,7 +27,6 @@ final class Route {
 
   private final EventLoop eventLoop;
   private final BrokerPool pool;
-  private final WriteTimeouts timeouts;
   private final IntSupplier routeCount;
   private final Command.LookupStream lookup;
   private final int streamId;
@@ -44,12 +42,11 @@ final class Route {
   Route(
       EventLoop eventLoop,
       BrokerPool pool,
-WriteTimeouts timeouts, IntSupplier routeCount,
+      IntSupplier routeCount,
       Command.LookupStream lookup,
       Result.StreamRoute result) {
     this.eventLoop = eventLoop;
     this.pool = pool;
- this.timeouts = timeouts;
     this.routeCount = routeCount;
     this.lookup = lookup;
     this.streamId = result.streamId();
@@ -118,22 +115,12 @@ WriteTimeouts timeouts, IntSupplier routeCount,
     }
   }
 
-  /** Returns how long a session may be unavailable before another broker is tried as well. */
-  long getSecondBrokerDelayNanos() {
-    return getDelayFactor() * timeouts.secondBrokerNanos();
-  }
-
-  /** Returns how long a ready session may acknowledge nothing: at most 8/15 of the write timeout. */
-  long getStallTimeoutNanos() {
-    return Math.min(2, getDelayFactor()) * timeouts.stallNanos();
-  }
-
   /**
    * Returns the factor on the delays before a refresh, and before a session on a further broker. It
    * grows with the client's streams: hundreds fail over together, which takes longer, and their
    * requests would slow that down.
    */
-  private int getDelayFactor() {
+  int getDelayFactor() {
     return Math.min(1 + routeCount.getAsInt() / ROUTES_PER_DELAY_FACTOR, MAX_DELAY_FACTOR);
   }
 

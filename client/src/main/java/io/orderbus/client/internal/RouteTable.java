@@ -1,6 +1,5 @@
 package io.orderbus.client.internal;
 
-import io.orderbus.client.internal.write.WriteTimeouts;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.EventLoop;
@@ -13,14 +12,12 @@ final class RouteTable {
   private final EventLoop eventLoop;
   private final BrokerPool brokers;
   private final String zone;
-  private final WriteTimeouts timeouts;
   private final Map<String, Route> routes = new LinkedHashMap<>();
 
-  RouteTable(EventLoop eventLoop, BrokerPool brokers, String zone, WriteTimeouts timeouts) {
+  RouteTable(EventLoop eventLoop, BrokerPool brokers, String zone) {
     this.eventLoop = eventLoop;
     this.brokers = brokers;
     this.zone = zone;
- this.timeouts = timeouts;
   }
 
   /**
@@ -62,7 +59,7 @@ final class RouteTable {
           if (route == null || route.findEnd() != null) {
             // A refresh ignores a stale result.
             var refresh = new Command.LookupStream(streamName, zone, /* allowsStale= */ true);
-            route = new Route(eventLoop, brokers, timeouts, routes::size, refresh, result);
+            route = new Route(eventLoop, brokers, routes::size, refresh, result);
             routes.put(streamName, route);
           }
           callback.accept(route);

@@ -41,8 +41,6 @@ final class SessionTable {
 
     default void handleReady(BrokerLink broker) {}
 
-    default void handleCredit(BrokerLink broker, int windowBytes) {}
-
     /** An open epoch ignores this: its writes time out, and it becomes an {@link EndedEpoch}. */
     default void handleExpired(long ackedSequence) {}
 
@@ -151,9 +149,6 @@ final class SessionTable {
     } else if (message instanceof ClientMessage.ProducerReady ready) {
       Optional.ofNullable(findEpoch(ready.streamId(), ready.producerEpoch()))
           .ifPresent(handler -> handler.handleReady(broker));
-    } else if (message instanceof ClientMessage.ProducerCredit credit) {
-      Optional.ofNullable(findEpoch(credit.streamId(), credit.producerEpoch()))
-          .ifPresent(handler -> handler.handleCredit(broker, credit.windowBytes()));
     } else if (message instanceof ClientMessage.ProducerSuspended suspended) {
       Optional.ofNullable(findEpoch(suspended.streamId(), suspended.producerEpoch()))
           .ifPresent(handler -> handler.handleSuspended(broker, suspended.reason()));

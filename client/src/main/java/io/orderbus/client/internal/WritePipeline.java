@@ -1,7 +1,5 @@
 package io.orderbus.client.internal;
 
-import io.orderbus.protocol.Limits;
-import io.orderbus.client.internal.write.ClientQueue;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.orderbus.client.ProducerPosition;
@@ -9,6 +7,7 @@ import io.orderbus.client.RejectReason;
 import io.orderbus.client.internal.write.ChunkQueue;
 import io.orderbus.client.internal.write.ProducerGate;
 import io.orderbus.client.internal.write.ResultReporter;
+import io.orderbus.client.internal.write.SendWindow;
 import io.orderbus.client.internal.write.TransmittedWrites;
 import io.orderbus.client.internal.write.WriteFormat;
 import io.orderbus.protocol.MalformedDataException;
@@ -25,11 +24,11 @@ final class WritePipeline {
   private final int streamId;
   private final ProducerGate gate;
   private final ResultReporter reporter;
-  private final ClientQueue clientQueue;
+  private final SendWindow window = new SendWindow();
   private final BatchWriter batchWriter = new BatchWriter();
   private final BatchReader batchReader = new BatchReader();
 
-  /** Writes in {@link WriteFormat}. A batch has writes of one chunk. */
+  /** Writes in {@link WriteFormat}. Those of one chunk become one batch. */
   private final ChunkQueue queuedWrites;
 
   private final ChunkQueue transmittedBatches;
@@ -39,14 +38,7 @@ final class WritePipeline {
 
   private int unacknowledgedBytes;
 
-  /** The length of the prefix of {@link #transmittedBatches} that the current session has got. */
-  private int sentBytes;
-
-  private int windowBytes = Limits.MAX_WINDOW_BYTES;
-  private int slowStartBytes = Limits.MAX_WINDOW_BYTES;
-
   // These count writes in WriteFormat, as the gate does.
-  private long backlogBytes;
   private long transmittedWriteBytes;
   private long ackedWriteBytes;
 
@@ -54,11 +46,10 @@ final class WritePipeline {
   private boolean unknownReported;
 
   WritePipeline(
-      ByteBufAllocator allocator, int streamId, ProducerGate gate, ClientQueue clientQueue, ResultReporter reporter) {
+      ByteBufAllocator allocator, int streamId, ProducerGate gate, ResultReporter reporter) {
     this.allocator = allocator;
     this.streamId = streamId;
     this.gate = gate;
- this.clientQueue = clientQueue;
     this.reporter = reporter;
     this.queuedWrites = new ChunkQueue(allocator);
     this.transmittedWrites = new TransmittedWrites(allocator, reporter, 0, 0);
@@ -116,35 +107,11 @@ final class WritePipeline {
     return transmittedWrites;
   }
 
-  /** Returns the length of the writes that have no final outcome, transmitted or not. */
-  long getBacklogBytes() {
-    return backlogBytes;
-  }
-
-  int getWindowBytes() {
-    return windowBytes;
-  }
-
-  void setWindowBytes(int windowBytes) {
-    this.windowBytes = windowBytes;
-  }
-
-  /** Sets a second limit on the bytes in flight, which grows by each acknowledged batch. */
-  void setSlowStartBytes(int byteCount) {
-    slowStartBytes = byteCount;
-  }
-
-  boolean isInSlowStart() {
-    return slowStartBytes < Limits.MAX_WINDOW_BYTES;
-  }
-
-  /** Marks every unacknowledged batch as not sent. */
-  void rewindTransmission() {
-    sentBytes = 0;
+  SendWindow getWindow() {
+    return window;
   }
 
   void addWrite(ByteBuffer write) {
-    addBacklogBytes(write.remaining());
     queuedWrites.reserve(write.remaining()).writeBytes(write);
   }
 
@@ -159,7 +126,7 @@ final class WritePipeline {
   }
 
   boolean canTransmit() {
-    return getCreditBytes() > 0 && (needsRetransmission() || !queuedWrites.isEmpty());
+    return window.hasCapacity() && (needsRetransmission() || !queuedWrites.isEmpty());
   }
 
   /** Transmits the next batches that the session lacks. Requires {@link #canTransmit}. */
@@ -171,25 +138,21 @@ final class WritePipeline {
     }
   }
 
-  private int getCreditBytes() {
-    return Math.min(windowBytes, slowStartBytes) - sentBytes;
-  }
-
   private boolean needsRetransmission() {
-    return sentBytes < unacknowledgedBytes;
+    return window.getSentBytes() < unacknowledgedBytes;
   }
 
   /** Coalesces the oldest queued writes into a batch with the next sequences, and transmits it. */
   private void transmitBatch(BrokerLink broker) {
     ByteBuf writes = queuedWrites.getFirstChunk();
-    int writeBytes = measureWritesWithinWindow(writes);
+    int writeBytes = writes.readableBytes();
     // One write's header is as long as a batch's header and cursor, so the batch is no longer.
     ByteBuf output = transmittedBatches.reserve(writeBytes);
     int batchIndex = output.writerIndex();
     batchWriter.begin(
         output, streamId, getProducerEpoch(), transmittedWrites.getLastSequence() + 1);
     int cursorIndex = -1;
-    for (int index = writes.readerIndex(); index < writes.readerIndex() + writeBytes; ) {
+    for (int index = writes.readerIndex(); index < writes.writerIndex(); ) {
       int end = index + writes.getInt(index + WriteFormat.LENGTH);
       batchWriter.addEncodedRecords(writes, index + WriteFormat.HEADER_BYTES, end);
       if ((WriteFormat.getFlags(writes, index) & WriteFormat.CURSOR_FLAG) != 0) {
@@ -209,30 +172,17 @@ final class WritePipeline {
     gate.releaseBytes(writeBytes);
     int batchLength = output.writerIndex() - batchIndex;
     unacknowledgedBytes += batchLength;
-    sentBytes += batchLength;
+    window.handleSent(batchLength);
     broker.addBatches(output, batchIndex, batchLength);
-  }
-
-  /** Returns the length of the first writes of {@code writes}, up to the one that fills the window. */
-  private int measureWritesWithinWindow(ByteBuf writes) {
-    int creditBytes = getCreditBytes();
-    if (writes.readableBytes() <= creditBytes) {
-      return writes.readableBytes();
-    }
-    int length = 0;
-    while (length < creditBytes) {
-      length += writes.getInt(writes.readerIndex() + length + WriteFormat.LENGTH);
-    }
-    return length;
   }
 
   /** Transmits the first unsent batches again, unchanged, up to the end of their chunk. */
   private void retransmitChunk(BrokerLink broker) {
-    int skippedBytes = sentBytes;
+    int skippedBytes = window.getSentBytes();
     for (ByteBuf chunk : transmittedBatches.getChunks()) {
       int length = chunk.readableBytes() - skippedBytes;
       if (length > 0) {
-        sentBytes += length;
+        window.handleSent(length);
         broker.addBatches(chunk, chunk.readerIndex() + skippedBytes, length);
         return;
       }
@@ -254,13 +204,11 @@ final class WritePipeline {
       throw transmittedWrites.createAckError(baseSequence, recordCount);
     }
     unacknowledgedBytes -= batchReader.getLength();
-    sentBytes = Math.max(0, sentBytes - batchReader.getLength());
-    slowStartBytes = Math.min(Limits.MAX_WINDOW_BYTES, slowStartBytes + batchReader.getLength());
+    window.handleAck(batchReader.getLength());
     transmittedBatches.removeBytes(batchReader.getLength());
     int writeBytes = transmittedWrites.commitWrites(recordCount, baseOffset);
     ackedWriteBytes += unknownReported ? 0 : writeBytes;
     transmittedWriteBytes -= writeBytes;
- addBacklogBytes(-writeBytes);
     gate.setTransmittedBytes(transmittedWriteBytes);
     return true;
   }
@@ -295,10 +243,9 @@ final class WritePipeline {
         new TransmittedWrites(allocator, reporter, getProducerEpoch(), lastSequence);
     transmittedBatches.clear();
     unacknowledgedBytes = 0;
-addBacklogBytes(-transmittedWriteBytes);
     transmittedWriteBytes = 0;
     gate.setTransmittedBytes(0);
-    rewindTransmission();
+    window.rewind();
     return writes;
   }
 
@@ -308,7 +255,6 @@ addBacklogBytes(-transmittedWriteBytes);
       int index = writes.readerIndex();
       int length = writes.getInt(index + WriteFormat.LENGTH);
       gate.releaseBytes(length);
- addBacklogBytes(-length);
       reporter.reportRejected(
           WriteFormat.getCorrelationId(writes, index), WriteFormat.getFlags(writes, index), reason);
       queuedWrites.removeBytes(length);
@@ -320,11 +266,5 @@ addBacklogBytes(-transmittedWriteBytes);
     queuedWrites.clear();
     transmittedWrites.clear();
     transmittedBatches.clear();
-    addBacklogBytes(-backlogBytes);
-  }
-
-  private void addBacklogBytes(long byteCount) {
-    backlogBytes += byteCount;
-    clientQueue.addBytes(byteCount);
   }
 }

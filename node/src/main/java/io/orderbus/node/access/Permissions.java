@@ -87,7 +87,7 @@ public final class Permissions {
       case ClientMessage.Subscribe subscribe -> new RightById(Action.READ, subscribe.streamId());
       case ClientMessage.ProducerReady _, ClientMessage.ProducerSuspended _ -> Sender.BROKER;
       case ClientMessage.SubscriptionExpired _, ClientMessage.ProducerExpired _ -> Sender.BROKER;
-      case ClientMessage.SubscriptionUnreadable _, ClientMessage.ProducerCredit _ -> Sender.BROKER;
+      case ClientMessage.SubscriptionUnreadable _ -> Sender.BROKER;
       case ClientMessage.ProducerEnded _, ClientMessage.Acks _ -> Sender.BROKER;
       case ClientMessage.Deliver _, ClientMessage.SubscriptionStatus _ -> Sender.BROKER;
     };
@@ -97,7 +97,7 @@ public final class Permissions {
     return switch (message) {
       // A target relays it to followers.
       case TargetMessage.StoreEntry _ -> Sender.BROKER_OR_TARGET;
-      case TargetMessage.Synced _, TargetMessage.StoreCredit _ -> Sender.TARGET;
+      case TargetMessage.Synced _ -> Sender.TARGET;
       case TargetMessage.StoreRejected _, TargetMessage.SpaceLow _ -> Sender.TARGET;
       case TargetMessage.WatchStream _ -> Sender.BROKER;
     };
@@ -107,7 +107,7 @@ public final class Permissions {
     return switch (message) {
       case ReplicationMessage.Replicate _, ReplicationMessage.Commit _ -> Sender.BROKER;
       case ReplicationMessage.Follow _, ReplicationMessage.Unfollow _ -> Sender.BROKER;
-      case ReplicationMessage.OwnerStatus _ -> Sender.BROKER;
+      case ReplicationMessage.OwnerStatus _, ReplicationMessage.AppendRefused _ -> Sender.BROKER;
       case ReplicationMessage.InstallCheckpoint _ -> Sender.BROKER;
     };
   }

@@ -54,21 +54,6 @@ public sealed interface ClientMessage extends Message {
       implements ClientMessage {}
 
   /**
-   * Broker to client: transmit a batch on this session only while fewer than {@code windowBytes} of
-   * batches are unacknowledged. Each {@link ProducerReady} grants {@link Limits#MAX_WINDOW_BYTES},
-   * so this message is sent only during and after congestion.
-   */
-  @TypeId(22)
-  record ProducerCredit(int streamId, long producerEpoch, int windowBytes) implements ClientMessage {
-    public ProducerCredit {
-      if (windowBytes < 1) {
-        throw new IllegalArgumentException(
-            "windowBytes=%d is below 1".formatted(windowBytes));
-      }
-    }
-  }
-
-  /**
    * Broker to client: the epoch has ended, and no sequence above {@code lastSequence} will ever
    * commit in it. Follows all acknowledgements of the session, and ends the session.
    *
@@ -91,16 +76,9 @@ public sealed interface ClientMessage extends Message {
    * a batch only if it has its epoch's next sequence, and drops duplicates and gaps silently. A
    * broker drops the batches of a session that is absent or suspended. A malformed batch closes the
    * connection, with the cause.
-   *
-   * @param sendNanos the client's monotonic clock, of any origin, or 0. With it, the broker's windows also count the time that the message was queued.
    */
   @TypeId(15)
-  record Append(long sendNanos, ByteBuf batches) implements ClientMessage {
-    /** Omits the time. */
-    public Append(ByteBuf batches) {
-      this(0, batches);
-    }
-  }
+  record Append(ByteBuf batches) implements ClientMessage {}
 
   /** Broker to client: concatenated acknowledgements of committed batches, of any streams. */
   @TypeId(16)

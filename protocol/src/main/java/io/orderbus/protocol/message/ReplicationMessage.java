@@ -49,4 +49,7 @@ public sealed interface ReplicationMessage extends Message {
   record Commit(int streamId, int epoch, long commitIndex, int commitDelayMicros)
       implements ReplicationMessage {}
 
+  /** Owner to follower: a forwarded batch was dropped, and its producer must retransmit. */
+  @TypeId(36)
+  record AppendRefused(int streamId, long producerEpoch) implements ReplicationMessage {}
 }

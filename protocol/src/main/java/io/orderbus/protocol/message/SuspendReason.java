@@ -4,6 +4,8 @@ package io.orderbus.protocol.message;
 public enum SuspendReason {
   /** The broker reaches no owner that has a quorum, or is stopping. Another broker may do. */
   UNAVAILABLE,
+  /** The stream has too many uncommitted bytes, and this producer has had its share. */
+  OVERLOADED,
   /** Fewer than two zones have storage space. */
   NO_SPACE,
   /** The broker is reading the object store for acknowledgements that the session lacks. */

@@ -53,16 +53,6 @@ public sealed interface TargetMessage extends Message {
   @TypeId(44)
   record WatchStream(int streamId, WatchLevel level) implements TargetMessage {}
 
-  /**
-   * Target to broker: the broker may send a {@link StoreEntry} while the total length of the
-   * entries that it has sent on this connection is below {@code limitBytes}. The limit starts at 0,
-   * and each message replaces it. The first one precedes the result of the first probe.
-   *
-   * @param syncLatencyNanos the duration of a small write, which smaller windows cannot shorten
-   */
-  @TypeId(45)
-  record StoreCredit(long limitBytes, long syncLatencyNanos) implements TargetMessage {}
-
   /** The messages of a stream that a follower gets from a target. */
   enum WatchLevel {
     NONE,
@@ -79,7 +69,7 @@ public sealed interface TargetMessage extends Message {
     WRONG_BOOT_ID,
     /** The entry's index is above the segment's next index. */
     GAP,
-    /** The target's WAL is full, including the reserve. */
+    /** The target's write queue or disk is full, including the reserve. */
     NO_SPACE,
     DISK_FAILED
   }

@@ -8,7 +8,7 @@ public sealed interface NodeStatistics {
    * A broker's measurements.
    *
    * @param ackLatency for each record, from its arrival at this broker to its acknowledgement
-   * @param throttleCount how often a producer's window was reduced
+   * @param throttleCount how often a producer was suspended because its batch was dropped
    */
   @TypeId(1)
   record BrokerStatistics(

@@ -159,7 +159,7 @@ final class LoopbackCluster implements AutoCloseable {
             zone,
             CLIENT_TIMEOUT,
             CLIENT_TIMEOUT,
-            ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES, ClientConfig.DEFAULT_CLIENT_QUEUE_BYTES);
+            ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES);
     Network network =
         networks.createNetwork(sharedRuntime, Objects.requireNonNull(identities.get(CLIENT_NAME)));
     return sharedRuntime.invokeAndWait(

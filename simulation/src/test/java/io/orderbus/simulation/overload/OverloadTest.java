@@ -1,6 +1,5 @@
 package io.orderbus.simulation.overload;
 
-import static io.orderbus.simulation.overload.WriteStatistics.getShares;
 import static io.orderbus.simulation.overload.OverloadCluster.CONFIG;
 import static io.orderbus.simulation.overload.OverloadCluster.RECORD_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -43,7 +42,7 @@ final class OverloadTest {
 
     var steady = WriteStatistics.of(load.producers, steadyNanos, endNanos);
     var recovered = WriteStatistics.of(load.producers, recoveredNanos, Long.MAX_VALUE);
-    load.assertNoAcceptedWriteFailed();
+    assertNoAcceptedWriteFailed(load);
     assertThat(steady.backpressureCount()).isPositive();
     assertThat(steady.committedCount() * RECORD_BYTES / 4).isGreaterThan(CAPACITY * 8 / 10);
     assertThat(recovered.backpressureCount()).isZero();
@@ -84,7 +83,7 @@ final class OverloadTest {
     load.cluster.verifyHistories();
 
     LongSummaryStatistics shares = getShares(fastProducers, startNanos, endNanos);
-    load.assertNoAcceptedWriteFailed();
+    assertNoAcceptedWriteFailed(load);
     assertThat(shares.getMax()).isLessThan(2 * shares.getMin());
     assertThat(WriteStatistics.of(slowProducers, startNanos, endNanos).backpressureCount())
         .isZero();
@@ -95,7 +94,7 @@ final class OverloadTest {
   void refusesNothingDuringStallAndSlowCatchUp(int stallMillis, int capacityFactor) {
     OverloadCluster load = runStall(stallMillis, capacityFactor * CAPACITY);
 
-    load.assertNoAcceptedWriteFailed();
+    assertNoAcceptedWriteFailed(load);
     assertThat(WriteStatistics.of(load.producers).backpressureCount()).isZero();
   }
 
@@ -119,7 +118,7 @@ final class OverloadTest {
     load.runForSeconds(4);
     load.cluster.verifyHistories();
 
-    load.assertNoAcceptedWriteFailed();
+    assertNoAcceptedWriteFailed(load);
     assertThat(WriteStatistics.of(load.producers).backpressureCount()).isZero();
   }
 
@@ -149,7 +148,7 @@ final class OverloadTest {
             * RECORD_BYTES
             / 3;
     LongSummaryStatistics shares = getShares(load.producers, startNanos, endNanos);
-    load.assertNoAcceptedWriteFailed();
+    assertNoAcceptedWriteFailed(load);
     assertThat(goodput).isGreaterThan(capacity * 8 / 10);
     assertThat(transmissionRate).isLessThan(3 * goodput);
     assertThat(shares.getMax()).isLessThan(2 * shares.getMin());
@@ -183,7 +182,7 @@ final class OverloadTest {
     load.runForSeconds(4);
     load.cluster.verifyHistories();
 
-    load.assertNoAcceptedWriteFailed();
+    assertNoAcceptedWriteFailed(load);
     assertThat(WriteStatistics.of(load.producers).backpressureCount()).isPositive();
     assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
   }
@@ -205,6 +204,21 @@ final class OverloadTest {
     load.runForSeconds(4);
     load.cluster.verifyHistories();
     return load;
+  }
+
+  private static void assertNoAcceptedWriteFailed(OverloadCluster load) {
+    var statistics = WriteStatistics.of(load.producers);
+    assertThat(statistics.unknownCount()).as("unknownCount").isZero();
+    assertThat(statistics.rejectedCount()).as("rejectedCount").isZero();
+  }
+
+  /** Summarizes the number of committed writes of each producer. */
+  private static LongSummaryStatistics getShares(
+      List<RecordingProducer> producers, long startNanos, long endNanos) {
+    return producers.stream()
+        .map(producer -> WriteStatistics.of(List.of(producer), startNanos, endNanos))
+        .mapToLong(WriteStatistics::committedCount)
+        .summaryStatistics();
   }
 
   private static BrokerTuning createTuning(long uncommittedBytes) {

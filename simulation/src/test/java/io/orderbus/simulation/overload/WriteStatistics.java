@@ -1,6 +1,5 @@
 package io.orderbus.simulation.overload;
 
-import java.util.LongSummaryStatistics;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.history.Write;
 import java.util.List;
@@ -12,7 +11,6 @@ record WriteStatistics(
     long backpressureCount,
     long rejectedCount,
     long unknownCount,
-    long p99LatencyMillis,
     long maxLatencyMillis) {
   static WriteStatistics of(List<RecordingProducer> producers, long startNanos, long endNanos) {
     List<Write> writes =
@@ -22,28 +20,21 @@ record WriteStatistics(
             .filter(write -> write.getAppendNanos() < endNanos)
             .toList();
     long backpressureCount = writes.stream().filter(WriteStatistics::isBackpressure).count();
-    long[] latenciesMillis = writes.stream().filter(Write::isCommitted)
-        .mapToLong(write -> TimeUnit.NANOSECONDS.toMillis(write.getAckNanos() - write.getAppendNanos())).sorted().toArray();
-    int committedCount = latenciesMillis.length;
     return new WriteStatistics(
-        committedCount,
+        writes.stream().filter(Write::isCommitted).count(),
         backpressureCount,
         writes.stream().filter(Write::isRejected).count() - backpressureCount,
         writes.stream().filter(Write::wasReportedUnknown).count(),
-committedCount == 0 ? 0 : latenciesMillis[committedCount * 99 / 100], committedCount == 0 ? 0 : latenciesMillis[committedCount - 1]);
+        TimeUnit.NANOSECONDS.toMillis(
+            writes.stream()
+                .filter(Write::isCommitted)
+                .mapToLong(write -> write.getAckNanos() - write.getAppendNanos())
+                .max()
+                .orElse(0)));
   }
 
   static WriteStatistics of(List<RecordingProducer> producers) {
     return of(producers, 0, Long.MAX_VALUE);
-  }
-
-  /** Summarizes the number of committed writes of each producer. */
-  static LongSummaryStatistics getShares(
-      List<RecordingProducer> producers, long startNanos, long endNanos) {
-    return producers.stream()
-        .map(producer -> of(List.of(producer), startNanos, endNanos))
-        .mapToLong(WriteStatistics::committedCount)
-        .summaryStatistics();
   }
 
   /** The history records backpressure as a rejection at the time of the append. */

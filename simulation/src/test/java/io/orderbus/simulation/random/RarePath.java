@@ -1,6 +1,5 @@
 package io.orderbus.simulation.random;
 
-import io.orderbus.protocol.message.ClientMessage.ProducerCredit;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
@@ -35,7 +34,7 @@ enum RarePath {
         switch (message) {
           case ReplicationMessage.InstallCheckpoint _ -> FOLLOWER_SKIP;
           case ProposeChange(_, _, StreamChange.ReplaceSegment _) -> CHAIN_REPAIR;
-          case ProducerCredit _ ->
+          case ProducerSuspended(_, _, var reason) when reason == SuspendReason.OVERLOADED ->
               OVERLOAD;
           case ProducerSuspended(_, _, var reason) when reason == SuspendReason.NO_SPACE ->
               NO_SPACE;

@@ -87,8 +87,6 @@ final class MissingDataTest {
     venue.runFor(ofSeconds(6));
     SimulatedDisk disk = venue.getTarget("b").getDisk();
     listSpillFiles(disk).forEach(file -> disk.flipBit(file, 100, 0));
-    // The copy must outlast the interval between two polls of the status.
-    disk.setThroughput(4_000_000);
 
     operator.waitForProblem("replica_damaged");
     waitUntilRepaired();

@@ -1,7 +1,5 @@
 package io.orderbus.simulation.scenario;
 
-import static io.orderbus.protocol.metadata.Role.STORAGE;
-import io.orderbus.protocol.message.ClientMessage.ProducerCredit;
 import static io.orderbus.protocol.metadata.Role.BROKER;
 import static io.orderbus.simulation.scenario.LoadedCluster.RECORD_BYTES;
 import static io.orderbus.simulation.scenario.LoadedCluster.RESUME_LIMIT;
@@ -55,7 +53,7 @@ final class ProducerRetryTest {
         .addObserver(
             (source, _, message) -> {
               if (source.equals(client.getName())
-                  && message instanceof Append(_, ByteBuf batches)
+                  && message instanceof Append(ByteBuf batches)
                   && !heldBatches.isReadable()) {
                 heldBatches.writeBytes(batches.duplicate());
               }
@@ -157,6 +155,7 @@ final class ProducerRetryTest {
     venue.network.cutOneWay(hasRole(BROKER), client::equals);
     long faultNanos = venue.getTimeNanos();
     int writeBytes = 64 << 10;
+    // One window at a time: a follower throttles a larger burst, and the cut drops that notice too.
     for (RecordingProducer subject : producers) {
       for (int count = 0; count < WINDOW_BYTES / writeBytes + 4; count++) {
         subject.append(8, writeBytes / 8);
@@ -200,8 +199,12 @@ final class ProducerRetryTest {
     venue.runFor(ofMillis(20));
     venue.network.cutOneWay(hasRole(BROKER), client::equals);
     long faultNanos = venue.getTimeNanos();
-    cluster.getServers(STORAGE).forEach(target -> target.getDisk().setThroughput(40_000_000));
-    AtomicInteger throttleCount = venue.messages.countMessages(hasRole(BROKER), ProducerCredit.class::isInstance);
+    AtomicInteger throttleCount =
+        venue.messages.countMessages(
+            hasRole(BROKER),
+            message ->
+                message instanceof ProducerSuspended(_, _, var reason)
+                    && reason == SuspendReason.OVERLOADED);
     for (RecordingProducer subject : producers) {
       for (int count = 0; count < WINDOW_BYTES / (64 << 10) + 4; count++) {
         subject.append(8, 8 << 10);

@@ -85,10 +85,15 @@ final class RecoveryReserveTest {
     cluster.verifyHistories();
   }
 
-  /** The burst exceeds the free files of the full targets, so their credit must limit the tail. */
+  /** The weakness in limits.md: this tail exceeds the free files of the full targets. */
   @Test
-  void limitsTailOnOneTargetToWhatFitsOnFullTargets() {
+  void reportsTailThatDoesNotFitAndResumesWithMoreSpace() {
     failOverWithTailOnOneTarget(/* producerCount= */ 24, /* restartsTargets= */ true);
+    Operator operator = new Operator(cluster, "a");
+    operator.waitForProblem("stream_unavailable");
+    operator.waitForProblem("target_full");
+
+    cluster.getServer("target-b1").getDisk().setCapacityBytes(Long.MAX_VALUE);
 
     verifyWritesResumeWithObjectStore();
     cluster.verifyHistories();
@@ -113,7 +118,7 @@ final class RecoveryReserveTest {
         .containsOnly(RejectReason.NO_SPACE);
   }
 
-  /** Each producer sends 64 KiB, and the tail gets at least 512 KiB. */
+  /** Each producer adds 64 KiB to the tail. */
   private void failOverWithTailOnOneTarget(int producerCount, boolean restartsTargets) {
     commitBacklog(/* freeFileCount= */ 6);
     List<RecordingProducer> burstProducers =
@@ -137,7 +142,7 @@ final class RecoveryReserveTest {
     }
     cluster.runFor(ofMillis(20));
     assertThat(getWrittenBytes(thirdTarget) - writtenBytes)
-        .isGreaterThanOrEqualTo(512 << 10);
+        .isGreaterThanOrEqualTo(producerCount * (64L << 10));
     owner.kill();
     cut.cancel();
     if (restartsTargets) {

@@ -53,19 +53,6 @@ final class Group {
     segments.add(segment);
   }
 
-  /** Returns whether this group and {@code other} together have at most {@code limitBytes}. */
-  boolean canAbsorb(Group other, long limitBytes) {
-    return bytes.writerIndex() + other.getFrameBytes() <= Math.min(limitBytes, bytes.capacity());
-  }
-
-  /** Moves the entries and waiters of {@code other}, which follows this group, to this one. */
-  void absorbGroup(Group other) {
-    bytes.writeBytes(other.bytes, WalFormat.GROUP_HEADER_BYTES, other.getFrameBytes());
-    segments.addAll(other.segments);
-    waiters.addAll(other.waiters);
-    other.clear();
-  }
-
   /** Returns false, and does not add {@code waiter}, if the group has {@code limit} waiters. */
   boolean tryAddWaiter(WalWriter.Waiter waiter, int limit) {
     return waiters.size() < limit && waiters.add(waiter);
@@ -101,10 +88,6 @@ final class Group {
     for (WalWriter.Waiter waiter : waiters) {
       waiter.handleCompletion(synced);
     }
-    clear();
-  }
-
-  private void clear() {
     waiters.clear();
     segments.clear();
     bytes.setIndex(0, WalFormat.GROUP_HEADER_BYTES);

@@ -141,11 +141,6 @@ public final class WalPool implements AutoCloseable {
         : SpaceLevel.AVAILABLE;
   }
 
-  /** Returns the size of the free files that entries may use. */
-  public long getFreeEntryBytes() {
-    return (getFreeFileCount() - WalGeometry.PROBE_FILE_COUNT) * geometry.fileBytes();
-  }
-
   /** Returns the most space that the files can use. */
   public long getCapacityBytes() {
     return geometry.walBytes() - geometry.walBytes() % geometry.fileBytes();

@@ -33,13 +33,7 @@ public final class WalWriter implements Closeable {
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(WalWriter.class);
-
-  /** The queue is full at this many groups, which bounds its memory. */
-  private static final int FULL_QUEUE_GROUP_COUNT = 16;
-
-  /** It is also full at this multiple of {@link GroupSizeLimit}, which bounds a fence's wait. */
-  private static final int FULL_QUEUE_WRITE_COUNT = 8;
-
+  private static final int MAX_QUEUED_GROUPS = 32;
   private static final int MAX_WAITERS_PER_GROUP = 65_536;
   private static final int INITIAL_GROUP_COUNT = 3;
   private static final int RESERVED_GROUP_COUNT = 4;
@@ -56,7 +50,6 @@ public final class WalWriter implements Closeable {
   private final GroupSizeLimit sizeLimit = new GroupSizeLimit();
   private final Deque<Group> queuedGroups = new ArrayDeque<>();
   private final Deque<Group> unusedGroups = new ArrayDeque<>();
-  private Runnable dequeueListener = () -> {};
   private @Nullable Group writingGroup;
   private @Nullable WalFile activeFile;
   private int position;
@@ -125,17 +118,6 @@ public final class WalWriter implements Closeable {
     }
   }
 
-  /** Returns whether senders should get no further credit. Their entries are still accepted. */
-  public boolean isQueueFull() {
-    return queuedGroups.size() >= FULL_QUEUE_GROUP_COUNT
-        || queuedBytes >= FULL_QUEUE_WRITE_COUNT * sizeLimit.getLimitBytes();
-  }
-
-  /** Sets the task that runs after entries have left the queue, written or not. */
-  public void setDequeueListener(Runnable listener) {
-    dequeueListener = listener;
-  }
-
   /** Returns whether a write has just failed, so that entries are rejected. */
   public boolean isFailed() {
     return failed;
@@ -154,11 +136,6 @@ public final class WalWriter implements Closeable {
     return lastWriteDurationNanos;
   }
 
-  /** Returns the duration of a write without entries. */
-  public long getBaseLatencyNanos() {
-    return sizeLimit.getBaseLatencyNanos();
-  }
-
   public long getWrittenBytes() {
     return writtenBytes;
   }
@@ -173,16 +150,17 @@ public final class WalWriter implements Closeable {
     output.close();
   }
 
-  /** Returns whether {@code groupCount} full groups fit in the free files. */
+  /** Returns whether {@code groupCount} full groups fit in the queue and in the free files. */
   private boolean hasCapacity(int groupCount) {
     int fileCount = Math.ceilDiv(groupCount, geometry.fileBytes() / geometry.getMaxGroupBytes());
-    return fileCount + WalGeometry.PROBE_FILE_COUNT <= pool.getFreeFileCount();
+    return groupCount <= MAX_QUEUED_GROUPS
+        && fileCount + WalGeometry.PROBE_FILE_COUNT <= pool.getFreeFileCount();
   }
 
   /** A short group takes the queue space of a full one, so this leaves space for full ones. */
   private boolean shouldEndEarly(Group group) {
     return sizeLimit.isReachedBy(group.getPaddedBytes())
-        && queuedGroups.size() < FULL_QUEUE_GROUP_COUNT
+        && queuedGroups.size() < MAX_QUEUED_GROUPS / 2
         && hasCapacity(queuedGroups.size() + RESERVED_GROUP_COUNT);
   }
 
@@ -202,7 +180,6 @@ public final class WalWriter implements Closeable {
     if (writingGroup != null || queuedGroups.isEmpty()) {
       return;
     }
-    mergeFirstGroups();
     if (position > 0 && !lastWriteHadEntries && !queuedGroups.getFirst().hasEntries()) {
       // An empty group overwrites the previous one with the same bytes, so probes use no space.
       position -= Disk.BLOCK_BYTES;
@@ -233,16 +210,6 @@ public final class WalWriter implements Closeable {
         e -> handleWriteFailure(group, file, e));
   }
 
-  /** Groups that ended at an earlier, lower {@link #sizeLimit} would each cost a sync. */
-  private void mergeFirstGroups() {
-    Group first = queuedGroups.remove();
-    while (!queuedGroups.isEmpty() && first.canAbsorb(queuedGroups.getFirst(), sizeLimit.getLimitBytes())) {
-      first.absorbGroup(queuedGroups.getFirst());
-      unusedGroups.push(queuedGroups.remove());
-    }
-    queuedGroups.addFirst(first);
-  }
-
   private void finishWrite(Group group, WalFile file) {
     int groupPosition = position;
     position += group.getPaddedBytes();
@@ -257,10 +224,6 @@ public final class WalWriter implements Closeable {
     writingGroup = null;
     group.complete(file, groupPosition);
     unusedGroups.push(group);
-    if (sizeLimit.isEmptyWriteDue()) {
-      queuedGroups.addFirst(unusedGroups.pop());
-    }
-    dequeueListener.run();
     writeTask.request();
     scheduleIdleMarker();
   }
@@ -286,7 +249,6 @@ public final class WalWriter implements Closeable {
       queuedGroups.getFirst().fail();
       unusedGroups.push(queuedGroups.remove());
     }
-    dequeueListener.run();
   }
 
   private void sealActiveFile() {

@@ -14,29 +14,16 @@ class GroupSizeLimitTest {
     assertThat(limit.isReachedBy(4_000_000)).isFalse();
 
     recordWrites(10_000, 1);
-    assertThat(limit.isReachedBy(390_000)).isFalse();
-    assertThat(limit.isReachedBy(410_000)).isTrue();
+    assertThat(limit.isReachedBy(490_000)).isFalse();
+    assertThat(limit.isReachedBy(510_000)).isTrue();
   }
 
   @Test
-  void allowsFullGroupsOnADiskWithAHighLatency() {
-    limit.recordWrite(600_000, MILLISECONDS.toNanos(120));
-    assertThat(limit.isEmptyWriteDue()).isTrue();
+  void allowsTwiceTheRecentSizeOnADiskWithAHighLatency() {
+    recordWrites(600_000, 120);
 
-    limit.recordWrite(4096, MILLISECONDS.toNanos(120));
-    limit.recordWrite((int) limit.getLimitBytes(), MILLISECONDS.toNanos(120));
-
-    assertThat(limit.isEmptyWriteDue()).isFalse();
-    assertThat(limit.isReachedBy(4_000_000)).isFalse();
-  }
-
-  @Test
-  void doesNotGrowWhileTheDiskIsSaturated() {
-    for (int count = 0; count < 200; count++) {
-      limit.recordWrite((int) limit.getLimitBytes(), limit.getLimitBytes() * 100);
-    }
-
-    assertThat(limit.getLimitBytes()).isBetween(390_000L, 410_000L);
+    assertThat(limit.isReachedBy(1_190_000)).isFalse();
+    assertThat(limit.isReachedBy(1_210_000)).isTrue();
   }
 
   private void recordWrites(int byteCount, long durationMillis) {

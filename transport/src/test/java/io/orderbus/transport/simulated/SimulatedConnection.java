@@ -27,7 +27,6 @@ final class SimulatedConnection implements Connection {
 
   private record Packet(long arrivalTimeNanos, Runnable onArrival) {}
 
-  private static final int MAX_READ_BYTES = 16 << 10;
   private static final long TICK_NANOS = Network.KEEPALIVE_INTERVAL_NANOS / 2;
   private static final long RETRANSMISSION_INTERVAL_NANOS = 100_000_000;
 
@@ -36,12 +35,10 @@ final class SimulatedConnection implements Connection {
   private final String remoteHost;
   private final ConnectionHandler handler;
   private final Queue<Packet> packetsInFlight = new ArrayDeque<>();
-  private final Queue<Runnable> unreadInput = new ArrayDeque<>();
   private final KeepaliveTimer tickTimer;
   private SimulatedConnection remote;
   private State state = State.OPENING;
   private long queuedBytes;
-  private long readBytes;
 
   /** Changes only with {@code queuedBytes}, so a new watermark loses no writable event. */
   private boolean aboveWatermark;
@@ -99,7 +96,7 @@ final class SimulatedConnection implements Connection {
     }
     transferEndNanos =
         Math.max(transferEndNanos, network.getSimulator().getTimeNanos())
-            + network.computeTransferNanos(local.host(), length);
+            + network.computeTransferNanos(length);
     sendToPeer(
         () -> {
           local.sentBytes().addAndGet(length);
@@ -192,7 +189,6 @@ final class SimulatedConnection implements Connection {
     if (state != State.OPEN) {
       return;
     }
-    readBytes += frame.readableBytes();
     getEventLoop().chargeTransfer(frame.readableBytes());
     try {
       handler.handleMessage(this, Message.CODEC.decode(frame));
@@ -275,31 +271,8 @@ final class SimulatedConnection implements Connection {
                       if (outbound) {
                         remote.tickTimer.setStandby(standby);
                       }
-                      remote.receiveInput(task);
+                      task.run();
                     }));
-  }
-
-  /** A slow loop serves its sockets round-robin, so one backlog delays no timer or other socket. */
-  private void receiveInput(Runnable task) {
-    unreadInput.add(task);
-    if (unreadInput.size() > 1) {
-      return;
-    }
-    if (getEventLoop().isInputLimited()) {
-      getEventLoop().execute(this::readInput);
-    } else {
-      readInput();
-    }
-  }
-
-  private void readInput() {
-    long endBytes = readBytes + MAX_READ_BYTES;
-    while (!unreadInput.isEmpty() && readBytes < endBytes) {
-      unreadInput.remove().run();
-    }
-    if (!unreadInput.isEmpty()) {
-      getEventLoop().execute(this::readInput);
-    }
   }
 
   private void transmitPacket(Runnable onArrival) {

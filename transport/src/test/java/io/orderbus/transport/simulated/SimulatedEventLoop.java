@@ -53,10 +53,6 @@ public final class SimulatedEventLoop implements EventLoop {
     busyEndNanos = Math.max(busyEndNanos, getTimeNanos()) + (long) (byteCount * cpuNanosPerByte);
   }
 
-  boolean isInputLimited() {
-    return cpuNanosPerByte > 0;
-  }
-
   /** Runs no further task. {@link SimulatedNetwork#closeSockets} tells the peers. */
   public void stop() {
     stopped = true;

@@ -48,7 +48,6 @@ public final class SimulatedNetwork {
   private final List<BiPredicate<String, String>> cuts = new ArrayList<>();
   private final List<BiPredicate<String, String>> smallMtuRoutes = new ArrayList<>();
   private final List<MessageObserver> observers = new ArrayList<>();
-  private final Map<String, Long> bytesPerSecondByHost = new HashMap<>();
   private ToLongBiFunction<String, String> delayFunction;
   private long connectionBytesPerSecond = Long.MAX_VALUE;
   private long frameCount;
@@ -148,12 +147,6 @@ public final class SimulatedNetwork {
     connectionBytesPerSecond = bytesPerSecond;
   }
 
-  /** Limits what {@code sourceHost} sends on each connection, until the result is cancelled. */
-  public Cancellable limitThroughput(String sourceHost, long bytesPerSecond) {
-    bytesPerSecondByHost.put(sourceHost, bytesPerSecond);
-    return () -> bytesPerSecondByHost.remove(sourceHost);
-  }
-
   public void addObserver(MessageObserver observer) {
     observers.add(observer);
   }
@@ -180,8 +173,8 @@ public final class SimulatedNetwork {
     }
   }
 
-  long computeTransferNanos(String sourceHost, int byteCount) {
- return byteCount * 1_000_000_000L / bytesPerSecondByHost.getOrDefault(sourceHost, connectionBytesPerSecond);
+  long computeTransferNanos(int byteCount) {
+    return byteCount * 1_000_000_000L / connectionBytesPerSecond;
   }
 
   int getHighWatermarkBytes() {

@@ -30,6 +30,12 @@ import java.util.Deque;
 public final class Sequencer {
   private record Waiter(long index, Runnable onCommitted) {}
 
+  /**
+   * A producer may hold this fraction of the unused part of the limit on uncommitted bytes. So all
+   * producers of an overloaded broker get the same share, however many there are.
+   */
+  private static final int FAIR_SHARE_DIVISOR = 8;
+
   private static final int MAX_WAITER_COUNT = 4096;
 
   /**
@@ -43,6 +49,7 @@ public final class Sequencer {
 
   private final StreamLog log;
   private final ClusterClock clusterClock;
+  private final TailCache cache;
   private final TickClock clock;
   private final BrokerTuning tuning;
   private final Runnable onAppended;
@@ -80,6 +87,7 @@ public final class Sequencer {
     EventLoop eventLoop = stream.broker().eventLoop();
     this.log = stream.log();
     this.clusterClock = stream.broker().controllers().getClock();
+    this.cache = stream.broker().cache();
     this.clock = stream.broker().clock();
     this.tuning = stream.broker().tuning();
     this.onAppended = onAppended;
@@ -124,12 +132,16 @@ public final class Sequencer {
   }
 
   /**
-   * Orders the current batch if it has its epoch's next sequence, and otherwise ignores it.
+   * Orders the current batch if it has its epoch's next sequence, and otherwise ignores it. Returns
+   * false if it was next, and the broker is overloaded.
    */
-  public void append(BatchReader batch) {
+  public boolean append(BatchReader batch) {
     Producer producer = producers.findOpen(batch.getProducerEpoch());
     if (producer == null || batch.getBaseSequence() != producer.getLastSequence() + 1) {
-      return;
+      return true;
+    }
+    if (!isWithinFairShare(producer, batch)) {
+      return false;
     }
     flushTask.request();
     batch.copyBatchTo(nextEntry);
@@ -139,6 +151,7 @@ public final class Sequencer {
     if (nextEntry.readableBytes() >= tuning.entryBytes()) {
       sealBatches();
     }
+    return true;
   }
 
   /** Appends the entry that opens or closes a producer. */
@@ -211,6 +224,18 @@ public final class Sequencer {
   public void close() {
     closed = true;
     nextEntry.release();
+  }
+
+  private boolean isWithinFairShare(Producer producer, BatchReader batch) {
+    long unusedBytes = tuning.uncommittedBytes() - cache.getUncommittedBytes();
+    if (cache.getUncommittedBytes() * FAIR_SHARE_DIVISOR < unusedBytes) {
+      return true;
+    }
+    Producer committed = log.getProducers().findOpen(batch.getProducerEpoch());
+    long uncommittedRecords =
+        committed == null ? 0 : producer.getLastSequence() - committed.getLastSequence();
+    long estimatedBytes = uncommittedRecords * batch.getLength() / batch.getRecordCount();
+    return estimatedBytes * FAIR_SHARE_DIVISOR < unusedBytes;
   }
 
   private void flush() {

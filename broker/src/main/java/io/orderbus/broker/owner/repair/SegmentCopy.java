@@ -86,7 +86,7 @@ final class SegmentCopy {
               0,
               /* soleSegment= */ false,
               entry);
-      stream.broker().targets().getTarget(member.targetId()).getEntryChannel().sendEntry(store);
+      stream.broker().targets().getTarget(member.targetId()).getLink().send(store);
     }
     sentIndex = entry.getIndex();
     unsyncedBytes += entry.getLength();

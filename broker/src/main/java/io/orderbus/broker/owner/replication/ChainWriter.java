@@ -57,8 +57,6 @@ public final class ChainWriter {
   /** Grows while members lack space, since each rejected roll uses the space of the others. */
   private final Backoff rollBackoff = new Backoff(Duration.ofMillis(50), Duration.ofMillis(800));
 
-  private final Runnable sendTask = this::sendEntries;
-  private boolean closed;
   private @Nullable SegmentWriter current;
   private @Nullable SegmentWriter next;
   private Phase phase = Phase.COPYING;
@@ -111,16 +109,13 @@ public final class ChainWriter {
     return current == null ? 0 : current.countFullMembers();
   }
 
-  /** Sends the log's new entries to the targets. A backlog continues when its turn comes. */
+  /** Sends the log's new entries to the targets. */
   public void sendEntries() {
-    if (closed) {
-      return;
-    }
     if (current != null) {
-      current.sendEntries(/* soleSegment= */ next == null, sendTask);
+      current.sendEntries(/* soleSegment= */ next == null);
     }
     if (next != null) {
-      next.sendEntries(/* soleSegment= */ false, sendTask);
+      next.sendEntries(/* soleSegment= */ false);
     }
   }
 
@@ -172,7 +167,6 @@ public final class ChainWriter {
 
   public void close() {
     stream.broker().scheduler().cancelTask(WorkClass.ROLL, rollTask);
-    closed = true;
     Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::close);
   }
 
@@ -226,7 +220,7 @@ public final class ChainWriter {
     rollLackedSpace = false;
     copyEndIndex = log.getLastIndex();
     rollStartNanos = clock.getTimeNanos();
-    next.sendEntries(/* soleSegment= */ false, sendTask);
+    next.sendEntries(/* soleSegment= */ false);
   }
 
   private void advanceCommitIndex() {

@@ -2,7 +2,6 @@ package io.orderbus.broker.owner.replication;
 
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.broker.targets.EntryChannel;
 import io.orderbus.broker.targets.SyncTimeouts;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.node.TickClock;
@@ -19,7 +18,6 @@ final class MemberWriter {
   private final Segment segment;
   private final Member member;
   private final Target target;
-  private final EntryChannel channel;
   private final Entry header;
   private final TickClock clock;
   private final SyncTimeouts timeouts;
@@ -28,7 +26,6 @@ final class MemberWriter {
   private long nextIndex;
   private long syncedIndex;
   private boolean failed;
-  private boolean waitingForQuorum;
 
   /** When the member last synced something, or had nothing to sync. */
   private long progressNanos;
@@ -44,7 +41,6 @@ final class MemberWriter {
     this.member = member;
     this.header = header;
     this.target = stream.broker().targets().getTarget(member.targetId());
-    this.channel = target.getEntryChannel();
     this.clock = stream.broker().clock();
     this.timeouts = SyncTimeouts.of(stream.broker().config());
     this.connectionCount = target.getConnectionCount();
@@ -80,58 +76,32 @@ final class MemberWriter {
         && !clock.hasElapsed(timeouts.failedNanos(), progressNanos);
   }
 
-  /** Returns the index of the next entry to send. A new connection resends the unsynced ones. */
-  long getNextIndex() {
+  /** Sends the entries that the member lacks, as far as its link takes them. */
+  void sendEntries(boolean soleSegment) {
     if (connectionCount != target.getConnectionCount()) {
       connectionCount = target.getConnectionCount();
       nextIndex = syncedIndex + 1;
     }
-    return nextIndex;
-  }
-
-  /** Returns whether the entry at {@code index} was sent, or is next and has credit. */
-  boolean acceptsEntry(long index) {
-    return getNextIndex() > index || (nextIndex == index && canSend());
-  }
-
-  /**
-   * Sends the entries up to {@code lastIndex} inclusive, while the target grants credit and less
-   * than {@code maxBytes} were sent. Returns the bytes sent.
-   */
-  long sendEntries(long lastIndex, long maxBytes, boolean soleSegment) {
     StreamLog log = stream.log();
-    long sentBytes = 0;
-    while (getNextIndex() <= lastIndex && sentBytes < maxBytes && canSend()) {
+    while (!failed && nextIndex <= log.getLastIndex() && target.getLink().isWritable()) {
       Entry entry = nextIndex == header.getIndex() ? header : log.findEntry(nextIndex);
       if (entry == null) {
         fail("it lags by more than the tail cache");
-        break;
+        return;
       }
-      channel.sendEntry(
-          new StoreEntry(
-              log.getStreamId(),
-              segment.segmentId(),
-              member.bootId(),
-              header.getIndex(),
-              log.getCommitIndex(),
-              Math.max(log.getCheckpointIndex(), header.getIndex()),
-              soleSegment,
-              entry));
-      sentBytes += entry.getLength();
+      target
+          .getLink()
+          .send(
+              new StoreEntry(
+                  log.getStreamId(),
+                  segment.segmentId(),
+                  member.bootId(),
+                  header.getIndex(),
+                  log.getCommitIndex(),
+                  Math.max(log.getCheckpointIndex(), header.getIndex()),
+                  soleSegment,
+                  entry));
       nextIndex++;
-    }
-    return sentBytes;
-  }
-
-  /**
-   * Queues {@code onCredit} for the target's credit, unless the member has every entry, or waits
-   * only for the other members to accept the one after {@code dueIndex}.
-   */
-  void awaitCreditIfBehind(long dueIndex, Runnable onCredit) {
-    boolean hasUnsentEntries = !failed && nextIndex <= stream.log().getLastIndex();
-    waitingForQuorum = hasUnsentEntries && nextIndex > dueIndex && channel.hasCredit();
-    if (hasUnsentEntries && !waitingForQuorum) {
-      channel.addWaiter(onCredit);
     }
   }
 
@@ -158,7 +128,7 @@ final class MemberWriter {
   /** Reports the target if it stays behind the quorum. */
   void checkProgress() {
     long nowNanos = clock.getTimeNanos();
-    if (syncedIndex == (waitingForQuorum ? nextIndex - 1 : stream.log().getLastIndex())) {
+    if (syncedIndex == stream.log().getLastIndex()) {
       progressNanos = nowNanos;
     }
     if (syncedIndex >= lagIndex) {
@@ -170,10 +140,6 @@ final class MemberWriter {
         && clock.hasElapsed(timeouts.slowNanos(), lagStartNanos)) {
       target.reportLag();
     }
-  }
-
-  private boolean canSend() {
-    return !failed && channel.hasCredit();
   }
 
   private void fail(String cause) {

@@ -12,29 +12,17 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Writes one segment, from its header on, to all members of its ensemble, at the pace of a quorum.
- * No member gets an entry until two have credit for it. So a slow member delays nothing, and a tail
- * that only one member holds fits in the space that another has granted.
- */
+/** Writes one segment, from its header on, to all members of its ensemble. */
 final class SegmentWriter {
-  /** A stream's share of one round among the streams that wait for a target's credit. */
-  private static final int QUANTUM_BYTES = 256 << 10;
-
-  private final StreamLog log;
   private final Segment segment;
   private final Entry header;
   private final MemberWriter[] members;
 
-  /** The last entry that a quorum has had credit for. */
-  private long releasedIndex;
-
   /** Starts a segment after the log's commit index. */
   SegmentWriter(StreamContext stream, long segmentId, List<Member> ensemble) {
-    log = stream.log();
+    StreamLog log = stream.log();
     segment = new Segment(segmentId, log.getCommitIndex() + 1, log.getCommitOffset(), ensemble);
     header = log.createCheckpoint();
-    releasedIndex = header.getIndex();
     members =
         ensemble.stream()
             .map(member -> new MemberWriter(stream, segment, member, header))
@@ -89,25 +77,9 @@ final class SegmentWriter {
         >= Segment.QUORUM;
   }
 
-  /**
-   * Sends each member about {@link #QUANTUM_BYTES} at most.
-   *
-   * @param onCredit runs when the entries that are left can be sent
-   */
-  void sendEntries(boolean soleSegment, Runnable onCredit) {
-    sendReleasedEntries(soleSegment, QUANTUM_BYTES);
-    long sentBytes = 0;
-    while (releasedIndex < log.getLastIndex()
-        && sentBytes < QUANTUM_BYTES
-        && isAcceptedByQuorum(releasedIndex + 1)) {
-      releasedIndex++;
-      sentBytes += sendReleasedEntries(soleSegment, QUANTUM_BYTES - sentBytes);
-    }
-    // At QUANTUM_BYTES, members that have credit must queue too, or nothing would resume the
-    // stream.
-    long dueIndex = sentBytes < QUANTUM_BYTES ? releasedIndex : log.getLastIndex();
+  void sendEntries(boolean soleSegment) {
     for (MemberWriter member : members) {
-      member.awaitCreditIfBehind(dueIndex, onCredit);
+      member.sendEntries(soleSegment);
     }
   }
 
@@ -117,23 +89,6 @@ final class SegmentWriter {
 
   void close() {
     header.bytes().release();
-  }
-
-  /** Returns the most bytes that were sent to one member. */
-  private long sendReleasedEntries(boolean soleSegment, long maxBytes) {
-    long sentBytes = 0;
-    for (MemberWriter member : members) {
-      sentBytes = Math.max(sentBytes, member.sendEntries(releasedIndex, maxBytes, soleSegment));
-    }
-    return sentBytes;
-  }
-
-  private boolean isAcceptedByQuorum(long index) {
-    int memberCount = 0;
-    for (MemberWriter member : members) {
-      memberCount += member.acceptsEntry(index) ? 1 : 0;
-    }
-    return memberCount >= Segment.QUORUM;
   }
 
   private long countMembers(Predicate<MemberWriter> predicate) {

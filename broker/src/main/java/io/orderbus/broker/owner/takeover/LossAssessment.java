@@ -118,7 +118,9 @@ public final class LossAssessment implements StreamRole {
   }
 
   @Override
-  public void append(BatchReader batch) {}
+  public boolean append(BatchReader batch) {
+    return false;
+  }
 
   @Override
   public void execute(StreamCommand command, Consumer<Result> callback) {

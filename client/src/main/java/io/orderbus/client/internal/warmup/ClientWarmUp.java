@@ -86,7 +86,7 @@ public final class ClientWarmUp {
     NodeInfo brokerInfo = new NodeInfo(brokerIdentity.nodeId(), Role.BROKER, ZONE, address, 1, 0);
     ClientConfig config =
         new ClientConfig(
-            List.of(address), ZONE, TIMEOUT, TIMEOUT, ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES, ClientConfig.DEFAULT_CLIENT_QUEUE_BYTES);
+            List.of(address), ZONE, TIMEOUT, TIMEOUT, ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES);
     NettyRuntime brokerRuntime = NettyRuntime.start(THREAD_NAME, failure::completeExceptionally);
     StubBroker broker = new StubBroker(brokerRuntime.getEventLoop(), brokerInfo, STREAM_NAMES);
     try (brokerRuntime;

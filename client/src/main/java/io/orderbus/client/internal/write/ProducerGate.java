@@ -21,7 +21,6 @@ public final class ProducerGate {
   private static final long CLOSED_BIT = Long.MIN_VALUE;
 
   private final long capacityBytes;
-  private final ClientQueue clientQueue;
 
   /** The accepted bytes that are neither transmitted nor rejected, plus {@link #CLOSED_BIT}. */
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -32,18 +31,16 @@ public final class ProducerGate {
   private volatile Producer.State state = Producer.State.OPEN;
   private volatile boolean haltingEnabled;
   private volatile long producerEpoch;
-  private volatile boolean refusedAtBacklogLimit;
 
   // Written only by the event loop.
-  private volatile long backlogLimitBytes = BacklogLimit.NO_LIMIT;
+  private volatile long backlogLimitBytes = AdmissionControl.NO_LIMIT;
   private volatile long transmittedBytes;
 
   // Confined to the event loop.
   private int minValidGeneration;
   private boolean resumeOfferPending;
 
-  public ProducerGate(long capacityBytes, ClientQueue clientQueue) {
- this.clientQueue = clientQueue;
+  public ProducerGate(long capacityBytes) {
     this.capacityBytes = capacityBytes;
   }
 
@@ -51,12 +48,9 @@ public final class ProducerGate {
   public boolean tryReserve(int length) {
     while (true) {
       long current = queuedBytes.get();
-      long backlogBytes = current + transmittedBytes;
-      if (current < 0 || length > capacityBytes - current || backlogBytes >= clientQueue.getProducerLimitBytes()) {
-        return false;
-      }
-      if (backlogBytes >= backlogLimitBytes) {
-        refusedAtBacklogLimit = true;
+      if (current < 0
+          || length > capacityBytes - current
+          || current + transmittedBytes >= backlogLimitBytes) {
         return false;
       }
       if (queuedBytes.compareAndSet(current, current + length)) {
@@ -118,13 +112,9 @@ public final class ProducerGate {
 
   // The remaining methods are for the event loop.
 
-  /** Returns whether the backlog limit has refused a write since the last call. */
-  public boolean takeRefusal() {
-    boolean refused = refusedAtBacklogLimit;
-    if (refused) {
-      refusedAtBacklogLimit = false;
-    }
-    return refused;
+  /** Returns the accepted bytes that have no outcome, transmitted or not. */
+  public long getBacklogBytes() {
+    return (queuedBytes.get() & ~CLOSED_BIT) + transmittedBytes;
   }
 
   public void setBacklogLimit(long limitBytes) {
@@ -143,7 +133,8 @@ public final class ProducerGate {
   /** Invalidates every write that was appended before this call. */
   public void invalidateWrites() {
     // The increment precedes the read of haltingEnabled, so no write with a cursor can be
-    // invalidated without a halt.
+    // invalidated
+    // without a halt.
     minValidGeneration = generation.incrementAndGet();
     if (haltingEnabled) {
       minValidGeneration++;

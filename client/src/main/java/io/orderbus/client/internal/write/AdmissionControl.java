@@ -1,0 +1,197 @@
+package io.orderbus.client.internal.write;
+
+/**
+ * Limits a producer's <em>backlog</em>, the accepted bytes without an outcome, to what its stream
+ * can commit within the write timeout. Runs once per tick. Prompt acknowledgements mean no limit.
+ *
+ * <ul>
+ *   <li>While the oldest write is late, the limit is almost one write timeout at the recent drain
+ *       rate. That holds any failover which the writes can survive, but not a surge. A stall
+ *       without a ready broker is known to be a failover, and has no limit until it is caught up.
+ *   <li>If acknowledgements arrive and the backlog still grows, the stream is overloaded. The limit
+ *       is then what drains in about a tenth of the write timeout.
+ * </ul>
+ *
+ * <p>Overload is measured from one tick with acknowledgements to another, over an interval as long
+ * as their latency. So no interval contains a stall, and in a catch-up the backlog shrinks.
+ */
+public final class AdmissionControl {
+  public static final long NO_LIMIT = Long.MAX_VALUE;
+
+  /** A producer that was idle can queue this much during a stall. */
+  private static final long MIN_STALL_LIMIT_BYTES = 256 << 10;
+
+  /** A smaller backlog is too few writes for a meaningful rate, and never counts as overload. */
+  private static final long MIN_OVERLOAD_BYTES = 128 << 10;
+
+  /**
+   * The limit exceeds the measured bytes by their geometric mean with this value, up to a cap. That
+   * is relatively more for a slower producer, so the shares of a bottleneck converge.
+   */
+  private static final long FAIRNESS_BYTES = 32 << 10;
+
+  private final long writeTimeoutNanos;
+  private final long lateLatencyNanos;
+  private final long targetLatencyNanos;
+
+  /** A growing backlog counts as overload once it would take this long to drain. */
+  private final long overloadLatencyNanos;
+
+  /** A shorter delay is no overload, however low the rate that was measured during it. */
+  private final long minOverloadAgeNanos;
+
+  private final long maxIntervalNanos;
+
+  /** The drain rate in bytes per nanosecond, as a moving average that omits stalls. */
+  private double recentRate;
+
+  private long overloadLimitBytes = NO_LIMIT;
+  private long lastAckNanos;
+  private long lastLateAckNanos;
+  private boolean hadReadyBroker = true;
+  private boolean failingOver;
+  private boolean overloadSuspected;
+
+  // The state at the last tick. During an update, that is the state before the acknowledgements.
+  private long backlogBytes;
+  private long ageNanos;
+  private long ackedBytes;
+
+  /** The latency at the start of the current interval; 0 while no interval runs. */
+  private long latencyNanos;
+
+  private long startNanos;
+  private long startBacklogBytes;
+  private long startAckedBytes;
+  private long startAcceptedBytes;
+
+  /** The total of the acknowledged writes and the backlog. */
+  private long acceptedBytes;
+
+  public AdmissionControl(long writeTimeoutNanos, long nowNanos) {
+    this.writeTimeoutNanos = writeTimeoutNanos;
+    this.lateLatencyNanos = writeTimeoutNanos / 30;
+    this.targetLatencyNanos = writeTimeoutNanos / 10;
+    this.overloadLatencyNanos = writeTimeoutNanos / 4;
+    this.minOverloadAgeNanos = writeTimeoutNanos * 14 / 100;
+    this.maxIntervalNanos = writeTimeoutNanos * 4 / 10;
+    this.lastAckNanos = nowNanos;
+    this.lastLateAckNanos = nowNanos;
+  }
+
+  /** Returns the backlog at which no write is accepted, or {@link #NO_LIMIT}. */
+  public long getLimitBytes() {
+    return Math.min(overloadLimitBytes, ageNanos < lateLatencyNanos ? NO_LIMIT : getStallLimit());
+  }
+
+  /** Returns the recent latency of acknowledgements, or 0 if they are not late. */
+  public long getLatencyNanos() {
+    return latencyNanos;
+  }
+
+  /**
+   * Takes the producer's state at a tick.
+   *
+   * @param newAgeNanos the age of the oldest write in the backlog, or 0
+   * @param newAckedBytes the total of all acknowledged writes
+   */
+  public void update(long nowNanos, long newBacklogBytes, long newAgeNanos, long newAckedBytes) {
+    acceptedBytes = newAckedBytes + newBacklogBytes;
+    if (newAckedBytes > ackedBytes) {
+      long gapNanos = nowNanos - lastAckNanos;
+      lastAckNanos = nowNanos;
+      updateRecentRate(newAckedBytes - ackedBytes, gapNanos);
+      ackedBytes = newAckedBytes;
+      updateInterval(nowNanos, gapNanos);
+    }
+    backlogBytes = newBacklogBytes;
+    ageNanos = newAgeNanos;
+  }
+
+  /** Takes the sender's state at a tick. A mere change of session takes less than two ticks. */
+  public void setHasReadyBroker(boolean hasReadyBroker) {
+    failingOver |= !hasReadyBroker && !hadReadyBroker;
+    hadReadyBroker = hasReadyBroker;
+  }
+
+  /**
+   * Handles a missed deadline. Unless a failover caused it, the measured rate was too high: it did
+   * not commit {@code transmittedBytes} in time.
+   */
+  public void handleExpiry(long transmittedBytes) {
+    if (!failingOver && transmittedBytes > MIN_OVERLOAD_BYTES) {
+      overloadLimitBytes = Math.min(overloadLimitBytes, transmittedBytes) / 4 + 1;
+      recentRate = Math.min(recentRate, (double) overloadLimitBytes / writeTimeoutNanos);
+    }
+  }
+
+  private long getStallLimit() {
+    return failingOver
+        ? NO_LIMIT
+        : Math.max(MIN_STALL_LIMIT_BYTES, (long) (recentRate * writeTimeoutNanos * 90 / 100));
+  }
+
+  private void updateRecentRate(long byteCount, long gapNanos) {
+    double timeConstantNanos = writeTimeoutNanos / 3.0;
+    long elapsedNanos = Math.min(gapNanos, Math.max(lateLatencyNanos, 2 * latencyNanos));
+    recentRate = (recentRate * timeConstantNanos + byteCount) / (timeConstantNanos + elapsedNanos);
+  }
+
+  private void updateInterval(long nowNanos, long gapNanos) {
+    if (ageNanos < lateLatencyNanos) {
+      latencyNanos = 0;
+      failingOver = false;
+      overloadSuspected = false;
+      // The first writes of a refilled backlog are prompt too, so a limit in use only grows.
+      if (backlogBytes >= overloadLimitBytes / 4) {
+        overloadLimitBytes = overloadLimitBytes * 9 / 8 + 1;
+      } else if (nowNanos - lastLateAckNanos >= 2 * lateLatencyNanos) {
+        // Any sooner, the backlog may be small only because one group commit has just emptied it.
+        overloadLimitBytes = NO_LIMIT;
+      }
+      return;
+    }
+    lastLateAckNanos = nowNanos;
+    if (latencyNanos == 0 || gapNanos > 2 * latencyNanos) {
+      startInterval(nowNanos);
+    } else if (nowNanos - startNanos >= Math.min(latencyNanos, maxIntervalNanos)) {
+      updateOverloadLimit((double) (ackedBytes - startAckedBytes) / (nowNanos - startNanos));
+      startInterval(nowNanos);
+    }
+  }
+
+  private void updateOverloadLimit(double rate) {
+    double drainedBytes = rate * targetLatencyNanos;
+    double extraBytes = Math.min(1.25 * drainedBytes, Math.sqrt(drainedBytes * FAIRNESS_BYTES));
+    long limitBytes = (long) Math.ceil(drainedBytes + extraBytes);
+    boolean isOverloaded;
+    if (overloadLimitBytes == NO_LIMIT) {
+      // The large group commits of a catch-up raise the backlog's peaks while it drains.
+      boolean hasGrown =
+          failingOver
+              ? acceptedBytes - startAcceptedBytes > ackedBytes - startAckedBytes
+              : backlogBytes > Math.min(startBacklogBytes, getStallLimit() / 4 * 3);
+      isOverloaded =
+          hasGrown
+              && ageNanos >= minOverloadAgeNanos
+              && backlogBytes > Math.max(rate * overloadLatencyNanos, MIN_OVERLOAD_BYTES);
+      // One slow group commit lowers the rate of an interval, so a mild overload must show in two.
+      boolean isSevere = !failingOver && backlogBytes > rate * writeTimeoutNanos * 6 / 10;
+      boolean wasSuspected = overloadSuspected;
+      overloadSuspected = isOverloaded;
+      isOverloaded &= wasSuspected || isSevere;
+    } else {
+      isOverloaded = backlogBytes > Math.min(overloadLimitBytes, limitBytes) / 2;
+    }
+    failingOver &= !isOverloaded;
+    overloadLimitBytes = isOverloaded ? limitBytes : NO_LIMIT;
+  }
+
+  private void startInterval(long nowNanos) {
+    latencyNanos = ageNanos;
+    startNanos = nowNanos;
+    startBacklogBytes = backlogBytes;
+    startAckedBytes = ackedBytes;
+    startAcceptedBytes = acceptedBytes;
+  }
+}

@@ -1,0 +1,51 @@
+package io.orderbus.client.internal.write;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+
+class AdmissionControlTest {
+  private static final long TICK_MILLIS = 10;
+  private static final long BYTES_PER_MILLI = 1000;
+
+  private final AdmissionControl admission =
+      new AdmissionControl(TimeUnit.MILLISECONDS.toNanos(1500), 0);
+  private long nowMillis;
+  private long ackedBytes;
+
+  @Test
+  void refusesNothingWhileAcknowledgementsSlowDownBriefly() {
+    assertThat(isLimitReachedDuringSlowdown(200)).isFalse();
+  }
+
+  @Test
+  void reachesLimitWhenAcknowledgementsStaySlow() {
+    assertThat(isLimitReachedDuringSlowdown(700)).isTrue();
+  }
+
+  /** Appends at a constant rate, of which only a tenth is acknowledged after the first 2 s. */
+  private boolean isLimitReachedDuringSlowdown(long durationMillis) {
+    while (nowMillis < 2000) {
+      runTick(BYTES_PER_MILLI * TICK_MILLIS);
+    }
+    boolean isLimitReached = false;
+    while (nowMillis < 2000 + durationMillis) {
+      isLimitReached |= runTick(BYTES_PER_MILLI * TICK_MILLIS / 10);
+    }
+    return isLimitReached;
+  }
+
+  /** Returns whether the backlog has reached the limit. */
+  private boolean runTick(long newlyAckedBytes) {
+    nowMillis += TICK_MILLIS;
+    ackedBytes += newlyAckedBytes;
+    long backlogBytes = nowMillis * BYTES_PER_MILLI - ackedBytes;
+    admission.update(
+        TimeUnit.MILLISECONDS.toNanos(nowMillis),
+        backlogBytes,
+        TimeUnit.MILLISECONDS.toNanos(backlogBytes / BYTES_PER_MILLI),
+        ackedBytes);
+    return backlogBytes >= admission.getLimitBytes();
+  }
+}
