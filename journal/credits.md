@@ -1,0 +1,29 @@
+# Credits: a first design, which is not in the product
+
+**Problem.** The write path has no flow control. A full write queue answers `NO_SPACE`, pings wait behind entries, and the client infers its admission from latency; see [overload.md](overload.md).
+
+It is merged in `d688961` and removed in `1253ad3`. To continue it, revert the latter.
+
+## The design
+
+- **Target to owner** (`5f61ac3`). A link has at most 2 MiB in flight, a stream advances at its quorum's pace, and a full queue withholds credit.
+- **Broker to producer** (`b4cc517`, `6454a62`). The producer's own broker, not the owner, sizes its window from the queueing delay, for which `Append` carries its send time.
+- **Client.** One queue limit for the whole client, and timers that are fractions of the write timeout. `AdmissionControl`, `SendWindow`, the drop and the suspension are deleted. A smaller backlog limit and the slow start remain.
+
+## Results
+
+In simulation with one seed, 75 of 80 selected cases pass. Among them are twice the capacity of CPU or disk, a stall of all disks for 1.2 s, and the tail that only one target holds. These fail:
+
+| Case | Result |
+|---|---|
+| Saturated disks with a high latency, two cases | 2,037 and 5,192 unknown writes. The windows probably shrink before the sync latency is known. |
+| A stall that every write should survive | Some do not commit. |
+| Fair shares under overload | They differ 2.8 times, against a limit of 2. It passed with a cube root in the window's law, before a square root and a rebase. |
+| The network as the bottleneck | Shares differ 1.65 times, against 1.5. The owner and the goodput hold. |
+
+**On real processes it is much worse.** One quiet run of `venue-peak.yaml` with TLS for 20 s, at `86a4faf`, rejected 18,794 orders, stalled for 1.4 s and changed 9 owners. Its ack p99 was 325 ms, against 8 to 12 ms without credits.
+That is not traced. The episodes last about a second, so a guess is that one delay shrinks the windows below the offered load, and they grow back slowly.
+
+## What is left
+
+Measure `5f61ac3` alone first. The design also counts a round trip above 60 ms as queueing, and bounds an owner's uncommitted bytes only softly, at about 21 MiB for each forwarding broker. It has had no lint, random seeds or documentation.
