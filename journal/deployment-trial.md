@@ -68,3 +68,35 @@ The other mistakes, about 30, gave a message that named the cause, except that a
 `stream list` with TLS took 3.3 to 3.8 s, with about 4 s of CPU time, and `--version` 1.3 to 1.5 s. With
 `-XX:+AutoCreateSharedArchive`, `stream list` took 1.9 to 2.1 s. It was not adopted: the first run took 6.4 s and printed about 170
 warnings, and the archive needs a writable directory for each user and release.
+
+## A second trial: adoption obstacles, credentials and snapshots
+
+The user was again a model, with the README, the manual and a list of nine known obstacles. It read no source until the
+fixes, but took the signatures of the examples and of `AppendListener` from `javap`. The cluster was that of `local start`,
+without TLS, on a shared machine.
+
+| Step | Result |
+|---|---|
+| `cluster check` of 28 edited files | It refused 23 with the key or file at fault. Three valid files passed, with `2GB`, `2Gi`, `2gib` and `200MS`. Two wrong ones passed; see below. |
+| 48 streams | One command. |
+| `produce` while two targets were paused | 4,900 unknown writes. The one printed query resolved them, and agreed with `consume`. |
+| A bootstrap name whose first two addresses had no broker | Connected. |
+| `join` or `get` in a listener, also `join` after `thenApply` | An exception. |
+| "Object store down", until `NO_SPACE` | The rolling restart worked as written, and writes resumed. |
+| Two matchers, through over 30 s of `NO_SPACE` and 12 s without a quorum | No takeover. |
+| 140,000 records of 20 bytes in 10 s | 9.0 MB of WAL in 1,918 writes. The sizing formula's bound is over 11.2 MB. |
+| A wrong key in `AWS_SHARED_CREDENTIALS_FILE`, then corrected | Healthy without a restart. |
+| Snapshots of 0 B, 6 B and 500 MB; the last with SIGKILL of a broker during the store and the load | Identical files. |
+| A store that `produce` or another store fenced | Exit code 3, and no commit. |
+| SIGKILL and restart of the example matcher under load, with a snapshot at offset 2,000,856 | 1,000,000 orders, each count of reports as expected, and no duplicate. |
+
+| Found | Change |
+|---|---|
+| `cluster check` passed `localhost:P` beside `127.0.0.1:P`. | None. |
+| It passed `wal_size: 900TB`. | None: it cannot see the hosts' disks. The manual says so. |
+| `CompletableFuture.allOf(future).join()` in a listener still blocks the client's thread, and `close` throws after 10 s. | None: the JDK creates that future. The manual names the case. |
+| The local S3 server answers a session token with status 501. With a copy that ignores unknown headers, offload, a snapshot and `verify` worked with a token. | The manual says so. The server stays strict, so that it still shows unsupported headers. |
+| `endpoint: 127.0.0.1:PORT` in a file gives `Illegal character in scheme name`, with the key and line. | None. |
+| No test needed the bucket check that follows a snapshot's manifest. | `manifestInAnotherBucketDoesNotCommit`, which fails without it. |
+
+Not tried: roles, web identity, SSE-KMS, rights on snapshots, and a stream of 100 million records.
