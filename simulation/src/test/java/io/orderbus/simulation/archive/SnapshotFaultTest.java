@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -227,6 +228,28 @@ final class SnapshotFaultTest {
     assertThat(snapshots.loadContent()).isEqualTo(FIRST);
   }
 
+  /** The listing of the parts succeeds, so only the bucket check after the manifest can fail. */
+  @Test
+  void manifestInAnotherBucketDoesNotCommit() {
+    snapshots.storeSnapshot(producer, 0, FIRST);
+    AtomicBoolean isMisrouted = new AtomicBoolean();
+    InMemoryObjectStore otherBucket = cluster.createObjectStore();
+    for (ServerHost broker : cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store ->
+              interceptManifestPuts(
+                  createEndpoint(store, otherBucket.connect(broker.getEventLoop()), isMisrouted),
+                  _ -> isMisrouted.set(true)));
+    }
+    venue.restartBrokers();
+
+    assertFailure(
+        Code.UNAVAILABLE, "wrong bucket", () -> snapshots.storeSnapshot(producer, 0, SECOND));
+
+    isMisrouted.set(false);
+    assertThat(snapshots.loadContent()).isEqualTo(FIRST);
+  }
+
   @Test
   void deletesAnAbandonedUploadAfterItsTimeout() {
     snapshots.storeSnapshot(producer, 0, FIRST);
@@ -267,14 +290,23 @@ final class SnapshotFaultTest {
 
   private static ObjectStore holdManifestCallbacks(
       ObjectStore store, List<Runnable> heldCallbacks) {
+    return interceptManifestPuts(
+        store,
+        arguments -> {
+          Runnable onStored = (Runnable) arguments[2];
+          arguments[2] = (Runnable) () -> heldCallbacks.add(onStored);
+        });
+  }
+
+  private static ObjectStore interceptManifestPuts(
+      ObjectStore store, Consumer<Object[]> argumentInterceptor) {
     return (ObjectStore)
         Proxy.newProxyInstance(
             ObjectStore.class.getClassLoader(),
             new Class<?>[] {ObjectStore.class},
             (_, method, arguments) -> {
               if (method.getName().equals("put") && ((String) arguments[0]).contains("manifest")) {
-                Runnable onStored = (Runnable) arguments[2];
-                arguments[2] = (Runnable) () -> heldCallbacks.add(onStored);
+                argumentInterceptor.accept(arguments);
               }
               return method.invoke(store, arguments);
             });
