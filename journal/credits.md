@@ -21,7 +21,7 @@ In simulation with one seed, 75 of 80 selected cases pass. Among them are twice 
 | Fair shares under overload | They differ 2.8 times, against a limit of 2. It passed with a cube root in the window's law, before a square root and a rebase. |
 | The network as the bottleneck | Shares differ 1.65 times, against 1.5. The owner and the goodput hold. |
 
-**On real processes it is much worse.** One quiet run of `venue-peak.yaml` with TLS for 20 s, at `86a4faf`, rejected 18,794 orders, stalled for 1.4 s and changed 9 owners. Its ack p99 was 325 ms, against 8 to 12 ms without credits.
+**On real processes it is much worse.** One quiet run of `venue-peak.yaml` with TLS for 20 s, just before `6454a62`, rejected 18,794 orders, stalled for 1.4 s and changed 9 owners. Its ack p99 was 325 ms, against 8 to 12 ms without credits.
 That is not traced. The episodes last about a second, so a guess is that one delay shrinks the windows below the offered load, and they grow back slowly.
 
 ## What is left

@@ -34,9 +34,7 @@ final class Balancer {
   /** A stream of twice the ideal transfer would only swap two loads. */
   private static final double MAX_OVERSHOOT = 1.5;
 
-  /**
-   * How long an imbalance of rates must last: if it is urgent and no move is recent, and otherwise.
-   */
+  /** How long an imbalance of rates must last, the first time and soon after earlier moves. */
   private static final long FIRST_DELAY_NANOS = Duration.ofSeconds(2).toNanos();
 
   private static final long REPEAT_DELAY_NANOS = Duration.ofSeconds(30).toNanos();
@@ -110,9 +108,10 @@ final class Balancer {
         }
       }
       boolean isRepeat = timeSinceMoveNanos < REPEAT_WINDOW_NANOS;
-      if (nowNanos - lastNonUrgentNanos >= (isRepeat ? REPEAT_DELAY_NANOS : FIRST_DELAY_NANOS)) {
+      long delayNanos = isRepeat ? REPEAT_DELAY_NANOS : FIRST_DELAY_NANOS;
+      if (nowNanos - lastNonUrgentNanos >= delayNanos) {
         minVerdict = Verdict.COSTLY;
-      } else if (nowNanos - lastBalancedNanos >= REPEAT_DELAY_NANOS) {
+      } else if (nowNanos - lastBalancedNanos >= delayNanos) {
         minVerdict = Verdict.CHEAP;
       } else {
         return;
