@@ -92,7 +92,7 @@ without TLS, on a shared machine.
 
 | Found | Change |
 |---|---|
-| `cluster check` passed `localhost:P` beside `127.0.0.1:P`. | None. |
+| `cluster check` passed `localhost:P` beside `127.0.0.1:P`. | Refused. |
 | It passed `wal_size: 900TB`. | None: it cannot see the hosts' disks. The manual says so. |
 | `CompletableFuture.allOf(future).join()` in a listener still blocks the client's thread, and `close` throws after 10 s. | None: the JDK creates that future. The manual names the case. |
 | The local S3 server answers a session token with status 501. With a copy that ignores unknown headers, offload, a snapshot and `verify` worked with a token. | The manual says so. The server stays strict, so that it still shows unsupported headers. |

@@ -66,9 +66,13 @@ final class HostResources {
 
   private static boolean isOverlapping(Address first, Address second) {
     return first.port() == second.port()
-        && (first.host().equalsIgnoreCase(second.host())
+        && (normalizeHost(first).equalsIgnoreCase(normalizeHost(second))
             || ConfigFiles.isWildcard(first)
             || ConfigFiles.isWildcard(second));
+  }
+
+  private static String normalizeHost(Address address) {
+    return address.host().equals("localhost") ? "127.0.0.1" : address.host();
   }
 
   private static <T> void addSetting(

@@ -123,6 +123,7 @@ class SecurityFilesTest {
           cluster.yaml | (\\n  )object_store      | $1cache_size: 8GiB$0 | broker-a: cache_size=8192MiB needs
           cluster.yaml | ( listen: (.*)[^h]*http_listen:) .* | $1 $2 | of controller-a use the same port
           cluster.yaml | (?s)( listen: \\S+)(.*) listen: \\S+ | $1$2$1 | of broker-c use the same port
+          cluster.yaml | ( listen: '127.0.0.1(.*)[^h]*http_listen:) .* | $1 'localhost$2 | of controller-a use the same port
           cluster.yaml | broker-.:(\\n +)         | $0advertise: 127.0.0.1:1$1 | of broker-b are the same address
           cluster.yaml | /storage-a              | /controller-a | of storage-a are the same directory
           cluster.yaml | \\nstorage:(\\n  )        | $0spill_directory: /spill$1 | of storage-b are the same directory
