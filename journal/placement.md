@@ -55,6 +55,8 @@ stream and was saturated; they stalled for 400 to 860 ms. The model knew neither
 | The loop's utilization as the sign of saturation | Not built. A loop that batches is always busy, well below its capacity. |
 | **The lateness of a timer, and a verdict for each move (`MovePolicy`)** | `LoadBalanceTest` shows the decisions. The limit of 2 ms follows from P7, and was not fitted to a run. |
 
+Cheap moves first waited 30 s. In one run of venue peak, the hot stream's owner then kept seven other streams for that long, and the worst quarter second of each 2 s had a median p99 of about 30 ms, against 12 ms after the moves. So they wait 2 s again.
+
 ## What remains
 
 A broker that is slow but up keeps its share. In the 10-minute run at 0.5, one broker's machine lost 0.9 cores to other tenants on average,

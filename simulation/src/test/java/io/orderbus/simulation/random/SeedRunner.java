@@ -26,6 +26,10 @@ public final class SeedRunner {
   public static void main(String[] arguments) {
     long firstSeed = Long.parseLong(arguments[0]);
     long lastSeed = Long.parseLong(arguments[1]);
+    if (lastSeed < firstSeed) {
+      throw new IllegalArgumentException(
+          "LAST_SEED=%d is below FIRST_SEED=%d".formatted(lastSeed, firstSeed));
+    }
     boolean passed = new SeedRunner().runSeeds(firstSeed, lastSeed, Integer.parseInt(arguments[2]));
     System.exit(passed ? 0 : 1);
   }

@@ -63,6 +63,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   private final KeepaliveTimer tickTimer;
   private final Runnable flushTask = this::flush;
 
+  private Runnable onOpenFailure = () -> {};
   private State state = State.OPENING;
   private @Nullable Channel channel;
   private @Nullable TlsSession tls;
@@ -196,8 +197,9 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
     return outbound ? eventLoop.getSocketLoop() : eventLoop;
   }
 
-  boolean hasOpened() {
-    return peer != null;
+  /** {@code listener} runs before the handler learns of the failure, and so before it redials. */
+  void setOpenFailureListener(Runnable listener) {
+    onOpenFailure = listener;
   }
 
   boolean isAborted() {
@@ -415,6 +417,9 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   }
 
   private void reportClose(String reason, boolean timedOut) {
+    if (state == State.OPENING) {
+      onOpenFailure.run();
+    }
     if (state == State.OPEN || (state == State.OPENING && outbound)) {
       eventLoop.execute(() -> handler.handleClose(this, reason, timedOut));
     }

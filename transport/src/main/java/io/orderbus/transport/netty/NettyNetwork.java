@@ -115,16 +115,7 @@ final class NettyNetwork implements Network {
     try {
       Channel channel = driver.createChannel();
       attachSocket(connection, channel);
-      channel
-          .closeFuture()
-          .addListener(
-              closed ->
-                  eventLoop.runOnLoop(
-                      () -> {
-                        if (!connection.hasOpened()) {
-                          resolver.recordFailure(address);
-                        }
-                      }));
+      connection.setOpenFailureListener(() -> resolver.recordFailure(address));
       channel.connect(address).addListener(connection::abortOnFailure);
     } catch (ChannelException e) {
       connection.abort("cannot create a socket: " + NettyConnection.describeError(e));
