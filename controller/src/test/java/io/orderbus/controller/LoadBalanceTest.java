@@ -142,11 +142,11 @@ class LoadBalanceTest {
   }
 
   @Test
-  void evensOutOwnersWithinGroupOnlyAfterLongImbalance() {
+  void evensOutOwnersWithinGroupSoonAfterLoadStarts() {
     IntToLongFunction rates = createRates(stream -> stream.ownerId().equals("broker-a1") ? 15 : 5);
     Map<String, Long> ratesByGroup = sumRates(rates, LoadBalanceTest::getGroup);
     setRates(rates);
-    verifyNoMoveFor(25_000);
+    verifyNoMoveFor(1_500);
 
     cluster.runMillis(15_000);
 
