@@ -436,7 +436,8 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
       if (getSocketLoop().isLoopThread()) {
         close.run();
       } else {
-        getSocketLoop().execute(close);
+        // The earlier writes are in Netty's own queue, so the close goes there too.
+        getSocketLoop().execute(() -> socket.eventLoop().execute(close));
       }
     }
   }
