@@ -98,10 +98,9 @@ final class AcceptedLossTest {
   @Test
   void combinesRecordsOfTwoCorruptTargets() {
     long endOffset = loaded.stream.getKnownEndOffset();
+    corruptWal("b", 0.25);
     // In a file with only one or two groups, both targets would lose the same entry.
-    int minSpanBytes = 16 << 10;
-    corruptWal("b", 0.25, minSpanBytes);
-    corruptWal("c", 0.75, minSpanBytes);
+    corruptWal("c", 0.75, /* minSpanBytes= */ 16 << 10);
     loseDisks("a");
 
     assertThat(acceptLoss()).isGreaterThanOrEqualTo(endOffset);
