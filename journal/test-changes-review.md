@@ -348,3 +348,42 @@ By a model that wrote none of these changes. The verdicts are from reading, and 
 | `BucketFaults`, seed 700724: a deleted stream's objects do not count | The checker was wrong: those objects are deleted, so only the location remains, and that still counts. Slightly wider than necessary: it also permits the one vote before the deletion, or if another stream first offloaded during the fault. A claim or a record still fails. |
 | `OperatorDriver.isRequiredVoter`, seed 592 | A change of the workload after a failure, but the expectation cannot be met. Without an offloaded object or a second voter, a wrong empty bucket equals the right one whose markers have expired, and `FirstOffloadTest` requires offload to that. Only the journal stated this limit; object-store.md now does. **Coverage is lost:** no random run removes either of the first two brokers before the first offload, even without a wrong bucket. |
 | `RecoveryReserveTest`: a backlog leaves six files free | As strict. The tails and assertions are the same. Six files are 1.5 MiB, so the tail of 1.5 MiB cannot fit beside the headers and the last file, and that test requires both problems. The tail of 512 KiB must fit. No test locates the limit between the two. |
+
+## Review of 3dceff3 to 1ec8ece
+
+By a model that wrote none of these changes. No real-process test was run.
+
+| Change | Checked by | Verdict | Now |
+|---|---|---|---|
+| `SnapshotRandomFaultTest` (17e0a08): a refused version is excluded only from later loads | The original assertion fails seed 5 of seeds 1 to 10. | **Less strict, and it hides a wrong outcome.** A store committed, was loaded, was replaced by a successor's, and then failed as fenced. `Upload.confirmRefusal` lists only current snapshots, so it cannot see that commit. No data is lost, and no later load returns it. | Not fixed, and the assertion is not restored. snapshots.md states the case. |
+| `AcceptedLossTest` (8a67f3d): no corruption in files with under 16 KiB of payloads | Both forms pass 30 seeds, and the original also passes at 8a67f3d. | The failure was **not reproduced**. Its explanation is plausible: some last files have 800 bytes of payloads, and an entry that is corrupt on both targets has no copy. But **coverage was lost**: neither target's short last file was corrupt. | One target's is again. 30 seeds pass. |
+| `HeaderWatermarkTest` (8a67f3d): objects after the header are discarded | The original misses its precondition in 2 of 15 seeds, the replacement in none. | The test was wrong, and the replacement is as strict. | |
+| `RevertedDirectoryTest` (8a67f3d): waits until the problem names `target-a1` | The original passes at bfdea80. | The test was wrong: the problem lists the nodes that have connected so far. The text and the timeout are the same. | |
+| `ConnectionTest`, `EventLoopTest` | Reading | As strict. The leak check is still exact, and each case also runs with a socket thread. | |
+| `VoteGateTest`, `RandomFaultTest`, `RecoveryIT` | Reading | Stricter. | |
+| All others | Reading | New cases, moved helpers, or expectations that follow an intended change. | |
+
+### Credits
+
+[That design](credits.md) is removed, and 1253ad3 restores every test. `OverloadTest` kept its limits, timing, workload and seed. These changes, which were only read,
+need attention if it returns.
+
+| Change | Verdict |
+|---|---|
+| `ProducerFailoverTest`: slow start may take 210 ms instead of 70 ms | **Less strict.** |
+| `AdmissionControlTest` is deleted | **Coverage is lost.** `BacklogLimit` has no unit test. `BottleneckTest` slows the owner once, not repeatedly. |
+| `SegmentProtocolTest`: a full write queue rejects nothing | **A bound is lost.** The target accepts entries beyond its credit, so only the sender limits the queue. |
+| `RecoveryReserveTest`: a tail of at least 512 KiB instead of 1.5 MiB | The same burst, and a stricter outcome. It no longer checks the report of, or recovery from, a tail that does not fit. |
+| `ProducerRetryTest`, `MissingDataTest`: slower disks | They reach the precondition, and the final assertions are the same. |
+
+### The socket thread (9caaf34)
+
+Nothing was changed. Reading found no deadlock, buffer leak or reordered input.
+
+1. **`NettyRuntime.close` drops output that the socket would accept**, contrary to its Javadoc. `writeFrames` skips a connection until the socket thread has confirmed the previous write,
+   and `requestStop` flushes once. To reproduce it, send 62 KiB and a small message on a dialed connection, and close the runtime: the second is lost on both drivers, and only with a
+   socket thread. A server halts instead of closing its runtime, so only the warm-up and tests are affected.
+2. **A close can overtake a write**, by reading. Writes use Netty's task queue, and `closeSocket` uses the loop's own. A refusal during the handshake can so lose the `HELLO` from which the peer reports the mismatch.
+3. **Timers can precede input that has arrived**, by reading. If only the socket thread is descheduled, the loop counts silence on every dialed connection. After a pause of the process,
+   its timers can run before that thread has read.
+4. Among the unit tests, only `WarmUpTest` combines TLS with a socket thread. Refusal, expiry and renewal run without one.
