@@ -163,4 +163,7 @@ enabled stalled for 145 and 163 ms, and had a higher p50. The cause is unknown, 
 
 At venue peak, an owner's loss of power stalled writes for 590 to 660 ms, although its successor served after about 230 ms. The rest was the clients' idle timeout of 400 ms, and their backlog.
 A shorter idle timeout would break connections over long links, and close them at every pause. So a client keeps the connection, but leaves a broker that has been silent for half of that
-timeout, which is when the controllers replace it. It stays if all brokers are silent. In simulation, all writes then commit within 300 ms of the pause.
+timeout, which is when the controllers replace it. It stays if all brokers are silent. In simulation, all writes then commit within 300 ms of the pause. One run at venue peak with TLS stalled for 373 ms.
+
+A kill at venue peak stalled for 190 to 285 ms. In the run with 285 ms, the clients saw the reset after 23 ms, the controllers assigned the stream at 30 ms, and its new segment
+was in the chain at 61 ms. The rest is probably the backlog: the zone's other broker then follows every stream, and is saturated.

@@ -66,3 +66,8 @@ under load, and is released, for a doubling time, when it waits for half as long
 The floor's probes shared two cores with the rig's object store, and waited for its time slices. That made the floor's p99 look like 8.1 ms where it is 2.4 ms
 (`hot-stream.yaml` at 4, emulated), and only beside orderbus, since no peer uploads. **So earlier entries overstate the floor's p99, and understate the distance to it.** The store now runs in `SCHED_IDLE`. At
 venue peak the probe's p99 is still about 5 ms; the runner's other threads are the next suspect.
+
+## The figures before these changes
+
+At `a272ec4`, on the earlier rig and without TLS, venue peak had an ack p99 of 8.9 ms (8.2 to 11.6) and a p99.99 of 51 ms (33 to 56), against 26.8 and 100 ms for 0.1.0. One run with TLS had a p99 of 60 ms, and its readers were up to 7 s behind.
+`docs/performance.md` at `3dceff3` has the rest.

@@ -28,3 +28,11 @@ The second and third rows show nothing: they differ in steal time, and the singl
 **Without a core for it, the thread is harmful.** It competes with the uploads and compilers, and after a broker's kill at venue peak the prototype rejected 57,713 orders, where one thread rejected none.
 So a broker has it only with more than 4 cores. The rig's 32 cores give no broker that many, so its figures are those of one thread;
 `ORDERBUS_JAVA_OPTS=-XX:ActiveProcessorCount=5` selects two. Venue peak on machines where each broker has the cores is not measured.
+
+## What a review found
+
+The reviewer was a model. A close could overtake a write, and a failed dial rotated the host's addresses only after the redial; both are fixed. These are left:
+
+- `NettyRuntime.close` drops output that waits behind an unconfirmed write. Servers halt instead, so only the warm-up meets this.
+- While only the socket thread is descheduled, every dialed connection counts silence.
+- The unit tests of TLS refusal, expiry and renewal run without the thread.
