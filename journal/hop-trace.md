@@ -71,3 +71,16 @@ venue peak the probe's p99 is still about 5 ms; the runner's other threads are t
 
 At `a272ec4`, on the earlier rig and without TLS, venue peak had an ack p99 of 8.9 ms (8.2 to 11.6) and a p99.99 of 51 ms (33 to 56), against 26.8 and 100 ms for 0.1.0. One run with TLS had a p99 of 60 ms, and its readers were up to 7 s behind.
 `docs/performance.md` at `3dceff3` has the rest.
+
+## On another machine, with earlier balancing
+
+Single runs at `92ddce1`, emulated, with 62 GB of memory, so the rig shrank the WAL. None rejected an order or changed an owner after its warm-up. Both the machine and the commit differ from
+those of [the manual's figures](../docs/performance.md), so these show no gain by themselves.
+
+| Workload | Ack p50, p99, p99.99, ms | Steal | Limits |
+|---|---|---|---|
+| `venue-peak.yaml` | 3.4, 6.2, 19 | 0.1 | Met |
+| The same | 3.4, 6.7, 17 | 0.1 | Met |
+| With TLS | 4.1, 9.1, 29 | 0.6 | Met |
+| With TLS, for 30 s | 4.0, 9.4, 22 | 0.3 | Missed, although the totals are within them |
+| `market-open.yaml` | 3.6, 7.6, 37 | 0.1 | The same |
