@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.node.disk.ChecksummedFile;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.log.SnapshotPart;
 import io.orderbus.protocol.metadata.Snapshot;
@@ -78,7 +79,7 @@ public final class SnapshotObjects {
     try {
       return MANIFEST_FORMAT.decode(content, Path.of("the manifest"));
     } catch (IOException e) {
-      throw new MalformedDataException(String.valueOf(e.getMessage()), e);
+      throw new UnsupportedFormatException(String.valueOf(e.getMessage()), e);
     }
   }
 

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.ChecksummedFile;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
@@ -51,7 +52,7 @@ public record StreamDescriptor(
     try {
       descriptor = FORMAT.decode(content, Path.of("the descriptor"));
     } catch (IOException e) {
-      throw new MalformedDataException(String.valueOf(e.getMessage()), e);
+      throw new UnsupportedFormatException(String.valueOf(e.getMessage()), e);
     }
     if (!descriptor.formatKey().equals(key)) {
       throw new MalformedDataException("the content is that of key=" + descriptor.formatKey());

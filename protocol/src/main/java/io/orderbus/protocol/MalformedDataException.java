@@ -6,7 +6,8 @@ import java.io.Serial;
  * Bytes from a peer, a disk or the object store violate their format or checksum, or a peer sent a
  * message that the protocol does not allow.
  */
-public final class MalformedDataException extends RuntimeException {
+public sealed class MalformedDataException extends RuntimeException
+    permits UnsupportedFormatException {
   @Serial private static final long serialVersionUID = 1;
 
   public MalformedDataException(String message) {

@@ -4,9 +4,13 @@ package io.orderbus.protocol;
 public record WireVersions(int min, int max) {
   /**
    * This release's range. A release that changes the framing or any message raises {@code max}. It
-   * also raises {@code min}, unless it still encodes and decodes the previous version's messages.
+   * also raises {@code min}, unless it still encodes and decodes the previous version's messages of
+   * clients.
    */
-  public static final WireVersions CURRENT = new WireVersions(2, 2);
+  public static final WireVersions CURRENT = new WireVersions(2, 3);
+
+  /** Only a client may use a lower version. */
+  public static final int MIN_SERVER_VERSION = 3;
 
   /**
    * Returns the highest version that both ranges have.

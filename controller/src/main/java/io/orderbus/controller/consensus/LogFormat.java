@@ -26,7 +26,10 @@ final class LogFormat {
    */
   record ParsedLog(LogState state, Optional<String> defect) {}
 
-  static final int VERSION = 3;
+  static final int VERSION = 4;
+
+  /** Later versions have only added variants, so one codec reads them all. */
+  private static final int MIN_VERSION = 3;
 
   static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
 
@@ -56,10 +59,12 @@ final class LogFormat {
   }
 
   /**
-   * Applies the records of {@code file} up to the first invalid one. A torn write and corruption
-   * need not be told apart: either leaves an old log, which the {@link VoteGate} makes safe.
+   * Applies the records of {@code file} up to the first frame with an invalid length or checksum. A
+   * torn write and corruption need not be told apart: either leaves an old log, which the {@link
+   * VoteGate} makes safe.
    *
-   * @throws IOException if the file has another format version
+   * @throws IOException if the file has another format version, or an intact frame that this
+   *     release cannot apply. All three logs would have that frame, so none may discard it.
    */
   static ParsedLog parseFile(ByteBuf file) throws IOException {
     LogState state = new LogState();
@@ -68,7 +73,7 @@ final class LogFormat {
       checkVersion(readFrame(file));
       while (file.forEachByte(value -> value == 0) >= 0) {
         framePosition = file.readerIndex();
-        state.applyRecord(CODEC.decode(readFrame(file)));
+        applyFrame(state, readFrame(file), framePosition);
       }
       return new ParsedLog(state, Optional.empty());
     } catch (MalformedDataException e) {
@@ -77,15 +82,28 @@ final class LogFormat {
     }
   }
 
+  private static void applyFrame(LogState state, ByteBuf body, int framePosition)
+      throws IOException {
+    try {
+      state.applyRecord(CODEC.decode(body));
+    } catch (MalformedDataException e) {
+      throw new IOException(
+          ("the Raft log has an intact frame at position=%d that this release cannot read: %s."
+                  + " Start the release that wrote it")
+              .formatted(framePosition, e.getMessage()),
+          e);
+    }
+  }
+
   private static void checkVersion(ByteBuf header) throws IOException {
     if (header.readableBytes() < Integer.BYTES) {
-      throw new MalformedDataException("the header has no format version");
+      throw new IOException("the header of the Raft log has no format version");
     }
     int version = header.readInt();
-    if (version != VERSION) {
+    if (version < MIN_VERSION || version > VERSION) {
       throw new IOException(
-          "the Raft log has format version=%d; this release reads version=%d"
-              .formatted(version, VERSION));
+          "the Raft log has format version=%d; this release reads versions %d to %d"
+              .formatted(version, MIN_VERSION, VERSION));
     }
   }
 

@@ -29,7 +29,7 @@ class LogFormatFuzzTest {
       try {
         records = LogFormat.parseFile(file).state().toRecords();
       } catch (IOException e) {
-        assertThat(e).hasMessageContaining("format version");
+        assertThat(e.getMessage()).containsAnyOf("format version", "intact frame");
         continue;
       }
       ParsedLog rewritten = LogFormat.parseFile(LogFormat.encodeFile(records));

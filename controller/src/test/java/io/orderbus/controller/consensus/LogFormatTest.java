@@ -65,20 +65,31 @@ class LogFormatTest {
   }
 
   @Test
-  void stopsAtGapBetweenEntries() throws IOException {
-    ParsedLog log =
-        LogFormat.parseFile(LogFormat.encodeFile(List.of(RECORDS.get(1), RECORDS.get(3))));
-    assertThat(log.defect().orElseThrow()).contains("does not follow");
-    assertThat(log.state().getLastId()).isEqualTo(new LogId(1, 1));
+  void refusesGapBetweenIntactEntries() {
+    ByteBuf file = LogFormat.encodeFile(List.of(RECORDS.get(1), RECORDS.get(3)));
+
+    assertThatThrownBy(() -> LogFormat.parseFile(file))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("does not follow");
+  }
+
+  @Test
+  void refusesIntactFrameOfUnknownType() {
+    ByteBuf file = LogFormat.encodeFile(RECORDS);
+    LogFormat.writeFrame(Unpooled.buffer().writeByte(255), file);
+
+    assertThatThrownBy(() -> LogFormat.parseFile(file))
+        .isInstanceOf(IOException.class)
+        .hasMessageContaining("unknown typeId=255");
   }
 
   @Test
   void refusesOtherFormatVersion() {
     ByteBuf file = Unpooled.buffer();
-    LogFormat.writeFrame(Unpooled.copyInt(4), file);
+    LogFormat.writeFrame(Unpooled.copyInt(5), file);
     assertThatThrownBy(() -> LogFormat.parseFile(file))
         .isInstanceOf(IOException.class)
-        .hasMessageContaining("version=4");
+        .hasMessageContaining("version=5");
   }
 
   /** Existing disks hold these bytes. A change needs a new format version. */

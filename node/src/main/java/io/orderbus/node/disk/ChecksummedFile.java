@@ -51,7 +51,7 @@ public record ChecksummedFile<T>(Codec<T> codec, int formatVersion) {
    * Returns the value at the start of {@code input}, which was read from {@code file}.
    *
    * @throws MalformedDataException if it is corrupt
-   * @throws IOException if it has another format version
+   * @throws IOException if it is intact, and has another format version or cannot be decoded
    */
   public T decode(ByteBuf input, Path file) throws IOException {
     ByteBuf bytes = input.slice();
@@ -66,7 +66,12 @@ public record ChecksummedFile<T>(Codec<T> codec, int formatVersion) {
           "%s has format version=%d; this release reads version=%d"
               .formatted(file, bytes.getInt(VERSION), formatVersion));
     }
-    return codec.decode(bytes.setIndex(HEADER_BYTES, length));
+    try {
+      return codec.decode(bytes.setIndex(HEADER_BYTES, length));
+    } catch (MalformedDataException e) {
+      throw new IOException(
+          "%s is intact, and this release cannot read it: %s".formatted(file, e.getMessage()), e);
+    }
   }
 
   private static int computeChecksum(ByteBuf bytes, int length) {

@@ -33,7 +33,10 @@ final class Findings {
                     subjects.stream().distinct().sorted().toList(),
                     cause.description,
                     cause.action)));
-    problems.sort(Comparator.comparing(Problem::kind));
+    problems.sort(
+        Comparator.comparing((Problem problem) -> problem.kind().getVerdict())
+            .reversed()
+            .thenComparing(Problem::kind));
     return List.copyOf(problems);
   }
 }

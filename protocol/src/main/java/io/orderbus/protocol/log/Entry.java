@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.UnsupportedFormatException;
 import java.util.zip.CRC32C;
 
 /**
@@ -99,11 +100,7 @@ public record Entry(ByteBuf bytes) {
     if (getInt(CHECKSUM) != computeChecksum()) {
       throw new MalformedDataException("entry checksum mismatch: index=" + getIndex());
     }
-    if (getByte(VERSION) != FORMAT_VERSION || getByte(TYPE) >= TYPES.length) {
-      throw new MalformedDataException(
-          "entry has an unsupported version=%d or type=%d: index=%d"
-              .formatted(getByte(VERSION), getByte(TYPE), getIndex()));
-    }
+    checkFormat();
     int reserved = bytes.getUnsignedShort(bytes.readerIndex() + RESERVED);
     if (reserved != 0 || getRecordCount() < 0) {
       throw new MalformedDataException(
@@ -111,6 +108,17 @@ public record Entry(ByteBuf bytes) {
               .formatted(reserved, getRecordCount(), getIndex()));
     }
     return this;
+  }
+
+  /**
+   * Throws {@link UnsupportedFormatException} if this intact entry has an unknown version or type.
+   */
+  public void checkFormat() {
+    if (getByte(VERSION) != FORMAT_VERSION || getByte(TYPE) >= TYPES.length) {
+      throw new UnsupportedFormatException(
+          "entry has an unsupported version=%d or type=%d: index=%d"
+              .formatted(getByte(VERSION), getByte(TYPE), getIndex()));
+    }
   }
 
   /** Returns a copy that outlives this view. The caller releases its bytes. */

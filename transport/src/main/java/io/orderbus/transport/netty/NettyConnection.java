@@ -9,6 +9,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Version2Responses;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.AdaptiveTimeout;
 import io.orderbus.transport.Connection;
@@ -127,7 +128,8 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
     if (outbound) {
       tickTimer.setStandby(false);
     }
-    if (!writer.addMessage(message)) {
+    if (!writer.addMessage(
+        wireVersion == 2 ? Version2Responses.convertMessage(message) : message)) {
       closeOnViolation(
           "%s exceeds the frame limit of %d bytes"
               .formatted(message.getClass().getSimpleName(), Limits.MAX_FRAME_BYTES));
@@ -309,6 +311,15 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
       tls.authenticatePeer(peerIdentity);
     }
     WireFormat.checkCluster(identity, peerIdentity);
+    if (peerIdentity.role() != Role.CLIENT && wireVersion < WireVersions.MIN_SERVER_VERSION) {
+      throw new MalformedDataException(
+          "wire version mismatch: %s %s has version=%d, and a server needs version=%d"
+              .formatted(
+                  peerIdentity.role().formatName(),
+                  peerIdentity.nodeId(),
+                  wireVersion,
+                  WireVersions.MIN_SERVER_VERSION));
+    }
     peer = peerIdentity;
     if (!outbound && !getChannel().parent().isOpen()) {
       close("the listener has closed");

@@ -16,7 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Connections between releases, as during a rolling upgrade. */
 class WireVersionTest extends LoopbackTestBase {
   @ParameterizedTest
-  @CsvSource({"1, 1, 1, 2, 1", "1, 2, 1, 1, 1", "1, 2, 1, 2, 2", "1, 2, 2, 3, 2", "2, 5, 1, 3, 3"})
+  @CsvSource({"3, 3, 3, 4, 3", "3, 4, 3, 3, 3", "3, 4, 3, 4, 4", "3, 4, 4, 5, 4", "4, 7, 3, 5, 5"})
   void usesHighestCommonVersionAtBothEnds(
       int clientMin, int clientMax, int serverMin, int serverMax, int expected) throws Exception {
     connect(new WireVersions(clientMin, clientMax), new WireVersions(serverMin, serverMax));
@@ -35,6 +35,16 @@ class WireVersionTest extends LoopbackTestBase {
     assertThat(clientHandler.takeClosed().reason())
         .isEqualTo("wire version mismatch: local=1-2, peer=3-4");
     assertThat(serverHandler.events).isEmpty();
+  }
+
+  @Test
+  void acceptsVersion2OnlyFromAClient() throws Exception {
+    connect(WireVersions.CURRENT, new WireVersions(2, 2));
+
+    assertThat(serverHandler.takeOpened().getWireVersion()).isEqualTo(2);
+    assertThat(clientHandler.takeClosed().reason())
+        .isEqualTo(
+            "wire version mismatch: broker broker-a1 has version=2, and a server needs version=3");
   }
 
   private void connect(WireVersions clientVersions, WireVersions serverVersions) {
