@@ -6,7 +6,7 @@ import io.orderbus.protocol.Limits;
  * The identity of a transmitted write, for {@link OrderbusClient#getAppendOutcome}.
  *
  * @param streamId from {@link Producer#getStreamId}. It distinguishes a deleted stream from a later
- *     one of the same name, which reuses its epochs and sequences.
+ *     one of the same name, which reuses its sequences.
  * @param sequence of the record, or of the batch's first record
  */
 public record WriteId(

@@ -3,7 +3,6 @@ package io.orderbus.broker.log;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.CloseReason;
 import io.orderbus.protocol.log.EpochSummary;
-import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.message.Result.ProducerInfo;
 import java.util.ArrayList;
@@ -33,7 +32,7 @@ public final class Producer {
   }
 
   /**
-   * Returns the state of producer {@code name} after the entry at {@code position} opens it.
+   * Returns the state of producer {@code name} after an entry at {@code openOffset} opens it.
    *
    * @param previous its row until then, if it has one
    */
@@ -41,17 +40,13 @@ public final class Producer {
       String name,
       long nonce,
       int sessionTimeoutMillis,
-      LogPosition position,
+      long producerEpoch,
+      long openOffset,
       @Nullable Producer previous) {
     long lastSequence = previous == null ? 0 : previous.lastSequence;
     List<EpochSummary> epochs = new ArrayList<>();
     epochs.add(
-        new EpochSummary(
-            position.index(),
-            position.offset(),
-            lastSequence + 1,
-            lastSequence,
-            position.offset()));
+        new EpochSummary(producerEpoch, openOffset, lastSequence + 1, lastSequence, openOffset));
     if (previous == null) {
       return new ProducerState(
           name, nonce, true, false, 0, epochs, sessionTimeoutMillis, CloseReason.NONE);

@@ -3,6 +3,7 @@ package io.orderbus.broker.log;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.orderbus.protocol.log.Checkpoint;
+import io.orderbus.protocol.log.EpochShifts;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
@@ -17,9 +18,11 @@ public final class ProducerTable {
   private final Map<String, Producer> producersByName = new TreeMap<>();
   private final LongObjectMap<Producer> openProducersByEpoch = new LongObjectHashMap<>();
   private final PageDirectory pages;
+  private EpochShifts epochShifts;
 
   public ProducerTable(Checkpoint checkpoint) {
     pages = new PageDirectory(checkpoint.pages());
+    epochShifts = checkpoint.epochShifts();
     checkpoint.producers().forEach(this::put);
   }
 
@@ -49,6 +52,18 @@ public final class ProducerTable {
     }
   }
 
+  /** Applies the entry at {@code index}, which opens or closes an epoch. */
+  public void applyState(ProducerState state, long index) {
+    if (state.open()) {
+      epochShifts = epochShifts.applyOpen(index, state.getNewestEpoch().producerEpoch());
+    }
+    put(state);
+  }
+
+  public EpochShifts getEpochShifts() {
+    return epochShifts;
+  }
+
   public PageDirectory getPages() {
     return pages;
   }
@@ -74,6 +89,7 @@ public final class ProducerTable {
     return new Checkpoint(
         producersByName.values().stream().map(Producer::toState).toList(),
         pages.getPages(),
-        TimestampResets.NONE);
+        TimestampResets.NONE,
+        epochShifts);
   }
 }

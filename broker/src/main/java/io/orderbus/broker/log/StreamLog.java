@@ -125,6 +125,11 @@ public final class StreamLog {
     return index < entries.getFirstIndex() || index > getLastIndex() ? null : entries.get(index);
   }
 
+  /** Returns whether {@code producerEpoch} is opened by a committed entry, or never will be. */
+  public boolean hasReachedEpoch(long producerEpoch) {
+    return producerEpoch <= producers.getEpochShifts().toEpoch(commitIndex);
+  }
+
   public boolean isCommitted(LogPosition position) {
     return position.isWithin(commitIndex, commitOffset);
   }
@@ -268,7 +273,7 @@ public final class StreamLog {
     switch (entry.getType()) {
       case DATA -> applyBatches(entry);
       case PRODUCER_OPENED, PRODUCER_CLOSED -> {
-        producers.put(ProducerState.CODEC.decode(entry.getBody()));
+        producers.applyState(ProducerState.CODEC.decode(entry.getBody()), entry.getIndex());
         return true;
       }
       case CHECKPOINT -> {

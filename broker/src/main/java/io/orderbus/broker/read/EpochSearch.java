@@ -3,7 +3,6 @@ package io.orderbus.broker.read;
 import io.orderbus.broker.log.Producer;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EpochSummary;
-import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.transport.Cancellable;
@@ -68,7 +67,7 @@ public final class EpochSearch implements Cancellable {
     EpochSummary oldest = epochs.getLast();
     LogCursor opened =
         reader.openCursor(
-            new LogPosition(oldest.producerEpoch(), oldest.openOffset()),
+            reader.getOpenPosition(oldest),
             this::visit,
             onExpired,
             range -> {

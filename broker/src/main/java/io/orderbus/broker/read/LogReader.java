@@ -10,6 +10,7 @@ import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.protocol.message.Command.ReadEntries;
@@ -130,6 +131,12 @@ public final class LogReader {
   /** Returns the position of the first entry that has not expired. */
   public LogPosition getRetainedStart() {
     return metadata.get().getRetainedStart();
+  }
+
+  /** Returns the position of the committed entry that has opened {@code epoch}. */
+  public LogPosition getOpenPosition(EpochSummary epoch) {
+    return new LogPosition(
+        log.getProducers().getEpochShifts().toIndex(epoch.producerEpoch()), epoch.openOffset());
   }
 
   public boolean isExpired(LogPosition position) {

@@ -132,7 +132,7 @@ final class ProducerSession {
   void update() {
     updateReadiness();
     // A follower can be behind the entry that opened the epoch.
-    if (search == null && log.getCommitIndex() >= producerEpoch) {
+    if (search == null && log.hasReachedEpoch(producerEpoch)) {
       var producerSearch = new ProducerSearch(log, getReader(), producerName);
       search = producerSearch;
       producerSearch.findRow(

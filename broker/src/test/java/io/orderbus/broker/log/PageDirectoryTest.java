@@ -6,6 +6,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.CloseReason;
 import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EpochShifts;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.ProducerPage;
@@ -49,7 +50,8 @@ class PageDirectoryTest {
             Collections.nCopies(Limits.MAX_PRODUCERS_PER_STREAM, row),
             directory.getPages(),
             new TimestampResets(
-                Collections.nCopies(TimestampResets.MAX_COUNT, new TimestampResets.Reset(0, 0))));
+                Collections.nCopies(TimestampResets.MAX_COUNT, new TimestampResets.Reset(0, 0))),
+            new EpochShifts(Collections.nCopies(100, new EpochShifts.Shift(0, 0))));
 
     assertThat(Checkpoint.CODEC.encode(checkpoint).readableBytes())
         .isLessThan(Limits.MAX_ENTRY_BYTES - Entry.HEADER_BYTES);

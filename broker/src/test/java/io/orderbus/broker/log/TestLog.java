@@ -26,7 +26,8 @@ public final class TestLog implements StreamLog.Listener {
   public long openProducer(String name) {
     LogPosition position = new LogPosition(log.getLastIndex() + 1, log.getEndOffset());
     ProducerState state =
-        Producer.createOpenedState(name, 0, 0, position, log.getProducers().findByName(name));
+        Producer.createOpenedState(
+            name, 0, 0, position.index(), position.offset(), log.getProducers().findByName(name));
     appendEntry(EntryType.PRODUCER_OPENED, 0, ProducerState.CODEC.encode(state));
     commitAll();
     return position.index();

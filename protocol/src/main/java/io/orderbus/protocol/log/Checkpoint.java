@@ -12,9 +12,15 @@ import java.util.Map;
  * @param pages the locations of the evicted rows, oldest first
  */
 public record Checkpoint(
-    List<ProducerState> producers, List<ProducerPage> pages, TimestampResets timestampResets) {
+    List<ProducerState> producers,
+    List<ProducerPage> pages,
+    TimestampResets timestampResets,
+    EpochShifts epochShifts) {
   public static final BodyCodec<Checkpoint> CODEC =
-      new BodyCodec<>(Checkpoint.class, 3, Map.of(2, Version2::decodeCheckpoint));
+      new BodyCodec<>(
+          Checkpoint.class,
+          4,
+          Map.of(2, Version2::decodeCheckpoint, 3, Version3::decodeCheckpoint));
 
   /** A checkpoint in format version 2. */
   public record Version2(List<ProducerState> producers) {
@@ -25,12 +31,23 @@ public record Checkpoint(
     }
   }
 
-  /** Creates the checkpoint of a table that has evicted no row. */
+  /** A checkpoint in format version 3. */
+  public record Version3(
+      List<ProducerState> producers, List<ProducerPage> pages, TimestampResets timestampResets) {
+    private static final Codec<Version3> CODEC = Codec.of(Version3.class);
+
+    private static Checkpoint decodeCheckpoint(ByteBuf input) {
+      Version3 body = CODEC.decode(input);
+      return new Checkpoint(body.producers, body.pages, body.timestampResets, EpochShifts.NONE);
+    }
+  }
+
+  /** Creates the checkpoint of a table that has evicted no row, and shifted no epoch. */
   public Checkpoint(List<ProducerState> producers) {
-    this(producers, List.of(), TimestampResets.NONE);
+    this(producers, List.of(), TimestampResets.NONE, EpochShifts.NONE);
   }
 
   public Checkpoint withTimestampResets(TimestampResets resets) {
-    return new Checkpoint(producers, pages, resets);
+    return new Checkpoint(producers, pages, resets, epochShifts);
   }
 }

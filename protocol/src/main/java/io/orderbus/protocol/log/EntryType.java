@@ -4,7 +4,7 @@ package io.orderbus.protocol.log;
 public enum EntryType {
   /** One or more producer batches; see {@link BatchReader}. */
   DATA,
-  /** The {@link ProducerState} after an open. The entry's index is the new producer epoch. */
+  /** The {@link ProducerState} after an open. */
   PRODUCER_OPENED,
   /** The {@link ProducerState} after its epoch has ended. */
   PRODUCER_CLOSED,

@@ -10,8 +10,8 @@ import io.orderbus.protocol.log.LogPosition;
  */
 public record Origin(String clusterId, LogPosition end) {
   /**
-   * The indexes that the stream skips after an origin. A producer epoch is an index, so none that
-   * was granted after {@code end} is ever granted again.
+   * The indexes that the stream skips after an origin. A producer epoch is a shifted index, so none
+   * that was granted after {@code end} is ever granted again.
    */
   public static final long SKIPPED_INDEX_COUNT = 1L << 40;
 

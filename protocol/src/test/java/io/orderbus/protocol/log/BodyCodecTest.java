@@ -51,9 +51,9 @@ class BodyCodecTest {
 
   @Test
   void rejectsUnknownVersionAndTruncation() {
-    assertThatThrownBy(() -> Checkpoint.CODEC.decode(Bytes.parseHex("fffffffc 00000000")))
+    assertThatThrownBy(() -> Checkpoint.CODEC.decode(Bytes.parseHex("fffffffb 00000000")))
         .isInstanceOf(MalformedDataException.class)
-        .hasMessageContaining("version=4");
+        .hasMessageContaining("version=5");
     assertThatThrownBy(() -> Checkpoint.CODEC.decode(Bytes.parseHex("ffff")))
         .isInstanceOf(MalformedDataException.class);
   }

@@ -27,9 +27,9 @@ class SchemaFuzzTest {
   @FuzzTest(maxDuration = "60s")
   void rejectsOrReproducesInput(byte @NotNull [] input) {
     checkDecoding(Message.CODEC::decode, message -> Bytes.encode(Message.CODEC, message), input);
-    // A checkpoint of version 2 is encoded again in the current version.
-    boolean isVersion2 = input.length > 3 && input[3] == -2;
-    checkDecoding(Checkpoint.CODEC::decode, body -> isVersion2 ? input : encodeBody(body), input);
+    // A checkpoint of version 2 or 3 is encoded again in the current version.
+    boolean isOlder = input.length > 3 && (input[3] == -2 || input[3] == -3);
+    checkDecoding(Checkpoint.CODEC::decode, body -> isOlder ? input : encodeBody(body), input);
   }
 
   private static byte[] encodeBody(Checkpoint checkpoint) {

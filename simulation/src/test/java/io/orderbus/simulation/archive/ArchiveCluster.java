@@ -85,9 +85,13 @@ final class ArchiveCluster {
 
   /** Returns a new cluster with a copy of this one's bucket, as {@code orderbus restore} does. */
   ArchiveCluster restoreAs(String newClusterId, GapPolicy policy) {
+    return restoreAs(newClusterId, policy, /* seed= */ 2);
+  }
+
+  ArchiveCluster restoreAs(String newClusterId, GapPolicy policy, long seed) {
     return new ArchiveCluster(
         new SimulatedCluster(
-            2,
+            seed,
             CONFIG,
             created -> {
               created.setClusterId(newClusterId);

@@ -32,6 +32,7 @@ public final class StreamHistory {
   private final Map<Long, Write> writesByRecordOffset = new HashMap<>();
   private final Map<String, ProducerOrder> producers = new TreeMap<>();
   private final List<ReadTrace> traces = new ArrayList<>();
+  private final Map<Long, Long> openIndexesByEpoch = new HashMap<>();
   private long knownEndOffset;
   private long knownEventId;
   private final Map<String, ProducerEvent> lastEventsByProducer = new HashMap<>();
@@ -116,10 +117,14 @@ public final class StreamHistory {
     }
   }
 
+  void recordOpenEntry(long producerEpoch, long index) {
+    openIndexesByEpoch.put(producerEpoch, index);
+  }
+
   /** Records that the producer of an unknown {@code write} will get no outcome. */
   public void recordExpiry(Write write, LogPosition retainedStart) {
     violations.check(
-        write.writeId.producerEpoch() < retainedStart.index(),
+        openIndexesByEpoch.get(write.writeId.producerEpoch()) < retainedStart.index(),
         () -> "%s has expired, and its whole epoch is after %s".formatted(write, retainedStart));
     write.expired = true;
   }

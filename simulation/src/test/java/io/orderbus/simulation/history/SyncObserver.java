@@ -3,6 +3,7 @@ package io.orderbus.simulation.history;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -43,6 +44,13 @@ public final class SyncObserver implements SimulatedNetwork.MessageObserver {
         && historiesByStreamId.apply(store.streamId()) != null) {
       getPendingEntries(new Replica(destinationHost, store.streamId(), store.segmentId()))
           .put(store.entry().getIndex(), getZoneSets(store));
+    } else if (message instanceof StoreEntry store
+        && store.entry().getType() == EntryType.PRODUCER_OPENED
+        && historiesByStreamId.apply(store.streamId()) != null) {
+      ProducerState state = ProducerState.CODEC.decode(store.entry().getBody());
+      historiesByStreamId
+          .apply(store.streamId())
+          .recordOpenEntry(state.getNewestEpoch().producerEpoch(), store.entry().getIndex());
     } else if (message instanceof Synced synced) {
       var entries =
           getPendingEntries(new Replica(sourceHost, synced.streamId(), synced.segmentId()))

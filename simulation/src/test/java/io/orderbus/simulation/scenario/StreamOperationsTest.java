@@ -173,7 +173,7 @@ final class StreamOperationsTest {
     WriteId currentId = createStreamWithOneWrite(client);
     assertThat(currentId)
         .usingRecursiveComparison()
-        .ignoringFields("streamId")
+        .ignoringFields("streamId", "producerEpoch")
         .isEqualTo(deletedId);
 
     assertThat(waitForResult(staleClient.getAppendOutcomeAsync(currentId)))

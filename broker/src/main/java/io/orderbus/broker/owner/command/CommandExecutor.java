@@ -7,6 +7,8 @@ import io.orderbus.broker.owner.ordering.SessionTimeouts;
 import io.orderbus.broker.read.ProducerSearch.Row;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.CloseReason;
+import io.orderbus.protocol.log.EpochShifts;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange.LoadRow;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.TimestampResets;
@@ -24,8 +26,11 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.ProducerInfo;
+import io.orderbus.protocol.metadata.Origin;
+import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +42,8 @@ public final class CommandExecutor {
 
   private final StreamLog log;
   private final int generation;
+  private final long generationStartIndex;
+  private final RandomGenerator random;
   private final Sequencer sequencer;
   private final ProducerResolver producers;
   private final ProducerEvictor evictor;
@@ -49,6 +56,9 @@ public final class CommandExecutor {
     this.timeouts = timeouts;
     this.log = stream.log();
     this.generation = stream.getMetadata().getGeneration();
+    List<Origin> origins = stream.getMetadata().getOrigins();
+    this.generationStartIndex = origins.isEmpty() ? 0 : origins.getLast().getNextStart().index();
+    this.random = stream.broker().eventLoop().getRandom();
     this.sequencer = sequencer;
     this.producers = new ProducerResolver(stream);
     this.evictor = new ProducerEvictor(sequencer, stream.broker().tuning().maxProducerCount());
@@ -143,12 +153,15 @@ public final class CommandExecutor {
         evictor.ensureCapacity();
         sequencer.appendPagingChange(new LoadRow(row.page().pageId(), previous.toState()));
       }
+      LogPosition position = sequencer.getNextPosition();
+      EpochShifts shifts = sequencer.getProducers().getEpochShifts();
       ProducerState state =
           Producer.createOpenedState(
               open.producerName(),
               open.nonce(),
               open.sessionTimeoutMillis(),
-              sequencer.getNextPosition(),
+              shifts.createEpoch(position.index(), generationStartIndex, random),
+              position.offset(),
               previous);
       sequencer.appendProducerState(state);
       timeouts.addProducer(state);

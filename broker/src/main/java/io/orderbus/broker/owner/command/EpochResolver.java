@@ -24,7 +24,7 @@ final class EpochResolver {
   }
 
   void checkEpoch(CheckEpoch query, Consumer<Result> callback) {
-    if (query.producerEpoch() > stream.log().getCommitIndex()) {
+    if (!stream.log().hasReachedEpoch(query.producerEpoch())) {
       callback.accept(
           new Failure(
               ErrorCode.INVALID_ARGUMENT,

@@ -157,7 +157,7 @@ public final class Sequencer {
   /** Appends the entry that opens or closes a producer. */
   public void appendProducerState(ProducerState state) {
     sealBatches();
-    producers.put(state);
+    producers.applyState(state, log.getLastIndex() + 1);
     ProducerState.CODEC.encode(state, nextEntry);
     appendEntry(state.open() ? EntryType.PRODUCER_OPENED : EntryType.PRODUCER_CLOSED);
   }
