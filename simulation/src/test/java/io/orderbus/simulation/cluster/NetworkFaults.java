@@ -57,6 +57,17 @@ public final class NetworkFaults {
     return network.dropLargePackets(selectRoutes(sources, destinations));
   }
 
+  /** Drops the packets of the connections that {@code sources} open to {@code destinations}. */
+  public Cancellable blockListenPort(Predicate<Host> sources, Predicate<Host> destinations) {
+    return network.blockListenPort(selectRoutes(sources, destinations));
+  }
+
+  /** Limits what {@code sources} send on each connection that they open to {@code destinations}. */
+  public Cancellable limitListenPort(
+      Predicate<Host> sources, Predicate<Host> destinations, long bytesPerSecond) {
+    return network.limitListenPort(selectRoutes(sources, destinations), bytesPerSecond);
+  }
+
   public void resetConnections(Predicate<Host> first, Predicate<Host> second) {
     network.resetConnections(selectRoutes(first, second));
   }

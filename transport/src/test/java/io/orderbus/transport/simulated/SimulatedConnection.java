@@ -97,6 +97,9 @@ final class SimulatedConnection implements Connection {
     transferEndNanos =
         Math.max(transferEndNanos, network.getSimulator().getTimeNanos())
             + network.computeTransferNanos(length);
+    if (outbound) {
+      transferEndNanos += network.computeListenPortNanos(local.host(), remoteHost, length);
+    }
     sendToPeer(
         () -> {
           local.sentBytes().addAndGet(length);
@@ -288,7 +291,8 @@ final class SimulatedConnection implements Connection {
 
   private void deliverPackets() {
     Simulator simulator = network.getSimulator();
-    if (network.isCut(local.host(), remoteHost)) {
+    if (network.isCut(local.host(), remoteHost)
+        || (outbound && network.isListenPortBlocked(local.host(), remoteHost))) {
       if (state == State.CLOSED || getEventLoop().isStopped()) {
         packetsInFlight.clear();
         // The packets are lost, so no later one may arrive.

@@ -13,6 +13,7 @@ import java.net.BindException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -47,6 +48,8 @@ public final class SimulatedNetwork {
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<BiPredicate<String, String>> cuts = new ArrayList<>();
   private final List<BiPredicate<String, String>> smallMtuRoutes = new ArrayList<>();
+  private final List<BiPredicate<String, String>> blockedDials = new ArrayList<>();
+  private final Map<BiPredicate<String, String>, Long> listenPortRates = new LinkedHashMap<>();
   private final List<MessageObserver> observers = new ArrayList<>();
   private ToLongBiFunction<String, String> delayFunction;
   private long connectionBytesPerSecond = Long.MAX_VALUE;
@@ -128,6 +131,21 @@ public final class SimulatedNetwork {
     return () -> smallMtuRoutes.remove(routes);
   }
 
+  /**
+   * Drops the packets to the destination's listen port on {@code routes}, like a firewall, until
+   * the result is cancelled. The connections that the destination has opened keep working.
+   */
+  public Cancellable blockListenPort(BiPredicate<String, String> routes) {
+    blockedDials.add(routes);
+    return () -> blockedDials.remove(routes);
+  }
+
+  /** Limits what each connection carries to a listen port, until the result is cancelled. */
+  public Cancellable limitListenPort(BiPredicate<String, String> routes, long bytesPerSecond) {
+    listenPortRates.put(routes, bytesPerSecond);
+    return () -> listenPortRates.remove(routes);
+  }
+
   /** Resets each connection whose local and remote host match. */
   public void resetConnections(BiPredicate<String, String> routes) {
     for (SimulatedConnection connection : List.copyOf(connections)) {
@@ -158,6 +176,7 @@ public final class SimulatedNetwork {
 
   public void healAllRoutes() {
     cuts.clear();
+    blockedDials.clear();
   }
 
   /**
@@ -205,6 +224,21 @@ public final class SimulatedNetwork {
       }
     }
     return false;
+  }
+
+  long computeListenPortNanos(String sourceHost, String destinationHost, int byteCount) {
+    long nanos = 0;
+    for (var limit : listenPortRates.entrySet()) {
+      if (limit.getKey().test(sourceHost, destinationHost)) {
+        nanos += byteCount * 1_000_000_000L / limit.getValue();
+      }
+    }
+    return nanos;
+  }
+
+  boolean isListenPortBlocked(String sourceHost, String destinationHost) {
+    return !blockedDials.isEmpty()
+        && blockedDials.stream().anyMatch(route -> route.test(sourceHost, destinationHost));
   }
 
   boolean exceedsMtu(String sourceHost, String destinationHost, int frameBytes) {
