@@ -43,7 +43,7 @@ class RetentionRaceTest {
 
   private Result executeCommand(Command command) {
     if (command instanceof Command.OperatorCommand change) {
-      state.applyChange(new Change.ApplyCommand(change));
+      state.applyChange(new Change.ApplyCommandInOrder(change));
       return state.findResult(change).orElseThrow();
     }
     return new Result.ClusterDescribed("controller-a", state.getMetadata().createUpdate(0));

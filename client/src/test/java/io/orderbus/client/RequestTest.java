@@ -68,6 +68,10 @@ class RequestTest extends SimulatedClientTestBase {
     for (ScriptedBroker broker : brokers) {
       broker.adminHandler =
           command -> {
+            if (command instanceof Command.DescribeCluster) {
+              return new Result.ClusterDescribed(
+                  "a", new MetadataUpdate(9, 9, List.of(), List.of()));
+            }
             commands.add(command);
             return commands.size() < 3
                 ? Result.Failure.createUnavailable("no leader")

@@ -1,13 +1,13 @@
 package io.orderbus.controller;
 
 import io.orderbus.controller.consensus.Consensus;
-import io.orderbus.controller.state.Change.AddStream;
-import io.orderbus.controller.state.Change.ApplyCommand;
+import io.orderbus.controller.state.Change.ApplyCommandInOrder;
 import io.orderbus.controller.state.ClusterState;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.CreateStream;
+import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.Result;
@@ -28,13 +28,10 @@ final class AdminRequests {
   private static final int REQUEST_TIMEOUT = 4;
 
   private static final class Request {
-    final AdminCommand command;
+    AdminCommand command;
     final Consumer<Result> callback;
     final long deadlineNanos;
     boolean attemptInFlight;
-
-    /** The state refuses a creation only from this version on, which a linearizable read gives. */
-    long currentVersion = Long.MAX_VALUE;
 
     Request(AdminCommand command, Consumer<Result> callback, long deadlineNanos) {
       this.command = command;
@@ -126,14 +123,20 @@ final class AdminRequests {
 
   private void attemptRequest(Request request) {
     switch (request.command) {
-      case CreateStream create -> {
-        proposer.proposeChange(new AddStream(create));
-        completeIfDecided(request);
-      }
+      case CreateStream create ->
+          readMetadata(
+              request,
+              new DescribeCluster(state.getMetadata().getVersion()),
+              described -> {
+                request.command = new CreateStreamInOrder(described.update().version(), create);
+                if (requests.contains(request)) {
+                  attemptRequest(request);
+                }
+              });
       case ControllerCommand command -> completeRequest(request, inspector.executeCommand(command));
       case OperatorCommand command -> {
         if (hasVersion(command.baseVersion())) {
-          proposer.proposeChange(new ApplyCommand(command));
+          proposer.proposeChange(new ApplyCommandInOrder(command));
           completeIfDecided(request);
         }
       }
@@ -143,25 +146,8 @@ final class AdminRequests {
   }
 
   private void completeIfDecided(Request request) {
-    if (request.command instanceof CreateStream create) {
-      state.findResult(create).ifPresent(result -> completeCreation(request, result));
-    } else if (request.command instanceof OperatorCommand command
-        && hasVersion(command.baseVersion())) {
+    if (request.command instanceof OperatorCommand command && hasVersion(command.baseVersion())) {
       state.findResult(command).ifPresent(result -> completeRequest(request, result));
-    }
-  }
-
-  private void completeCreation(Request request, Result result) {
-    if (!(result instanceof Failure) || hasVersion(request.currentVersion)) {
-      completeRequest(request, result);
-    } else if (request.currentVersion == Long.MAX_VALUE) {
-      readMetadata(
-          request,
-          new DescribeCluster(state.getMetadata().getVersion()),
-          described -> {
-            request.currentVersion = described.update().version();
-            completeIfDecided(request);
-          });
     }
   }
 

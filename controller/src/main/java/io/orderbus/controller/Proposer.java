@@ -117,7 +117,7 @@ final class Proposer {
     }
     if (!consensus.isLeader() || rollbackDetector.isBehindNodes()) {
       // Its request repeats it until its timeout. A much later leadership must not apply it.
-      pendingChanges.removeIf(Change.ApplyCommand.class::isInstance);
+      pendingChanges.removeIf(Change.ApplyCommandInOrder.class::isInstance);
       planner.clearOutages();
       planDue = true;
       plannedChanges.clear();
@@ -128,7 +128,7 @@ final class Proposer {
         watermarksDue &= !hasOnlyWatermarks;
         planDue |= !hasOnlyWatermarks;
         entryInFlight = true;
-        consensus.replicate(changes, this::handleEntryResult);
+        consensus.replicate(changes, applied -> handleEntryResult(changes, applied));
       }
     }
   }
@@ -171,9 +171,10 @@ final class Proposer {
         && update.proposal().change() instanceof StreamChange.AdvanceWatermark;
   }
 
-  private void handleEntryResult(boolean applied) {
+  private void handleEntryResult(List<Change> changes, boolean applied) {
     entryInFlight = false;
     if (applied) {
+      changes.forEach(pendingChanges::remove);
       onWorkAvailable.run();
     } else {
       // The next tick retries. Raft refuses at once during a leadership transfer.

@@ -7,6 +7,7 @@ import io.orderbus.controller.consensus.LogStore;
 import io.orderbus.controller.consensus.MicroRaftConsensus;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.message.Command.CreateStream;
+import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
@@ -115,7 +116,9 @@ class ReplicationTest {
     cluster.runMillis(1000);
     cluster.cutLink(leaderId, followerId);
     cluster.cutLink(leaderId, otherFollowerId);
-    broker.client.call(new CreateStream("uncommitted", 1), _ -> {});
+    broker.client.call(
+        new CreateStreamInOrder(broker.metadata.getVersion(), new CreateStream("uncommitted", 1)),
+        _ -> {});
     cluster.runMillis(10);
     // The followers' elections time out, and each increments their term.
     cluster.network.setDelayFunction((_, _) -> Duration.ofMillis(150).toNanos());

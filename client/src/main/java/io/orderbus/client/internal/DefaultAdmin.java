@@ -8,6 +8,7 @@ import io.orderbus.client.StreamDescription;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.InspectCluster.Requirement;
+import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
@@ -53,11 +54,31 @@ final class DefaultAdmin implements Admin {
     Limits.checkName("stream name", streamName);
     return operations.submit(
         operation ->
-            operation.call(
+            operation.callWithin(
+                operation.getRemainingNanos(),
                 context.getBrokers()::getBrokers,
-                new Command.CreateStream(streamName, context.getEventLoop().getRandom().nextLong()),
-                Result.StreamCreated.class,
-                created -> operation.complete(null)));
+                // Reads only the version.
+                new Command.DescribeCluster(Long.MAX_VALUE),
+                result -> {
+                  if (result instanceof Result.ClusterDescribed described) {
+                    sendCreation(operation, described.update().version(), streamName);
+                  } else if (result instanceof Result.Failure failure
+                      && failure.code() == ErrorCode.PERMISSION_DENIED) {
+                    // The denial of the creation names the right that this client needs.
+                    sendCreation(operation, /* baseVersion= */ 0, streamName);
+                  } else {
+                    operation.fail(result);
+                  }
+                }));
+  }
+
+  private void sendCreation(Operation<Void> operation, long baseVersion, String streamName) {
+    long nonce = context.getEventLoop().getRandom().nextLong();
+    operation.call(
+        context.getBrokers()::getBrokers,
+        new Command.CreateStreamInOrder(baseVersion, new Command.CreateStream(streamName, nonce)),
+        Result.StreamCreated.class,
+        created -> operation.complete(null));
   }
 
   @Override

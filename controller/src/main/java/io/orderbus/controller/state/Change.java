@@ -23,7 +23,10 @@ public sealed interface Change {
   @TypeId(1)
   record UpdateNode(NodeInfo node, NodeStatus status) implements Change {}
 
-  /** Adds a stream without an owner, unless its name is taken or the stream limit is reached. */
+  /**
+   * Adds a stream without an owner, unless its name is taken or the stream limit is reached. Only
+   * logs of earlier releases hold it.
+   */
   @TypeId(2)
   record AddStream(CreateStream command) implements Change {}
 
@@ -35,7 +38,18 @@ public sealed interface Change {
   @TypeId(4)
   record UpdateStream(ProposeChange proposal) implements Change {}
 
-  /** Applies an operator's command, if the state permits it. */
+  /**
+   * Applies an operator's command, if the state permits it. Only logs of earlier releases hold it,
+   * and their replay must give each change its original metadata version.
+   */
   @TypeId(10)
   record ApplyCommand(OperatorCommand command) implements Change {}
+
+  /**
+   * Applies an operator's command, if the state permits it. Even if it is refused or changes no
+   * setting, no command with the same or an earlier base version applies to its stream or node
+   * afterwards.
+   */
+  @TypeId(11)
+  record ApplyCommandInOrder(OperatorCommand command) implements Change {}
 }

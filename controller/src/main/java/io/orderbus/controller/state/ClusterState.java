@@ -1,10 +1,12 @@
 package io.orderbus.controller.state;
 
 import io.orderbus.controller.state.Change.AddStream;
+import io.orderbus.controller.state.Change.ApplyCommandInOrder;
 import io.orderbus.controller.state.Change.AssignOwner;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.controller.state.Change.UpdateStream;
 import io.orderbus.protocol.message.Command.CreateStream;
+import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.ErrorCode;
@@ -29,7 +31,8 @@ public final class ClusterState {
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final List<Long> creationNonces = new ArrayList<>();
   private final NodeTransitions nodeTransitions = new NodeTransitions(metadata);
-  private final OperatorTransitions operatorTransitions = new OperatorTransitions(metadata);
+  private final OperatorTransitions operatorTransitions =
+      new OperatorTransitions(metadata, this::decideCreation);
 
   private long incarnation = Incarnation.UNKNOWN;
 
@@ -64,13 +67,15 @@ public final class ClusterState {
               metadata.apply(update);
               if (change instanceof AddStream add) {
                 creationNonces.add(add.command().nonce());
+              } else if (change instanceof ApplyCommandInOrder(CreateStreamInOrder command)) {
+                creationNonces.add(command.creation().nonce());
               }
             });
   }
 
   /** Returns the result of {@code command} in this state, or nothing if it would change it. */
   public Optional<Result> findResult(OperatorCommand command) {
-    return operatorTransitions.decideCommand(command, metadata.getVersion() + 1)
+    return operatorTransitions.decideCommandInOrder(command, metadata.getVersion() + 1)
             instanceof Decision.Answer(Result result)
         ? Optional.of(result)
         : Optional.empty();
@@ -127,12 +132,10 @@ public final class ClusterState {
       case UpdateNode update ->
           nodeTransitions.updateNode(update, version).map(ClusterState::toUpdate);
       case Change.ApplyCommand(OperatorCommand command) ->
-          switch (operatorTransitions.decideCommand(command, version)) {
-            case Decision.Answer _ -> Optional.empty();
-            case Decision.PutStream(StreamMetadata stream) -> Optional.of(toUpdate(stream));
-            case Decision.PutNode(NodeMetadata node) -> Optional.of(toUpdate(node));
-          };
-      case AddStream(CreateStream command) -> addStream(command, version);
+          toUpdate(operatorTransitions.decideCommand(command, version));
+      case ApplyCommandInOrder(OperatorCommand command) ->
+          toUpdate(operatorTransitions.decideCommandInOrder(command, version));
+      case AddStream(CreateStream command) -> toUpdate(decideCreation(command, version));
       case AssignOwner assign ->
           metadata
               .findStream(assign.streamId())
@@ -147,13 +150,22 @@ public final class ClusterState {
     };
   }
 
-  private Optional<MetadataUpdate> addStream(CreateStream command, long version) {
-    if (findResult(command).isPresent()) {
-      return Optional.empty();
+  private Decision decideCreation(CreateStream command, long version) {
+    Optional<Result> result = findResult(command);
+    if (result.isPresent()) {
+      return new Decision.Answer(result.get());
     }
     int streamId = creationNonces.size() + 1;
-    return Optional.of(
-        toUpdate(new StreamMetadata(streamId, command.name(), 0, "", 0, List.of(), 0, 0, version)));
+    return new Decision.PutStream(
+        new StreamMetadata(streamId, command.name(), 0, "", 0, List.of(), 0, 0, version));
+  }
+
+  private static Optional<MetadataUpdate> toUpdate(Decision decision) {
+    return switch (decision) {
+      case Decision.Answer _ -> Optional.empty();
+      case Decision.PutStream(StreamMetadata stream) -> Optional.of(toUpdate(stream));
+      case Decision.PutNode(NodeMetadata node) -> Optional.of(toUpdate(node));
+    };
   }
 
   private static MetadataUpdate toUpdate(StreamMetadata stream) {

@@ -61,16 +61,28 @@ final class NodeTransitions {
     if (node.mode() == command.mode()) {
       return Decision.DONE;
     }
+    Optional<String> refusalReason = findRefusalReason(node, command.mode());
+    if (refusalReason.isPresent()) {
+      return Decision.createRefusal(refusalReason.get());
+    }
     if (node.modeVersion() > command.baseVersion()) {
       return Decision.createRefusal(
-          "node %s has become %s meanwhile".formatted(nodeId, node.mode()));
+          "another command or run has changed node %s meanwhile: it is %s"
+              .formatted(nodeId, node.mode()));
     }
     NodeStatus status = getStatusInMode(node.status(), command.mode());
-    return findRefusalReason(node, command.mode())
-        .map(Decision::createRefusal)
-        .orElse(
-            new Decision.PutNode(
-                new NodeMetadata(node.info(), status, command.mode(), version, version)));
+    return new Decision.PutNode(
+        new NodeMetadata(node.info(), status, command.mode(), version, version));
+  }
+
+  /** Raises the {@code modeVersion} of the command's node, unless it is above the base version. */
+  Optional<Decision> recordCommandVersion(SetNodeMode command, long version) {
+    return metadata
+        .findNode(command.nodeId())
+        .or(() -> metadata.findRemovedNode(command.nodeId()))
+        .filter(node -> node.modeVersion() <= command.baseVersion())
+        .map(node -> new NodeMetadata(node.info(), node.status(), node.mode(), version, version))
+        .map(Decision.PutNode::new);
   }
 
   /** A removed run that was only cut off gets no work. Any later run is a new node. */

@@ -4,6 +4,8 @@ import io.orderbus.controller.state.Decision.PutStream;
 import io.orderbus.protocol.message.Command.AcceptLoss;
 import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
+import io.orderbus.protocol.message.Command.CreateStream;
+import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.DeleteStream;
 import io.orderbus.protocol.message.Command.MoveStream;
 import io.orderbus.protocol.message.Command.OperatorCommand;
@@ -29,6 +31,8 @@ import io.orderbus.protocol.metadata.StreamAttribute.PreferredZone;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /**
@@ -40,14 +44,30 @@ final class OperatorTransitions {
   static final int MAX_DELETED_STREAMS = 32_768;
 
   private final ClusterMetadata metadata;
+  private final BiFunction<CreateStream, Long, Decision> creationDecider;
 
-  OperatorTransitions(ClusterMetadata metadata) {
+  OperatorTransitions(
+      ClusterMetadata metadata, BiFunction<CreateStream, Long, Decision> creationDecider) {
     this.metadata = metadata;
+    this.creationDecider = creationDecider;
+  }
+
+  /**
+   * Like {@link #decideCommand}, but answers only once the stream or node has recorded a command
+   * after the base version. Until then an earlier command, or a copy of a refused one, could still
+   * arrive and apply.
+   */
+  Decision decideCommandInOrder(OperatorCommand command, long version) {
+    Decision decision = decideCommand(command, version);
+    return decision instanceof Decision.Answer
+        ? recordCommandVersion(command, version).orElse(decision)
+        : decision;
   }
 
   /** Decides {@code command}, whose change would get {@code version}. */
   Decision decideCommand(OperatorCommand command, long version) {
     return switch (command) {
+      case CreateStreamInOrder create -> createStream(create, version);
       case SetNodeMode change -> new NodeTransitions(metadata).setMode(change, version);
       case StreamOperatorCommand change ->
           metadata
@@ -55,6 +75,37 @@ final class OperatorTransitions {
               .map(stream -> changeStreamInOrder(stream, change, version))
               .orElseGet(() -> changeTombstone(change, version));
     };
+  }
+
+  /** A stream that is being deleted needs no version, since it refuses every command. */
+  private Optional<Decision> recordCommandVersion(OperatorCommand command, long version) {
+    return switch (command) {
+      case CreateStreamInOrder _, SnapshotChange _ -> Optional.empty();
+      case SetNodeMode change ->
+          new NodeTransitions(metadata).recordCommandVersion(change, version);
+      case StreamOperatorCommand change ->
+          metadata
+              .findStream(change.streamId())
+              .filter(stream -> !stream.isDeleting() && !isChangedSince(stream, command))
+              .map(
+                  stream ->
+                      new PutStream(stream.withAttribute(new OperatorVersion(version), version)));
+    };
+  }
+
+  private Decision createStream(CreateStreamInOrder command, long version) {
+    String name = command.creation().name();
+    Decision decision = creationDecider.apply(command.creation(), version);
+    boolean revertsDeletion =
+        decision instanceof PutStream
+            && metadata.getDeletedStreams().stream()
+                .anyMatch(
+                    deleted -> deleted.name().equals(name) && isChangedSince(deleted, command));
+    return revertsDeletion
+        ? Decision.createFailure(
+            ErrorCode.STREAM_EXISTS,
+            "stream \"%s\" existed during this command, and was deleted meanwhile".formatted(name))
+        : decision;
   }
 
   private Decision changeStreamInOrder(
@@ -188,7 +239,7 @@ final class OperatorTransitions {
             0,
             0,
             Stream.<StreamAttribute>concat(
-                    Stream.of(new Deleted(command.deleteObjects())),
+                    Stream.of(new Deleted(command.deleteObjects()), new OperatorVersion(version)),
                     stream.findAttribute(RecordedBucket.class).stream())
                 .toList(),
             version));

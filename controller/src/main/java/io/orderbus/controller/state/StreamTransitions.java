@@ -7,9 +7,11 @@ import io.orderbus.protocol.message.StreamChange.AdvanceRetentionClock;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.message.StreamChange.AssessLoss;
 import io.orderbus.protocol.message.StreamChange.ClearGap;
+import io.orderbus.protocol.message.StreamChange.ClearGapIfUnchanged;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
 import io.orderbus.protocol.message.StreamChange.RecordBucket;
 import io.orderbus.protocol.message.StreamChange.RecordGap;
+import io.orderbus.protocol.message.StreamChange.RecordGapIfUnchanged;
 import io.orderbus.protocol.message.StreamChange.ReplaceSegment;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Origin;
@@ -46,6 +48,14 @@ final class StreamTransitions {
       case ReplaceSegment replace ->
           replaceSegment(stream, replace)
               .map(chain -> updateLog(stream, chain, watermark, version));
+      case RecordGapIfUnchanged(long streamVersion, Gap gap) ->
+          streamVersion == stream.version()
+              ? Optional.of(stream.withAttribute(gap, version))
+              : Optional.empty();
+      case ClearGapIfUnchanged(long streamVersion) ->
+          streamVersion == stream.version()
+              ? Optional.of(stream.withoutAttribute(Gap.class, version))
+              : Optional.empty();
       case RecordGap(Gap gap) -> Optional.of(stream.withAttribute(gap, version));
       case ClearGap _ -> Optional.of(stream.withoutAttribute(Gap.class, version));
       case RecordBucket bucket -> recordBucket(metadata, stream, bucket, version);

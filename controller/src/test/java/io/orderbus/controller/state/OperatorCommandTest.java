@@ -3,7 +3,7 @@ package io.orderbus.controller.state;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.controller.state.Change.AddStream;
-import io.orderbus.controller.state.Change.ApplyCommand;
+import io.orderbus.controller.state.Change.ApplyCommandInOrder;
 import io.orderbus.controller.state.Change.AssignOwner;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.protocol.Address;
@@ -56,7 +56,7 @@ class OperatorCommandTest {
   @Test
   void ignoresDelayedCreationAndDeletionAfterNameIsReused() {
     OperatorCommand delete = new DeleteStream(getVersion(), 1, true);
-    state.applyChange(new ApplyCommand(delete));
+    state.applyChange(new ApplyCommandInOrder(delete));
     assertThat(state.findResult(delete)).containsInstanceOf(Result.Failure.class);
     assertThat(state.isEffective(new AssignOwner(1, 2, "a", 1))).isFalse();
     applyCommand(new CompleteDeletion(getVersion(), 1, true));
@@ -99,12 +99,13 @@ class OperatorCommandTest {
   }
 
   private void applyCommand(OperatorCommand command) {
-    state.applyChange(new ApplyCommand(command));
+    state.applyChange(new ApplyCommandInOrder(command));
     assertThat(state.findResult(command)).contains(new Result.Done());
   }
 
   private void assertRefused(OperatorCommand command) {
-    assertThat(state.isEffective(new ApplyCommand(command))).isFalse();
+    state.applyChange(new ApplyCommandInOrder(command));
+    assertThat(state.isEffective(new ApplyCommandInOrder(command))).isFalse();
     assertThat(((Result.Failure) state.findResult(command).orElseThrow()).code())
         .isEqualTo(ErrorCode.PRECONDITION_FAILED);
   }

@@ -33,6 +33,7 @@ public final class Permissions {
   private static Permission getForCommand(Command command) {
     return switch (command) {
       case Command.CreateStream create -> new Right(Action.ADMINISTER, create.name());
+      case Command.CreateStreamInOrder ordered -> getForCommand(ordered.creation());
       case Command.MoveStream move -> new RightById(Action.ADMINISTER, move.streamId());
       case Command.SetPreferredZone prefer -> new RightById(Action.ADMINISTER, prefer.streamId());
       case Command.DeleteStream delete -> new RightById(Action.ADMINISTER, delete.streamId());

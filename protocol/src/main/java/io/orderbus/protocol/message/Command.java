@@ -17,12 +17,14 @@ public sealed interface Command {
 
   /**
    * Changes one stream or node. Result: {@link Result.Done} once the metadata has the requested
-   * state, and otherwise why it cannot. The controllers' log holds these records.
+   * state, and otherwise why it cannot. The controllers' log holds these records, also those that
+   * are refused or change no setting.
    */
   sealed interface OperatorCommand extends AdminCommand {
     /**
      * Returns a metadata version that the sender has read. The command does not apply if another
-     * has changed its stream or node since then, so a delayed retry cannot revert a later command.
+     * was committed for its stream or node since then, so a delayed retry cannot revert a later
+     * command.
      */
     long baseVersion();
   }
@@ -53,7 +55,8 @@ public sealed interface Command {
 
   /**
    * Result: {@link Result.StreamCreated}, also for a retry with the same {@code nonce}; otherwise
-   * {@link ErrorCode#STREAM_EXISTS}.
+   * {@link ErrorCode#STREAM_EXISTS}. Clients of wire version 2 send it without a base version, so
+   * the controller executes a {@link CreateStreamInOrder} with the version at its arrival.
    */
   @TypeId(1)
   record CreateStream(String name, long nonce) implements AdminCommand {
@@ -61,6 +64,13 @@ public sealed interface Command {
       Limits.checkName("stream name", name);
     }
   }
+
+  /**
+   * Executes {@code creation}, with its results. A stream of that name that was deleted after
+   * {@code baseVersion} counts as existing, so a delayed creation cannot revert a deletion.
+   */
+  @TypeId(71)
+  record CreateStreamInOrder(long baseVersion, CreateStream creation) implements OperatorCommand {}
 
   /**
    * A linearizable read of the metadata that changed after {@code baseVersion}. Result: {@link

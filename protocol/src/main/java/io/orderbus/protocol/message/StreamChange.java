@@ -56,11 +56,23 @@ public sealed interface StreamChange {
   @TypeId(40)
   record AssessLoss(Origin origin) implements StreamChange {}
 
-  /** Replaces the stream's gap. */
+  /** Replaces the stream's gap. Requires that the stream is at {@code streamVersion}. */
+  @TypeId(47)
+  record RecordGapIfUnchanged(long streamVersion, StreamAttribute.Gap gap)
+      implements StreamChange {}
+
+  /**
+   * Removes the stream's gap, whose first entry is readable again. Requires that the stream is at
+   * {@code streamVersion}.
+   */
+  @TypeId(48)
+  record ClearGapIfUnchanged(long streamVersion) implements StreamChange {}
+
+  /** Replaces the gap unconditionally. Only controller logs of earlier releases hold it. */
   @TypeId(45)
   record RecordGap(StreamAttribute.Gap gap) implements StreamChange {}
 
-  /** Removes the stream's gap, whose first entry is readable again. */
+  /** Removes the gap unconditionally. Only controller logs of earlier releases hold it. */
   @TypeId(46)
   record ClearGap() implements StreamChange {}
 

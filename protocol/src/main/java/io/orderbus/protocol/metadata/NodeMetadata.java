@@ -3,7 +3,8 @@ package io.orderbus.protocol.metadata;
 /**
  * A broker or storage target that has registered with the controllers.
  *
- * @param modeVersion the metadata version at which {@code mode} last changed, or 0
+ * @param modeVersion the metadata version of the last change of {@code mode} or operator's command,
+ *     or 0
  * @param version the metadata version of its last change
  */
 public record NodeMetadata(

@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  */
 public sealed interface StreamAttribute {
 
-  /** The metadata version at which an operator's command last changed the stream. */
+  /** The metadata version at which the last operator's command for the stream was committed. */
   @TypeId(1)
   record OperatorVersion(long version) implements StreamAttribute {}
 

@@ -4,11 +4,14 @@ import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClientHost;
+import io.orderbus.simulation.cluster.CommandSender;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.RecordingReader;
@@ -32,6 +35,7 @@ final class OperatorDriver {
   private static final Logger LOG = LoggerFactory.getLogger(OperatorDriver.class);
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
   private static final String DELETED_STREAM_NAME = "deleted";
+  private static final Duration DELAYED_RETENTION = Duration.ofDays(1);
   private static final int MAX_ADDED_SERVER_COUNT = 2;
   private static final Set<Code> EXPECTED_CODES =
       EnumSet.of(
@@ -41,6 +45,7 @@ final class OperatorDriver {
   private final Sampler sampler;
   private final DiskDamage diskDamage;
   private final Admin admin;
+  private final CommandSender delayedSender;
   private final RecordingProducer producer;
   private final RecordingReader reader;
   private final List<CompletableFuture<?>> requests = new ArrayList<>();
@@ -55,6 +60,7 @@ final class OperatorDriver {
     StreamHistory stream = cluster.createStream(DELETED_STREAM_NAME);
     ClientHost client = cluster.startClient(sampler.drawElement(SimulatedCluster.ZONES));
     admin = client.getClient().getAdmin();
+    delayedSender = new CommandSender(client, sampler.drawElement(cluster.getServers(Role.BROKER)));
     producer = client.openProducer(stream, "producer").startLoad(Duration.ofMillis(20), 1, 200);
     reader = client.openReader(stream, 0);
     // Before time passes, or else the workload could open clients of this stream too.
@@ -123,8 +129,8 @@ final class OperatorDriver {
             "move %s to %s".formatted(streamName, brokerId),
             admin.moveStreamAsync(streamName, brokerId));
       }
-      case 3 -> addRequest("unpin " + streamName, admin.unpinStreamAsync(streamName));
-      case 4 -> addRequest("delete", admin.deleteStreamAsync(DELETED_STREAM_NAME));
+      case 3 -> unpinStream(streamName);
+      case 4 -> deleteStream();
       case 5, 6 -> addRequest("drain " + server, admin.drainNodeAsync(server.getName()));
       case 7 -> addRequest("undrain " + server, admin.undrainNodeAsync(server.getName()));
       case 8, 9, 10 -> removeNodes();
@@ -133,6 +139,39 @@ final class OperatorDriver {
       case 13 -> replaceController();
       default -> addRequest("status", admin.getClusterStatusAsync());
     }
+  }
+
+  private void unpinStream(String streamName) {
+    int streamId = cluster.getMetadata().findStream(streamName).orElseThrow().streamId();
+    Command delayed =
+        new Command.SetRetention(
+            cluster.getMetadata().getVersion(), streamId, DELAYED_RETENTION.toMillis());
+    CompletableFuture<Void> request = admin.unpinStreamAsync(streamName);
+    addRequest("unpin " + streamName, request);
+    sendAfterConfirmation(request, delayed);
+  }
+
+  private void deleteStream() {
+    Command delayed =
+        new Command.CreateStreamInOrder(
+            cluster.getMetadata().getVersion(), new Command.CreateStream(DELETED_STREAM_NAME, 1));
+    CompletableFuture<Void> request = admin.deleteStreamAsync(DELETED_STREAM_NAME);
+    addRequest("delete", request);
+    sendAfterConfirmation(request, delayed);
+  }
+
+  /** Requires that {@code delayed}, which began before {@code request}, fails after it. */
+  private void sendAfterConfirmation(CompletableFuture<Void> request, Command delayed) {
+    requests.add(
+        request
+            .thenCompose(_ -> delayedSender.sendCommand(delayed))
+            .thenAccept(
+                result ->
+                    cluster
+                        .getViolations()
+                        .check(
+                            result instanceof Result.Failure,
+                            () -> delayed + " took effect after a later command was confirmed")));
   }
 
   /** Stops the nodes that are drained, and tries to remove every node that is down. */

@@ -137,6 +137,39 @@ final class MissingDataTest {
     cluster.verifyHistories();
   }
 
+  @Test
+  void resumesAfterSecondGapAndStopsChangingMetadata() throws IOException {
+    int epoch = venue.getMetadata().epoch();
+    for (int count = 0; count < 2; count++) {
+      Map<ServerHost, Map<Path, byte[]>> contents = new LinkedHashMap<>();
+      for (ServerHost target : targets) {
+        contents.put(target, new LinkedHashMap<>());
+        for (Path file : listSpillFiles(target.getDisk())) {
+          contents.get(target).put(file, target.getDisk().readFile(file));
+        }
+        deleteSpillFiles(target);
+      }
+      cluster.waitUntil("a recorded gap", ofSeconds(60), this::hasGap);
+      long version = cluster.getMetadata().getVersion();
+      venue.runFor(ofSeconds(1));
+      assertThat(cluster.getMetadata().getVersion() - version).isLessThan(10);
+
+      for (ServerHost target : targets) {
+        for (Map.Entry<Path, byte[]> file : contents.get(target).entrySet()) {
+          target.getDisk().replaceFile(file.getKey(), ByteBuffer.wrap(file.getValue()));
+        }
+      }
+      cluster.waitUntil("the end of the gap", ofSeconds(60), () -> !hasGap());
+      waitUntilRepaired();
+      venue.verifyWritesResume();
+    }
+    assertThat(venue.getMetadata().epoch()).isEqualTo(epoch);
+  }
+
+  private boolean hasGap() {
+    return venue.getMetadata().findAttribute(Gap.class).isPresent();
+  }
+
   private void waitUntilRepaired() {
     operator.waitForStatus(
         "the repair",

@@ -5,8 +5,8 @@ import io.orderbus.broker.read.GapFinder;
 import io.orderbus.broker.read.GapFinder.Finding;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.node.TickClock;
-import io.orderbus.protocol.message.StreamChange.ClearGap;
-import io.orderbus.protocol.message.StreamChange.RecordGap;
+import io.orderbus.protocol.message.StreamChange.ClearGapIfUnchanged;
+import io.orderbus.protocol.message.StreamChange.RecordGapIfUnchanged;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.transport.Cancellable;
 import java.util.Comparator;
@@ -56,10 +56,11 @@ final class GapMonitor {
   private void handleFinding(Finding finding) {
     searching = false;
     Optional<Gap> recorded = findRecordedGap();
+    long streamVersion = stream.getMetadata().version();
     if (finding instanceof Finding.Missing(Gap gap) && !recorded.equals(Optional.of(gap))) {
-      proposer.propose(new RecordGap(gap));
+      proposer.propose(new RecordGapIfUnchanged(streamVersion, gap));
     } else if (finding instanceof Finding.Present && recorded.isPresent()) {
-      proposer.propose(new ClearGap());
+      proposer.propose(new ClearGapIfUnchanged(streamVersion));
     }
   }
 

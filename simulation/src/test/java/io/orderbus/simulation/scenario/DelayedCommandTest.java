@@ -1,0 +1,91 @@
+package io.orderbus.simulation.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.client.ClusterStatus;
+import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.metadata.NodeMode;
+import io.orderbus.simulation.cluster.ClusterConfig;
+import io.orderbus.simulation.cluster.CommandSender;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.simulation.history.StreamHistory;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+
+/** A command whose client has given up reaches the controllers after a later one was answered. */
+final class DelayedCommandTest {
+  private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterConfig.DEFAULT);
+  private final StreamHistory stream = cluster.createStream("orders");
+  private final int streamId = cluster.getMetadata(stream).streamId();
+  private final Operator operator = new Operator(cluster, "a");
+  private final CommandSender sender =
+      new CommandSender(cluster.startClient("a"), cluster.getServer("broker-a1"));
+  private final long baseVersion = cluster.getMetadata().getVersion();
+
+  @Test
+  void refusesRetentionAfterConfirmedDefault() {
+    operator.execute(admin -> admin.clearRetentionAsync("orders"));
+
+    verifyRefused(new Command.SetRetention(baseVersion, streamId, 15_000));
+    assertThat(cluster.getMetadata(stream).getRetention().maxAgeMillis()).isZero();
+  }
+
+  @Test
+  void refusesMoveAfterUnpinWithoutPin() {
+    operator.execute(admin -> admin.unpinStreamAsync("orders"));
+
+    verifyRefused(new Command.MoveStream(baseVersion, streamId, "broker-b1"));
+  }
+
+  @Test
+  void refusesPreferenceAndDeletionAfterConfirmedDefault() {
+    operator.execute(admin -> admin.setPreferredZoneAsync("orders", ""));
+
+    verifyRefused(new Command.SetPreferredZone(baseVersion, streamId, "b"));
+    verifyRefused(new Command.DeleteStream(baseVersion, streamId, true));
+  }
+
+  @Test
+  void refusesDrainAfterUndrainOfActiveNode() {
+    operator.execute(admin -> admin.undrainNodeAsync("target-b1"));
+
+    verifyRefused(new Command.SetNodeMode(baseVersion, "target-b1", NodeMode.DRAINED));
+  }
+
+  @Test
+  void refusesCopyOfRefusedCommandOnceItsConditionHolds() {
+    operator.verifyRefused(
+        admin -> admin.declareTargetLostAsync("target-b1"), Code.PRECONDITION_FAILED, "is running");
+    cluster.getServer("target-b1").kill();
+    operator.waitForState("target-b1", ClusterStatus.State.DOWN);
+
+    verifyRefused(new Command.SetNodeMode(baseVersion, "target-b1", NodeMode.LOST));
+  }
+
+  @Test
+  void refusesCreationAfterDeletion() {
+    operator.execute(admin -> admin.createStreamAsync("trades"));
+    operator.execute(admin -> admin.deleteStreamAsync("trades"));
+
+    verifyFailure(
+        new Command.CreateStreamInOrder(baseVersion, new Command.CreateStream("trades", 1)),
+        ErrorCode.STREAM_EXISTS);
+    assertThat(cluster.getMetadata().findStream("trades")).isEmpty();
+    operator.execute(admin -> admin.createStreamAsync("trades"));
+  }
+
+  private void verifyRefused(Command command) {
+    verifyFailure(command, ErrorCode.PRECONDITION_FAILED);
+  }
+
+  private void verifyFailure(Command command, ErrorCode expectedCode) {
+    assertThat(
+            cluster.waitForResult(
+                "the delayed command", Duration.ofSeconds(5), sender.sendCommand(command)))
+        .isInstanceOfSatisfying(
+            Result.Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+  }
+}
