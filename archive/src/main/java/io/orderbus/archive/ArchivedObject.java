@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import java.nio.charset.StandardCharsets;
@@ -55,7 +56,7 @@ public final class ArchivedObject {
       throw new InvariantViolationError("upload of key=%s: %s".formatted(key, e.getMessage()));
     }
     return Unpooled.wrappedBuffer(
-        createHeader(key, entries.readableBytes()), entries.retainedSlice());
+        createHeader(FORMAT_VERSION, key, entries.readableBytes()), entries.retainedSlice());
   }
 
   /**
@@ -90,14 +91,15 @@ public final class ArchivedObject {
           "content of %d bytes has no object header".formatted(content.readableBytes()));
     }
     int version = input.getUnsignedShort(Integer.BYTES);
-    if (version != FORMAT_VERSION) {
-      throw new MalformedDataException("unsupported object format version=" + version);
-    }
     if (!input
         .readSlice(headerBytes)
-        .equals(createHeader(key, content.readableBytes() - headerBytes))) {
+        .equals(createHeader(version, key, content.readableBytes() - headerBytes))) {
       throw new MalformedDataException(
           "object header does not match its key and size=" + content.readableBytes());
+    }
+    if (version != FORMAT_VERSION) {
+      throw new UnsupportedFormatException(
+          "unsupported object format version=%d: key=%s".formatted(version, key));
     }
     return input.slice();
   }
@@ -161,10 +163,10 @@ public final class ArchivedObject {
     return entries.slice(entryStarts[first], entryStarts[end] - entryStarts[first]);
   }
 
-  private static ByteBuf createHeader(ObjectKey key, int entryBytes) {
+  private static ByteBuf createHeader(int version, ObjectKey key, int entryBytes) {
     byte[] keyBytes = key.toString().getBytes(StandardCharsets.US_ASCII);
     ByteBuf header = Unpooled.wrappedBuffer(new byte[FIXED_HEADER_BYTES + keyBytes.length]).clear();
-    header.writeInt(MAGIC).writeShort(FORMAT_VERSION).writeShort(keyBytes.length);
+    header.writeInt(MAGIC).writeShort(version).writeShort(keyBytes.length);
     header.writeBytes(keyBytes).writeInt(entryBytes);
     CRC32C checksum = new CRC32C();
     checksum.update(header.nioBuffer());

@@ -12,6 +12,7 @@ import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskProbe;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.health.ReportedProblem;
@@ -100,6 +101,10 @@ public final class StorageNode implements Node, AutoCloseable {
       String cause = e instanceof FileSystemException ? e.toString() : e.getMessage();
       throw new UncheckedIOException(
           "cannot open data_directory=%s: %s".formatted(config.dataDirectory(), cause), e);
+    } catch (UnsupportedFormatException e) {
+      throw new UncheckedIOException(
+          "cannot open data_directory=%s: %s".formatted(config.dataDirectory(), e.getMessage()),
+          new IOException(e));
     }
     try {
       var peers =

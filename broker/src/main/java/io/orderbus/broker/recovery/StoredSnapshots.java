@@ -6,6 +6,7 @@ import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.archive.SnapshotObjects;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.SnapshotPart;
 import io.orderbus.protocol.metadata.Snapshot;
@@ -107,6 +108,8 @@ final class StoredSnapshots {
           bucket.readObject(
               new Summary(key, SnapshotObjects.MAX_MANIFEST_BYTES),
               SnapshotObjects::decodeManifest));
+    } catch (UnsupportedFormatException e) {
+      throw e;
     } catch (MalformedDataException | ArchiveTierException | NoSuchObjectException e) {
       problemsByManifestKey.put(
           key, new Problem(getKind(e), 0, 0, key, String.valueOf(e.getMessage())));

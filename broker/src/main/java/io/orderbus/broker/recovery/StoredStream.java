@@ -7,6 +7,7 @@ import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.log.LogPosition;
 import java.util.List;
 import java.util.Optional;
@@ -122,6 +123,8 @@ record StoredStream(StreamDescriptor descriptor, List<Problem> problems) {
       StreamDescriptor descriptor =
           bucket.readObject(object, content -> StreamDescriptor.decode(key, content));
       return Optional.of(new StoredStream(descriptor, List.of()));
+    } catch (UnsupportedFormatException e) {
+      throw e;
     } catch (MalformedDataException | NoSuchObjectException e) {
       var problem = new Problem(Problem.Kind.CORRUPT, 0, 0, key, String.valueOf(e.getMessage()));
       return Optional.of(new StoredStream(unnamed, List.of(problem)));

@@ -9,6 +9,7 @@ import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.recovery.StoredStream.StoredObject;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
@@ -155,6 +156,8 @@ final class StreamEndSearch {
         entries.add(Entry.read(bytes));
       }
       return Optional.of(entries);
+    } catch (UnsupportedFormatException e) {
+      throw e;
     } catch (MalformedDataException | NoSuchObjectException e) {
       corruptionsByKey.put(key.toString(), Problem.createCorruption(key, e));
       return Optional.empty();

@@ -2,6 +2,7 @@ package io.orderbus.storage.spill;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.storage.file.FileWindow;
@@ -33,6 +34,8 @@ record SectionReader(SpillFormat.Section section) implements EntrySource {
       if (start.isWithin(next.index() - 1, next.baseOffset())) {
         try {
           proceed = readChunk(file, points.get(ordinal), next.position(), start, visitor);
+        } catch (UnsupportedFormatException e) {
+          throw e;
         } catch (MalformedDataException e) {
           proceed = visitor.visitCorruption(e);
         }

@@ -1,6 +1,7 @@
 package io.orderbus.storage.wal;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.storage.file.Blocks;
@@ -99,23 +100,34 @@ final class WalFormat {
   /**
    * Returns the length of the group at {@code position} in the {@code contents} of {@code file}, or
    * {@link #INVALID} if no complete, correct group of that generation is there.
+   *
+   * @throws UnsupportedFormatException if the group is intact, and it or an entry has another
+   *     format
    */
   static int checkGroup(ByteBuf contents, WalRecord file, int position) {
     int remaining = contents.capacity() - position;
     if (remaining < GROUP_HEADER_BYTES
         || contents.getLong(position + NONCE) != file.nonce()
         || contents.getLong(position + GENERATION) != file.generation()
-        || contents.getInt(position + POSITION) != position
-        || contents.getInt(position + VERSION) != FORMAT_VERSION) {
+        || contents.getInt(position + POSITION) != position) {
       return INVALID;
     }
     int length = contents.getInt(position + LENGTH);
     boolean valid =
         length >= GROUP_HEADER_BYTES
             && length <= remaining
-            && contents.getInt(position) == computeChecksum(contents, position, length)
-            && hasWholeFrames(contents, position + GROUP_HEADER_BYTES, position + length);
-    return valid ? length : INVALID;
+            && contents.getInt(position) == computeChecksum(contents, position, length);
+    if (!valid) {
+      return INVALID;
+    }
+    int version = contents.getInt(position + VERSION);
+    if (version != FORMAT_VERSION
+        || !hasWholeFrames(contents, position + GROUP_HEADER_BYTES, position + length)) {
+      throw new UnsupportedFormatException(
+          "wal-%d has an intact group of format version=%d at position=%d that this release cannot read"
+              .formatted(file.fileNumber(), version, position));
+    }
+    return length;
   }
 
   static int getPreviousFileEnd(ByteBuf contents, int position) {
@@ -130,6 +142,7 @@ final class WalFormat {
           || frame.getEntryLength() > end - position - FRAME_HEADER_BYTES) {
         return false;
       }
+      frame.getEntry().checkFormat();
       position = frame.getEnd();
     }
     return position == end;

@@ -8,6 +8,7 @@ import com.code_intelligence.jazzer.mutation.annotation.NotNull;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.storage.TestSegment;
 import io.orderbus.storage.file.Blocks;
@@ -33,11 +34,16 @@ class WalFuzzTest {
   void acceptsWholeGroupOrNothing(byte @NotNull [] frames) {
     ByteBuf contents = createGroup(Unpooled.wrappedBuffer(frames), 0);
     ByteBuf rewritten = Unpooled.buffer();
-    WalScan scan = WalScan.scanFile(contents, FILE, frame -> rewriteFrame(frame, rewritten));
+    WalScan scan;
+    try {
+      scan = WalScan.scanFile(contents, FILE, frame -> rewriteFrame(frame, rewritten));
+    } catch (UnsupportedFormatException _) {
+      assertThat(rewritten.readableBytes()).isZero();
+      return;
+    }
 
-    assertThat(scan.endPosition()).isIn(0, contents.capacity());
-    assertThat(ByteBufUtil.getBytes(rewritten))
-        .isEqualTo(scan.endPosition() == 0 ? new byte[0] : frames);
+    assertThat(scan.endPosition()).isEqualTo(contents.capacity());
+    assertThat(ByteBufUtil.getBytes(rewritten)).isEqualTo(frames);
   }
 
   @MethodSource("getSeeds")
