@@ -8,6 +8,7 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -84,6 +85,19 @@ public final class Archive {
    */
   public Cancellable applyDescriptor(StreamDescriptor stream, Runnable onFinished) {
     return cleaner.applyDescriptor(stream, onFinished);
+  }
+
+  /**
+   * Passes on the stream's last descriptor, from {@code known} on, or none if it has a tombstone.
+   */
+  public Cancellable findDescriptor(
+      StreamDescriptor known, Consumer<Optional<StreamDescriptor>> onFound) {
+    return retries.retryRequest(
+        "read",
+        known.streamId(),
+        (onResult, onFailure) ->
+            new DescriptorLookup(store, known, onResult, onFailure).startListing(),
+        onFound);
   }
 
   /** Marks a stream as deleted in the bucket, and then deletes its objects. */

@@ -286,7 +286,8 @@ public final class BrokerNode implements Node {
       return new Heartbeat(
           context.self(),
           context.metadata().getVersion(),
-          context.metadata().getStreamVersion(),
+          /* recordedVersion= */ 0,
+          /* acceptsOlderMetadata= */ false,
           draining,
           context.targets().getReachableTargetIds(),
           streams.getUnavailableStreamIds(),

@@ -118,7 +118,7 @@ final class AdminRequests {
   private String describeTimeoutCause() {
     return consensus.findLeaderId().isEmpty() || rollbackDetector.mayChangeStreams()
         ? "reaches no leader with a quorum"
-        : "has heard no storage target that confirms its metadata";
+        : "has not heard storage targets of two zones that confirm its metadata";
   }
 
   private void attemptRequest(Request request) {

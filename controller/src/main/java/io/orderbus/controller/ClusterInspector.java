@@ -1,6 +1,7 @@
 package io.orderbus.controller;
 
 import io.orderbus.controller.consensus.Consensus;
+import io.orderbus.controller.state.ClusterState;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
 import io.orderbus.protocol.Address;
@@ -15,7 +16,6 @@ import io.orderbus.protocol.message.Command.InspectCluster;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
-import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.Identity;
@@ -32,7 +32,7 @@ final class ClusterInspector {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterInspector.class);
 
   private final NodeConfig config;
-  private final ClusterMetadata metadata;
+  private final ClusterState state;
   private final Consensus consensus;
   private final PeerLinks peers;
   private final NodeProblems problems;
@@ -41,12 +41,12 @@ final class ClusterInspector {
 
   ClusterInspector(
       NodeConfig config,
-      ClusterMetadata metadata,
+      ClusterState state,
       Consensus consensus,
       PeerLinks peers,
       NodeProblems problems) {
     this.config = config;
-    this.metadata = metadata;
+    this.state = state;
     this.consensus = consensus;
     this.peers = peers;
     this.problems = problems;
@@ -93,7 +93,10 @@ final class ClusterInspector {
         config.controllers().keySet().stream()
             .map(id -> peers.isPeer(id) ? getPeerReport(id) : createLocalReport())
             .toList(),
-        metadata.createUpdate(baseVersion),
+        // A broker with a version of another history gets an empty update that it cannot apply.
+        state
+            .getMetadata()
+            .createUpdate(state.hasVersion(baseVersion) ? baseVersion : Long.MAX_VALUE),
         List.copyOf(conditionsById.values()));
   }
 

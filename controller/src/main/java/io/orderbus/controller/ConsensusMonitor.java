@@ -56,6 +56,12 @@ final class ConsensusMonitor implements NodeProblems.Source {
               "leads with older metadata than %s have seen, so it commits nothing. The controllers run on old data directories."
                   .formatted(rollbackDetector.getNewerNodeIds()),
               "Stop all three controllers, and then start them with their newest data_directory. If those are lost, see the runbook."));
+    } else if (consensus.isLeader() && !rollbackDetector.isConfirmed()) {
+      sink.accept(
+          ReportedProblem.ofNode(
+              Kind.METADATA_COMMITS_STALLED,
+              "leads, and has heard no storage target that confirms its metadata, so it commits nothing.",
+              "Start a storage target, or restore the network to one."));
     } else if (commits.isStalled() && consensus.isLeader()) {
       sink.accept(
           ReportedProblem.ofNode(

@@ -88,7 +88,7 @@ public final class ControllerNode implements Node {
   private final GracefulStop gracefulStop;
   private final ClusterInspector inspector;
   private final ZoneRegistrar zoneRegistrar;
-  private final RollbackDetector rollbackDetector = new RollbackDetector(state.getMetadata());
+  private final RollbackDetector rollbackDetector = new RollbackDetector(state);
   private final ConsensusMonitor monitor;
   private final Map<Connection, List<String>> reachableTargetIds = new HashMap<>();
 
@@ -133,7 +133,7 @@ public final class ControllerNode implements Node {
             peers,
             eventLoop.getRandom(),
             reconcileTask::request);
-    inspector = new ClusterInspector(config, state.getMetadata(), consensus, peers, problems);
+    inspector = new ClusterInspector(config, state, consensus, peers, problems);
     adminRequests =
         new AdminRequests(
             config, eventLoop, state, consensus, proposer, rollbackDetector, peers, inspector);
@@ -261,7 +261,7 @@ public final class ControllerNode implements Node {
 
   /** Acts on whatever has changed: the state, the leader, the reports or the proposals. */
   private void reconcileState() {
-    publisher.publishChanges();
+    publisher.publishChanges(rollbackDetector::hasUnknownVersion);
     adminRequests.completeDecidedRequests();
     List<HealthReport> reports = detector.getReports();
     if (healthUpdateDue || proposer.isAboutToPlan()) {
@@ -286,7 +286,7 @@ public final class ControllerNode implements Node {
               .formatted(node.role(), node.nodeId(), peer.role(), peer.nodeId()));
     }
     zoneWitnesses.handleHeartbeat(connection, node);
-    publisher.handleNodeVersion(connection, heartbeat.metadataVersion());
+    publisher.handleHeartbeat(connection, heartbeat);
     monitor.handleNodeVersion(heartbeat.metadataVersion());
     if (detector.handleHeartbeat(
         connection,

@@ -1,29 +1,35 @@
 package io.orderbus.controller;
 
 import io.orderbus.protocol.message.ControllerMessage;
+import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.transport.Connection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
+import java.util.function.Predicate;
 
 /** Pushes metadata changes to nodes. A congested connection gets them later, merged into one. */
 final class MetadataPublisher {
   private final ClusterMetadata metadata;
   private final Map<Connection, Long> knownVersions = new LinkedHashMap<>();
+  private final Map<Connection, Heartbeat> heartbeats = new HashMap<>();
 
   MetadataPublisher(ClusterMetadata metadata) {
     this.metadata = metadata;
   }
 
-  /** Subscribes {@code connection}, whose node has at least {@code version}. */
-  void handleNodeVersion(Connection connection, long version) {
-    knownVersions.merge(connection, version, Math::max);
+  /** Subscribes {@code connection}, whose node has at least the version in {@code heartbeat}. */
+  void handleHeartbeat(Connection connection, Heartbeat heartbeat) {
+    heartbeats.put(connection, heartbeat);
+    knownVersions.merge(connection, heartbeat.metadataVersion(), Math::max);
   }
 
   void handleClose(Connection connection) {
     knownVersions.remove(connection);
+    heartbeats.remove(connection);
   }
 
   /** Sends {@code message} to each subscribed node whose connection is not congested. */
@@ -33,11 +39,14 @@ final class MetadataPublisher {
         .forEach(connection -> connection.send(message));
   }
 
-  void publishChanges() {
+  /** Omits each node that {@code hasUnknownVersion}, since it would merge two histories. */
+  void publishChanges(Predicate<Heartbeat> hasUnknownVersion) {
     Map<Long, MetadataChanged> messagesByBaseVersion = new HashMap<>();
     knownVersions.replaceAll(
         (connection, knownVersion) -> {
-          if (knownVersion >= metadata.getVersion() || !connection.isWritable()) {
+          if (knownVersion >= metadata.getVersion()
+              || !connection.isWritable()
+              || hasUnknownVersion.test(Objects.requireNonNull(heartbeats.get(connection)))) {
             return knownVersion;
           }
           connection.send(

@@ -4,6 +4,7 @@ import io.orderbus.controller.consensus.Consensus;
 import io.orderbus.controller.ownership.OwnershipPlanner;
 import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.ClusterState;
+import io.orderbus.controller.state.VersionHistory;
 import io.orderbus.protocol.message.StreamChange;
 import io.orderbus.protocol.metadata.Incarnation;
 import java.util.ArrayList;
@@ -11,6 +12,9 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.random.RandomGenerator;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Turns proposals and the planner's decisions into Raft entries. One entry is in flight at a time,
@@ -23,6 +27,8 @@ import java.util.random.RandomGenerator;
  * grows with the cluster, cause at most one entry per tick, and no plan.
  */
 final class Proposer {
+  private static final Logger LOG = LoggerFactory.getLogger(Proposer.class);
+
   /** Keeps one batch of entries within a wire frame. */
   private static final int MAX_CHANGES_PER_ENTRY = 512;
 
@@ -41,6 +47,7 @@ final class Proposer {
   private final List<Change> plannedChanges = new ArrayList<>();
   private boolean entryInFlight;
   private boolean planDue = true;
+  private boolean versionSkipDue = true;
   private boolean watermarksDue = true;
 
   /** The metadata version in which all pending changes were effective. */
@@ -115,12 +122,18 @@ final class Proposer {
       checkedVersion = state.getMetadata().getVersion();
       pendingChanges.removeIf(change -> !state.isEffective(change));
     }
-    if (!consensus.isLeader() || rollbackDetector.isBehindNodes()) {
+    if (!consensus.isLeader()
+        || rollbackDetector.isBehindNodes()
+        || !rollbackDetector.isConfirmed()) {
       // Its request repeats it until its timeout. A much later leadership must not apply it.
       pendingChanges.removeIf(Change.ApplyCommandInOrder.class::isInstance);
       planner.clearOutages();
       planDue = true;
+      versionSkipDue = true;
       plannedChanges.clear();
+      if (consensus.isLeader() && !entryInFlight) {
+        rollbackDetector.findAcceptedLostVersion().ifPresent(this::acceptMetadataLoss);
+      }
     } else if (!entryInFlight) {
       List<Change> changes = collectChanges();
       boolean hasOnlyWatermarks = changes.stream().allMatch(Proposer::isWatermark);
@@ -128,9 +141,32 @@ final class Proposer {
         watermarksDue &= !hasOnlyWatermarks;
         planDue |= !hasOnlyWatermarks;
         entryInFlight = true;
-        consensus.replicate(changes, applied -> handleEntryResult(changes, applied));
+        consensus.replicate(
+            prependVersionSkip(changes), applied -> handleEntryResult(changes, applied));
       }
     }
+  }
+
+  private void acceptMetadataLoss(long lostVersion) {
+    LOG.warn(
+        "Accepting the loss of the metadata from version={} to version={}",
+        state.getMetadata().getVersion(),
+        lostVersion);
+    List<Change> changes =
+        List.of(
+            new Change.AcceptMetadataLoss(
+                VersionHistory.drawVersionAfterLoss(lostVersion, random)));
+    entryInFlight = true;
+    consensus.replicate(changes, applied -> handleEntryResult(changes, applied));
+  }
+
+  /** The first leader needs no skip, since the incarnation identifies its versions. */
+  private List<Change> prependVersionSkip(List<Change> changes) {
+    if (!versionSkipDue || state.getIncarnation() == Incarnation.UNKNOWN) {
+      return changes;
+    }
+    Change skip = new Change.SkipVersions(VersionHistory.drawSkippedCount(random));
+    return Stream.concat(Stream.of(skip), changes.stream()).toList();
   }
 
   /** The plan and the proposals share an entry, so that neither can starve the other. */
@@ -174,6 +210,7 @@ final class Proposer {
   private void handleEntryResult(List<Change> changes, boolean applied) {
     entryInFlight = false;
     if (applied) {
+      versionSkipDue = false;
       changes.forEach(pendingChanges::remove);
       onWorkAvailable.run();
     } else {

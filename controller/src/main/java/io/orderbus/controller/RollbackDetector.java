@@ -2,28 +2,37 @@ package io.orderbus.controller;
 
 import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.controller.ownership.HealthReport.Observation;
+import io.orderbus.controller.state.ClusterState;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
-import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.Segment;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
- * Finds nodes that have seen a later change to a stream than this controller has applied. A current
+ * Finds nodes that have seen a metadata version which this controller has not applied. A current
  * leader has every committed change, so for it they prove that the controllers' logs were rolled
  * back. It would grant epochs twice, and continue streams from segments that are closed.
  *
- * <p>Changes to nodes are not compared: rolled-back controllers commit those before they hear a
- * target. A change to a stream would then have a later version than the targets have seen, so it
- * waits for {@link #mayChangeStreams}.
+ * <p>Any change of rolled-back controllers forks the metadata, so all wait for {@link
+ * #isConfirmed}.
  */
 final class RollbackDetector {
-  private final ClusterMetadata metadata;
-  private List<String> newerNodeIds = List.of();
-  private boolean confirmedByTarget;
+  private final ClusterState state;
 
-  RollbackDetector(ClusterMetadata metadata) {
-    this.metadata = metadata;
+  /** The zones of the targets that this run has heard since it was last behind a node. */
+  private final Set<String> confirmingZones = new HashSet<>();
+
+  private List<Heartbeat> newerHeartbeats = List.of();
+  private Set<String> targetZones = Set.of();
+
+  RollbackDetector(ClusterState state) {
+    this.state = state;
   }
 
   void updateReports(Collection<HealthReport> reports) {
@@ -32,35 +41,68 @@ final class RollbackDetector {
             .flatMap(report -> report.observations().stream())
             .map(Observation::heartbeat)
             .toList();
-    newerNodeIds =
+    newerHeartbeats = heartbeats.stream().filter(this::hasUnknownVersion).toList();
+    targetZones =
         heartbeats.stream()
-            .filter(heartbeat -> heartbeat.streamVersion() > metadata.getStreamVersion())
-            .map(heartbeat -> heartbeat.node().nodeId())
-            .distinct()
-            .sorted()
-            .toList();
-    confirmedByTarget =
-        !isBehindNodes()
-            && (confirmedByTarget
-                || heartbeats.stream()
-                    .anyMatch(heartbeat -> heartbeat.node().role() == Role.STORAGE));
+            .filter(heartbeat -> heartbeat.node().role() == Role.STORAGE)
+            .map(heartbeat -> heartbeat.node().zone())
+            .collect(Collectors.toSet());
+    if (isBehindNodes()) {
+      confirmingZones.clear();
+    } else {
+      confirmingZones.addAll(targetZones);
+    }
   }
 
   /**
-   * Returns whether this run has heard a target since it was last behind a node, or no target is
-   * registered.
+   * Returns whether the sender has seen changes that this controller lacks. An accepted loss covers
+   * only earlier runs, since no update removes a change from a running node's copy.
    */
+  boolean hasUnknownVersion(Heartbeat heartbeat) {
+    long recordedVersion = heartbeat.recordedVersion();
+    return !state.hasVersion(heartbeat.metadataVersion())
+        || !(state.hasVersion(recordedVersion)
+            || state.getHistory().precedesAcceptedLoss(recordedVersion));
+  }
+
+  /** Returns whether a target has confirmed the metadata, or none is registered. */
+  boolean isConfirmed() {
+    return isConfirmedByZones(1);
+  }
+
+  /** One target may have missed the last changes, and a forked stream can change the bucket. */
   boolean mayChangeStreams() {
-    return confirmedByTarget
-        || metadata.getNodes().stream().noneMatch(node -> node.info().role() == Role.STORAGE);
+    return isConfirmedByZones(Segment.QUORUM);
   }
 
   boolean isBehindNodes() {
-    return !newerNodeIds.isEmpty();
+    return !newerHeartbeats.isEmpty();
+  }
+
+  /**
+   * Returns the highest lost version, if every node that is ahead accepts its loss. One target
+   * alone may have missed the last changes, so it needs those of two zones.
+   */
+  OptionalLong findAcceptedLostVersion() {
+    return targetZones.size() >= Segment.QUORUM
+            && newerHeartbeats.stream().allMatch(Heartbeat::acceptsOlderMetadata)
+        ? newerHeartbeats.stream().mapToLong(Heartbeat::recordedVersion).max()
+        : OptionalLong.empty();
   }
 
   /** Returns the nodes that are ahead of this controller, in order. */
   List<String> getNewerNodeIds() {
-    return newerNodeIds;
+    return newerHeartbeats.stream()
+        .map(heartbeat -> heartbeat.node().nodeId())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  private boolean isConfirmedByZones(int zoneCount) {
+    return confirmingZones.size() >= zoneCount
+        || state.getMetadata().getNodes().stream()
+            .filter(node -> node.info().role() == Role.STORAGE && node.mode() != NodeMode.LOST)
+            .allMatch(target -> confirmingZones.contains(target.info().zone()));
   }
 }

@@ -40,7 +40,8 @@ public final class InitialLog {
         new StateSnapshot(
             incarnation,
             new MetadataUpdate(0, 1, List.of(), streams),
-            Collections.nCopies(lastStreamId, 0L));
+            Collections.nCopies(lastStreamId, 0L),
+            List.of());
     List<LogRecord> records = List.of(new Vote(1, ""), new Snapshot(new LogId(1, 1), state));
     disk.createDirectories(directory);
     disk.replaceFile(

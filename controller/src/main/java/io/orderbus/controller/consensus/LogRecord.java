@@ -3,6 +3,7 @@ package io.orderbus.controller.consensus;
 import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.StateSnapshot;
 import io.orderbus.protocol.codec.TypeId;
+import io.orderbus.protocol.metadata.MetadataUpdate;
 import java.util.List;
 
 /** One modification of a controller's durable Raft state. */
@@ -26,8 +27,21 @@ public sealed interface LogRecord {
   /**
    * Replaces the entries up to {@code lastId}. Unless the log has that entry, it replaces them all.
    */
-  @TypeId(6)
+  @TypeId(8)
   record Snapshot(LogId lastId, StateSnapshot state) implements LogRecord {}
+
+  /** A {@link Snapshot} in format version 3. */
+  @TypeId(6)
+  record Version3Snapshot(LogId lastId, State state) implements LogRecord {
+    /** A {@link StateSnapshot} that has skipped no version. */
+    public record State(long incarnation, MetadataUpdate metadata, List<Long> creationNonces) {}
+
+    Snapshot toSnapshot() {
+      return new Snapshot(
+          lastId,
+          new StateSnapshot(state.incarnation, state.metadata, state.creationNonces, List.of()));
+    }
+  }
 
   /**
    * The last record of a run that has ended its part in Raft. See {@link VoteGate}.

@@ -33,6 +33,7 @@ final class LogState {
       case Entry entry -> appendEntry(entry);
       case Truncation(long firstIndex) ->
           entries.removeIf(entry -> entry.id().index() >= firstIndex);
+      case LogRecord.Version3Snapshot old -> applyRecord(old.toSnapshot());
       case Snapshot newSnapshot -> {
         LogId lastId = newSnapshot.lastId();
         boolean matching = entries.stream().anyMatch(entry -> entry.id().equals(lastId));

@@ -19,6 +19,17 @@ public sealed interface Change {
   @TypeId(5)
   record Initialize(long incarnation) implements Change {}
 
+  /** Raises the metadata version by {@code count}. See {@link VersionHistory}. */
+  @TypeId(20)
+  record SkipVersions(long count) implements Change {}
+
+  /**
+   * Gives up the changes that the nodes have seen and this log lacks, and continues at {@code
+   * version}.
+   */
+  @TypeId(21)
+  record AcceptMetadataLoss(long version) implements Change {}
+
   /** Registers a run of a node in place of any other run, or changes its status. */
   @TypeId(1)
   record UpdateNode(NodeInfo node, NodeStatus status) implements Change {}

@@ -19,6 +19,7 @@ import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -30,6 +31,7 @@ public final class ClusterState {
 
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final List<Long> creationNonces = new ArrayList<>();
+  private final VersionHistory history = new VersionHistory();
   private final NodeTransitions nodeTransitions = new NodeTransitions(metadata);
   private final OperatorTransitions operatorTransitions =
       new OperatorTransitions(metadata, this::decideCreation);
@@ -56,6 +58,15 @@ public final class ClusterState {
     return computeUpdate(change).filter(update -> !update.streams().isEmpty()).isPresent();
   }
 
+  public VersionHistory getHistory() {
+    return history;
+  }
+
+  /** Returns whether the metadata has or had {@code version}. */
+  public boolean hasVersion(long version) {
+    return version <= metadata.getVersion() && !history.isSkipped(version);
+  }
+
   /** Applies a committed change if its condition holds. */
   public void applyChange(Change change) {
     if (incarnation == Incarnation.UNKNOWN) {
@@ -65,6 +76,7 @@ public final class ClusterState {
         .ifPresent(
             update -> {
               metadata.apply(update);
+              recordSkip(change, update);
               if (change instanceof AddStream add) {
                 creationNonces.add(add.command().nonce());
               } else if (change instanceof ApplyCommandInOrder(CreateStreamInOrder command)) {
@@ -114,7 +126,8 @@ public final class ClusterState {
   }
 
   public StateSnapshot createSnapshot() {
-    return new StateSnapshot(incarnation, metadata.createUpdate(0), List.copyOf(creationNonces));
+    return new StateSnapshot(
+        incarnation, metadata.createUpdate(0), List.copyOf(creationNonces), history.listSkips());
   }
 
   /** Advances to {@code snapshot}, which is not older than this state. */
@@ -123,12 +136,29 @@ public final class ClusterState {
     metadata.apply(snapshot.metadata());
     creationNonces.clear();
     creationNonces.addAll(snapshot.creationNonces());
+    snapshot.skips().forEach(history::addSkip);
+  }
+
+  private void recordSkip(Change change, MetadataUpdate update) {
+    boolean isLoss = change instanceof Change.AcceptMetadataLoss;
+    if (isLoss || change instanceof Change.SkipVersions) {
+      history.addSkip(new VersionHistory.Skip(update.baseVersion(), update.version(), isLoss));
+    }
+    if (isLoss) {
+      int skippedIdCount = update.streams().getLast().streamId() - creationNonces.size();
+      creationNonces.addAll(Collections.nCopies(skippedIdCount, 0L));
+    }
   }
 
   private Optional<MetadataUpdate> computeUpdate(Change change) {
     long version = metadata.getVersion() + 1;
     return switch (change) {
       case Change.Initialize _ -> Optional.empty();
+      case Change.SkipVersions(long count) ->
+          Optional.of(new MetadataUpdate(version - 1, version - 1 + count, List.of(), List.of()));
+      case Change.AcceptMetadataLoss(long nextVersion) ->
+          Optional.of(
+              MetadataLossTransitions.acceptLoss(metadata, creationNonces.size(), nextVersion));
       case UpdateNode update ->
           nodeTransitions.updateNode(update, version).map(ClusterState::toUpdate);
       case Change.ApplyCommand(OperatorCommand command) ->

@@ -9,9 +9,17 @@ import java.util.List;
  *
  * @param incarnation unknown only in the empty state
  * @param creationNonces the nonce that created each stream, in the order of stream ids
+ * @param skips the {@link VersionHistory}
  */
-public record StateSnapshot(long incarnation, MetadataUpdate metadata, List<Long> creationNonces) {
+public record StateSnapshot(
+    long incarnation,
+    MetadataUpdate metadata,
+    List<Long> creationNonces,
+    List<VersionHistory.Skip> skips) {
   public static final StateSnapshot EMPTY =
       new StateSnapshot(
-          Incarnation.UNKNOWN, new MetadataUpdate(0, 0, List.of(), List.of()), List.of());
+          Incarnation.UNKNOWN,
+          new MetadataUpdate(0, 0, List.of(), List.of()),
+          List.of(),
+          List.of());
 }

@@ -3,6 +3,7 @@ package io.orderbus.controller.state;
 import io.orderbus.controller.state.Change.AssignOwner;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.message.StreamChange.AdoptArchive;
 import io.orderbus.protocol.message.StreamChange.AdvanceRetentionClock;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.message.StreamChange.AssessLoss;
@@ -59,7 +60,10 @@ final class StreamTransitions {
       case RecordGap(Gap gap) -> Optional.of(stream.withAttribute(gap, version));
       case ClearGap _ -> Optional.of(stream.withoutAttribute(Gap.class, version));
       case RecordBucket bucket -> recordBucket(metadata, stream, bucket, version);
-      case AssessLoss assessment -> assessLoss(stream, assessment, version);
+      case AssessLoss assessment ->
+          assessLoss(stream, assessment, version)
+              .map(assessed -> MetadataLossTransitions.endLoss(assessed, version));
+      case AdoptArchive adoption -> MetadataLossTransitions.adoptArchive(stream, adoption, version);
       case AdvanceRetentionClock advance ->
           RetentionTransitions.advanceClock(stream, advance, version);
       case AdvanceWatermark advance ->

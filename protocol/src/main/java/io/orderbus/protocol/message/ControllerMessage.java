@@ -19,8 +19,10 @@ public sealed interface ControllerMessage extends Message {
    * fixed interval. It registers the node. The controller pushes {@link MetadataChanged} from the
    * first heartbeat's {@code metadataVersion} on. The lists are empty for a target.
    *
-   * @param streamVersion the version of the last change to any stream that the node has seen. A
-   *     target includes its earlier runs.
+   * @param recordedVersion the last metadata version that a target has seen in any run; 0 for a
+   *     broker
+   * @param acceptsOlderMetadata whether an operator has accepted the loss of {@code
+   *     recordedVersion}
    * @param draining whether the node was asked to stop
    * @param reachableTargetIds empty from a node. The controller inserts those of the connection's
    *     last {@link ReportReachability}.
@@ -31,14 +33,15 @@ public sealed interface ControllerMessage extends Message {
   record Heartbeat(
       NodeInfo node,
       long metadataVersion,
-      long streamVersion,
+      long recordedVersion,
+      boolean acceptsOlderMetadata,
       boolean draining,
       List<String> reachableTargetIds,
       List<Integer> unavailableStreamIds,
       UploadState uploadState,
       PathStatus pathStatus)
       implements ControllerMessage {
-    /** Creates the heartbeat of a node that has seen no stream and uploads nothing. */
+    /** Creates the heartbeat of a node that has recorded no version and uploads nothing. */
     public Heartbeat(
         NodeInfo node,
         long metadataVersion,
@@ -48,7 +51,8 @@ public sealed interface ControllerMessage extends Message {
       this(
           node,
           metadataVersion,
-          /* streamVersion= */ 0,
+          /* recordedVersion= */ 0,
+          /* acceptsOlderMetadata= */ false,
           draining,
           reachableTargetIds,
           unavailableStreamIds,
@@ -56,11 +60,34 @@ public sealed interface ControllerMessage extends Message {
           PathStatus.IDLE);
     }
 
+    /** Creates the heartbeat of a node that accepts no older metadata. */
+    public Heartbeat(
+        NodeInfo node,
+        long metadataVersion,
+        long streamVersion,
+        boolean draining,
+        List<String> reachableTargetIds,
+        List<Integer> unavailableStreamIds,
+        UploadState uploadState,
+        PathStatus pathStatus) {
+      this(
+          node,
+          metadataVersion,
+          streamVersion,
+          /* acceptsOlderMetadata= */ false,
+          draining,
+          reachableTargetIds,
+          unavailableStreamIds,
+          uploadState,
+          pathStatus);
+    }
+
     public Heartbeat withReachableTargetIds(List<String> targetIds) {
       return new Heartbeat(
           node,
           metadataVersion,
-          streamVersion,
+          recordedVersion,
+          acceptsOlderMetadata,
           draining,
           targetIds,
           unavailableStreamIds,

@@ -5,6 +5,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute;
+import java.util.List;
 
 /**
  * A change that an owner proposes to its stream's metadata. It takes effect only if the proposal's
@@ -55,6 +56,17 @@ public sealed interface StreamChange {
    */
   @TypeId(40)
   record AssessLoss(Origin origin) implements StreamChange {}
+
+  /**
+   * Precedes {@link AssessLoss} after an accepted loss of metadata: sets what the bucket shows of
+   * the lost changes, and grants the next epoch to the same owner.
+   *
+   * @param start the first retained entry
+   * @param offloadedEnd the position after the new watermark
+   */
+  @TypeId(41)
+  record AdoptArchive(List<Origin> origins, LogPosition start, LogPosition offloadedEnd)
+      implements StreamChange {}
 
   /** Replaces the stream's gap. Requires that the stream is at {@code streamVersion}. */
   @TypeId(47)

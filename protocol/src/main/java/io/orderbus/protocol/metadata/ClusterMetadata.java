@@ -41,7 +41,6 @@ public final class ClusterMetadata {
               .thenComparingInt(StreamVersion::streamId));
 
   private long version;
-  private long streamVersion;
 
   /** Applies {@code update}, unless it is outdated or leaves a gap. Returns whether it did. */
   public boolean apply(MetadataUpdate update) {
@@ -79,11 +78,6 @@ public final class ClusterMetadata {
 
   public long getVersion() {
     return version;
-  }
-
-  /** Returns the version of the last change to any stream. */
-  public long getStreamVersion() {
-    return streamVersion;
   }
 
   /** Returns a live view, ordered by node id. */
@@ -222,7 +216,6 @@ public final class ClusterMetadata {
   }
 
   private void putStream(StreamMetadata stream) {
-    streamVersion = Math.max(streamVersion, stream.version());
     findStream(stream.streamId())
         .or(() -> findDeletedStream(stream.streamId()))
         .ifPresent(

@@ -42,6 +42,10 @@ public sealed interface StreamAttribute {
   @TypeId(4)
   record AcceptedLoss(long segmentId) implements StreamAttribute {}
 
+  /** The {@link AcceptedLoss} is one of metadata, so the chain and the origins can be outdated. */
+  @TypeId(5)
+  record MetadataLoss(boolean isArchiveAdopted) implements StreamAttribute {}
+
   /**
    * How long the stream keeps records, and what is known of their age.
    *

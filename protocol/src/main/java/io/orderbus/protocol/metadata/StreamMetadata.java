@@ -159,6 +159,13 @@ public record StreamMetadata(
         .isPresent();
   }
 
+  /** Returns whether the bucket may have changes that were lost from the metadata. */
+  public boolean needsArchiveAdoption() {
+    return findAttribute(StreamAttribute.MetadataLoss.class)
+        .filter(loss -> !loss.isArchiveAdopted())
+        .isPresent();
+  }
+
   /** Returns whether no segment follows the last origin yet. */
   public boolean isContinuedFromObjects() {
     return chain.isEmpty() && !getOrigins().isEmpty();

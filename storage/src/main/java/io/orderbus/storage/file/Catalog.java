@@ -63,7 +63,7 @@ public final class Catalog implements AutoCloseable {
     return lastDamagedRun;
   }
 
-  /** Returns the version of the last change to any stream that this or an earlier run has seen. */
+  /** Returns the last metadata version that this or an earlier run has seen. */
   public long getStreamVersion() {
     return streamVersion;
   }

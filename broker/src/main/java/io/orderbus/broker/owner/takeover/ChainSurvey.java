@@ -6,6 +6,7 @@ import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamAttribute.MetadataLoss;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Link;
 import java.util.LinkedHashMap;
@@ -27,6 +28,9 @@ final class ChainSurvey {
   private final Map<Replica, Long> missingIndexes = new LinkedHashMap<>();
 
   private final Map<Replica, Cancellable> pendingFences = new LinkedHashMap<>();
+
+  /** The highest commit index in any reply. */
+  private long commitIndex = -1;
 
   ChainSurvey(StreamContext stream) {
     this.stream = stream;
@@ -50,13 +54,12 @@ final class ChainSurvey {
 
   /** Returns a replica that has the entry at {@code index}, which is above the watermark. */
   Optional<Replica> findHolder(long index) {
-    Segment segment =
-        chain.reversed().stream()
-            .filter(candidate -> candidate.startIndex() <= index)
-            .findFirst()
-            .orElseThrow();
-    return segment.ensemble().stream()
-        .map(member -> new Replica(segment.segmentId(), member))
+    return chain.reversed().stream()
+        .filter(segment -> segment.startIndex() <= index)
+        .limit(1)
+        .flatMap(
+            segment ->
+                segment.ensemble().stream().map(member -> new Replica(segment.segmentId(), member)))
         .filter(replica -> getLastIndex(replica) >= index)
         .filter(replica -> missingIndexes.getOrDefault(replica, -1L) != index)
         .findFirst();
@@ -64,7 +67,19 @@ final class ChainSurvey {
 
   /** Returns the last index of {@code replica} that is in the chain, or -1. */
   long getLastIndex(Replica replica) {
-    return lastIndexes.getOrDefault(replica, -1L);
+    long lastIndex = lastIndexes.getOrDefault(replica, -1L);
+    Segment open = chain.getLast();
+    if (replica.segmentId != open.segmentId()
+        || stream.getMetadata().findAttribute(MetadataLoss.class).isEmpty()) {
+      return lastIndex;
+    }
+    // A lost takeover may have replaced the entries that only one member has.
+    long quorumIndex =
+        open.getQuorumIndex(
+            index ->
+                lastIndexes.getOrDefault(
+                    new Replica(open.segmentId(), open.ensemble().get(index)), -1L));
+    return Math.min(lastIndex, Math.max(quorumIndex, commitIndex));
   }
 
   /** Records that {@code replica} could not return the entry at {@code index}. */
@@ -101,6 +116,7 @@ final class ChainSurvey {
         result -> {
           pendingFences.remove(replica);
           if (result instanceof SegmentStatus status) {
+            commitIndex = Math.max(commitIndex, status.commitIndex());
             // A replica that is not intact counts too: each entry that it returns is verified.
             lastIndexes.put(
                 replica,

@@ -31,6 +31,7 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +63,7 @@ public final class LossAssessment implements StreamRole {
   private final ChainSurvey survey;
   private final ChangeProposer proposer;
   private final BucketRecorder bucketRecorder;
+  private final @Nullable ArchiveAdoption adoption;
   private final BackgroundScheduler scheduler;
   private final BackgroundScheduler.Task readTask =
       () -> {
@@ -93,12 +95,15 @@ public final class LossAssessment implements StreamRole {
     StreamMetadata metadata = stream.getMetadata();
     this.end = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
     this.confirmedEnd = end;
+    this.adoption = metadata.needsArchiveAdoption() ? new ArchiveAdoption(stream, proposer) : null;
   }
 
   @Override
   public void update() {
     bucketRecorder.update();
-    if (step == Step.UPLOADING && uploads.isEmpty()) {
+    if (adoption != null) {
+      adoption.update();
+    } else if (step == Step.UPLOADING && uploads.isEmpty()) {
       confirmObjects();
     } else if (step == Step.FINISHED) {
       proposer.propose(new AssessLoss(new Origin(stream.broker().config().clusterId(), end)));
@@ -110,6 +115,9 @@ public final class LossAssessment implements StreamRole {
 
   @Override
   public void close() {
+    if (adoption != null) {
+      adoption.cancel();
+    }
     survey.cancel();
     request.cancel();
     uploads.values().forEach(Cancellable::cancel);

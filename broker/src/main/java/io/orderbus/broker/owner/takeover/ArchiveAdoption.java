@@ -1,0 +1,102 @@
+package io.orderbus.broker.owner.takeover;
+
+import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.StreamDescriptor;
+import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.Command.DeleteStream;
+import io.orderbus.protocol.message.StreamChange.AdoptArchive;
+import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Cancellable;
+import java.util.List;
+
+/**
+ * The first step after an accepted loss of metadata. The lost changes may have deleted the stream,
+ * expired its records or added origins. None of that can be undone in the bucket, so the metadata
+ * adopts it from the stream's descriptor.
+ */
+final class ArchiveAdoption {
+  private final StreamContext stream;
+  private final ChangeProposer proposer;
+
+  private Cancellable request;
+  private Runnable repeatedAction = () -> {};
+  private boolean isDeletionInFlight;
+
+  ArchiveAdoption(StreamContext stream, ChangeProposer proposer) {
+    this.stream = stream;
+    this.proposer = proposer;
+    var known = StreamDescriptor.of(stream.broker().config().clusterId(), stream.getMetadata());
+    request =
+        stream
+            .broker()
+            .archive()
+            .findDescriptor(
+                known,
+                found ->
+                    found.ifPresentOrElse(
+                        this::findOffloadedEnd, () -> repeatedAction = this::deleteStream));
+  }
+
+  /** Repeats the resulting change, which ends this owner's epoch. */
+  void update() {
+    repeatedAction.run();
+  }
+
+  void cancel() {
+    request.cancel();
+  }
+
+  /** Moves the watermark over the expired entries and the origins, to the end of an object. */
+  private void findOffloadedEnd(StreamDescriptor descriptor) {
+    StreamMetadata metadata = stream.getMetadata();
+    var end = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
+    if (descriptor.start().index() > end.index()) {
+      end = descriptor.start();
+    }
+    List<Origin> origins = descriptor.origins();
+    if (!origins.isEmpty() && origins.getLast().getNextStart().index() > end.index()) {
+      listObjects(descriptor, origins.getLast().getNextStart(), origins.getLast().end());
+    } else {
+      listObjects(descriptor, end, end);
+    }
+  }
+
+  private void listObjects(StreamDescriptor descriptor, LogPosition start, LogPosition defaultEnd) {
+    request =
+        stream
+            .broker()
+            .archive()
+            .listKeys(
+                stream.getStreamId(),
+                start,
+                keys -> {
+                  LogPosition end =
+                      keys.stream()
+                          .filter(
+                              key ->
+                                  key.start().index() <= start.index()
+                                      && key.end().index() > start.index())
+                          .map(ObjectKey::end)
+                          .findFirst()
+                          .orElse(defaultEnd);
+                  var change = new AdoptArchive(descriptor.origins(), descriptor.start(), end);
+                  repeatedAction = () -> proposer.propose(change);
+                });
+  }
+
+  private void deleteStream() {
+    if (!isDeletionInFlight) {
+      isDeletionInFlight = true;
+      long baseVersion = stream.broker().metadata().getVersion();
+      stream
+          .broker()
+          .controllers()
+          .call(
+              new DeleteStream(baseVersion, stream.getStreamId(), /* deleteObjects= */ true),
+              _ -> isDeletionInFlight = false);
+    }
+  }
+}
