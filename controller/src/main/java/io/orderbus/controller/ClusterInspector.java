@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -36,6 +38,7 @@ final class ClusterInspector {
   private final Consensus consensus;
   private final PeerLinks peers;
   private final NodeProblems problems;
+  private final Predicate<Connection> isDuplicate;
   private final Map<Connection, NodeCondition> conditionsByConnection = new LinkedHashMap<>();
   private final Map<Connection, ControllerReport> peerReportsByConnection = new LinkedHashMap<>();
 
@@ -44,12 +47,14 @@ final class ClusterInspector {
       ClusterState state,
       Consensus consensus,
       PeerLinks peers,
-      NodeProblems problems) {
+      NodeProblems problems,
+      Predicate<Connection> isDuplicate) {
     this.config = config;
     this.state = state;
     this.consensus = consensus;
     this.peers = peers;
     this.problems = problems;
+    this.isDuplicate = isDuplicate;
   }
 
   void broadcastReport() {
@@ -85,8 +90,7 @@ final class ClusterInspector {
 
   ClusterReport createReport(long baseVersion) {
     Map<String, NodeCondition> conditionsById = new TreeMap<>();
-    conditionsByConnection
-        .values()
+    omitDuplicates(conditionsByConnection)
         .forEach(condition -> conditionsById.put(condition.nodeId(), condition));
     conditionsById.put(config.nodeId(), createLocalCondition());
     return new ClusterReport(
@@ -140,9 +144,15 @@ final class ClusterInspector {
   }
 
   private Optional<ControllerReport> findPeerReport(String peerId) {
-    return peerReportsByConnection.values().stream()
+    return omitDuplicates(peerReportsByConnection)
         .filter(report -> report.controllerId().equals(peerId))
         .reduce((_, newer) -> newer);
+  }
+
+  private <T> Stream<T> omitDuplicates(Map<Connection, T> valuesByConnection) {
+    return valuesByConnection.entrySet().stream()
+        .filter(entry -> !isDuplicate.test(entry.getKey()))
+        .map(Map.Entry::getValue);
   }
 
   private ControllerReport createLocalReport() {

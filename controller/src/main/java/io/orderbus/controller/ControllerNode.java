@@ -15,7 +15,6 @@ import io.orderbus.node.ClusterClock;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
-import io.orderbus.node.RunCounter;
 import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.node.disk.DataDirectory;
 import io.orderbus.node.disk.Disk;
@@ -78,7 +77,8 @@ public final class ControllerNode implements Node {
   private final DeferredTask reportTask;
   private final ClusterClock clock;
   private final PeerLinks peers;
-  private final RunCounter runCounter;
+  private final PeerRuns peerRuns;
+  private final DuplicateNodes duplicates;
   private final ZoneWitnesses zoneWitnesses;
   private final Consensus consensus;
   private final FailureDetector<Connection> detector;
@@ -92,6 +92,7 @@ public final class ControllerNode implements Node {
   private final ConsensusMonitor monitor;
   private final Map<Connection, List<String>> reachableTargetIds = new HashMap<>();
 
+  private final Map<Connection, NodeInfo> runsByConnection = new HashMap<>();
   private BiConsumer<String, ControllerMessage> reportListener = (_, _) -> {};
   private boolean healthUpdateDue;
 
@@ -112,10 +113,12 @@ public final class ControllerNode implements Node {
     reportTask = new DeferredTask(eventLoop, this::broadcastHealth);
     clock = new ClusterClock(eventLoop);
     var countRequest = new CountRun(eventLoop.getRandom().nextLong());
-    runCounter = new RunCounter(eventLoop.getRandom());
+    peerRuns = new PeerRuns(config, eventLoop, countRequest.runId());
+    duplicates = new DuplicateNodes(config, state.getMetadata());
     zoneWitnesses = new ZoneWitnesses(config, countRequest);
     peers =
-        new PeerLinks(config, eventLoop, network, clock, countRequest, this::handlePeerRunCount);
+        new PeerLinks(
+            config, eventLoop, network, clock, countRequest, peerRuns, this::handlePeerRunCount);
     consensus =
         new MicroRaftConsensus(
             config, eventLoop, network::getTimeoutFactor, store, state, new ConsensusHost());
@@ -133,7 +136,7 @@ public final class ControllerNode implements Node {
             peers,
             eventLoop.getRandom(),
             reconcileTask::request);
-    inspector = new ClusterInspector(config, state, consensus, peers, problems);
+    inspector = new ClusterInspector(config, state, consensus, peers, problems, this::isDuplicate);
     adminRequests =
         new AdminRequests(
             config, eventLoop, state, consensus, proposer, rollbackDetector, peers, inspector);
@@ -142,6 +145,8 @@ public final class ControllerNode implements Node {
         new ConsensusMonitor(
             consensus, state.getMetadata(), rollbackDetector, dataDirectory, eventLoop);
     problems.addSource(monitor);
+    problems.addSource(peerRuns);
+    problems.addSource(duplicates);
     problems.addSource(new DiskProbe(disk, dataDirectory, eventLoop));
     problems.addSource(store::reportLowDiskSpace);
     problems.addSource(clock);
@@ -263,7 +268,8 @@ public final class ControllerNode implements Node {
   private void reconcileState() {
     publisher.publishChanges(rollbackDetector::hasUnknownVersion);
     adminRequests.completeDecidedRequests();
-    List<HealthReport> reports = detector.getReports();
+    List<HealthReport> reports =
+        duplicates.removeDuplicates(detector.getReports(), detector.getRunningTimeNanos());
     if (healthUpdateDue || proposer.isAboutToPlan()) {
       healthUpdateDue = false;
       planner.updateHealth(reports, detector.getRunningTimeNanos());
@@ -285,6 +291,7 @@ public final class ControllerNode implements Node {
           "heartbeat of %s %s on a connection of %s %s"
               .formatted(node.role(), node.nodeId(), peer.role(), peer.nodeId()));
     }
+    runsByConnection.put(connection, node);
     zoneWitnesses.handleHeartbeat(connection, node);
     publisher.handleHeartbeat(connection, heartbeat);
     monitor.handleNodeVersion(heartbeat.metadataVersion());
@@ -293,6 +300,11 @@ public final class ControllerNode implements Node {
         heartbeat.withReachableTargetIds(reachableTargetIds.getOrDefault(connection, List.of())))) {
       reportTask.request();
     }
+  }
+
+  private boolean isDuplicate(Connection connection) {
+    NodeInfo run = runsByConnection.get(connection);
+    return run == null ? peerRuns.isIgnored(connection) : duplicates.isDuplicate(run);
   }
 
   private void handleNodeMessage(Connection connection, Message message) {
@@ -304,8 +316,11 @@ public final class ControllerNode implements Node {
       }
       case ReportReachability(List<String> targetIds) ->
           reachableTargetIds.put(connection, targetIds);
-      case NodeReport _, StreamReport _ ->
+      case NodeReport _, StreamReport _ -> {
+        if (!isDuplicate(connection)) {
           reportListener.accept(connection.getPeer().nodeId(), (ControllerMessage) message);
+        }
+      }
       case ReportCondition report -> inspector.handleCondition(connection, report.condition());
       case LoadReport report -> planner.handleLoadReport(report);
       case ProposeChange proposal when connection.getPeer().role() == Role.BROKER ->
@@ -328,9 +343,12 @@ public final class ControllerNode implements Node {
           "node_id=%s is not a peer of controller %s".formatted(peerId, config.nodeId()));
     }
     switch (message) {
-      case ControllerPayload payload ->
+      case ControllerPayload payload -> {
+        if (peerRuns.acceptMessage(connection)) {
           handlePeerMessage(connection, PeerMessage.CODEC.decode(payload.payload()));
-      case CountRun request -> connection.send(runCounter.countRun(peerId, request));
+        }
+      }
+      case CountRun request -> peerRuns.handleCountRequest(connection, request);
       case Request(long requestId, DescribeCluster command) ->
           adminRequests.describeAsLeader(
               command, result -> connection.send(new Response(requestId, result)));
@@ -344,6 +362,7 @@ public final class ControllerNode implements Node {
       case PeerMessage.Raft(ConsensusMessage raftMessage) ->
           consensus.handleMessage(peerId, raftMessage);
       case PeerMessage.Proposal(Change change) -> proposer.queueChange(change);
+      case PeerMessage.RunIdentified _ -> throw MalformedDataException.createUnexpected(message);
       case PeerMessage.Status status -> gracefulStop.handleStatus(peerId, status);
       case PeerMessage.Report report -> {
         ControllerReport controller = report.controller();
@@ -384,6 +403,8 @@ public final class ControllerNode implements Node {
       inspector.handleClose(connection);
       zoneWitnesses.handleClose(connection);
       detector.handleClose(connection);
+      peerRuns.handleClose(connection);
+      runsByConnection.remove(connection);
       reachableTargetIds.remove(connection);
       reportTask.request();
     }

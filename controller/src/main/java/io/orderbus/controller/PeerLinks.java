@@ -14,7 +14,9 @@ import io.orderbus.protocol.message.ControllerMessage.ReadClock;
 import io.orderbus.protocol.message.ControllerMessage.RunCounted;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
 import java.util.List;
@@ -35,6 +37,7 @@ final class PeerLinks {
   private final Network network;
   private final ClusterClock clock;
   private final CountRun countRequest;
+  private final PeerRuns peerRuns;
   private final ObjLongConsumer<String> onRunCounted;
   private final Map<String, Link> linksById = new TreeMap<>();
   private final ByteBuf payload = Unpooled.buffer();
@@ -45,9 +48,11 @@ final class PeerLinks {
       Network network,
       ClusterClock clock,
       CountRun countRequest,
+      PeerRuns peerRuns,
       ObjLongConsumer<String> onRunCounted) {
     this.clock = clock;
     this.countRequest = countRequest;
+    this.peerRuns = peerRuns;
     this.onRunCounted = onRunCounted;
     this.localId = config.nodeId();
     this.eventLoop = eventLoop;
@@ -66,8 +71,16 @@ final class PeerLinks {
           }
           if (previous != null) {
             previous.close();
+            peerRuns.forgetRun(peerId);
           }
-          linksById.put(peerId, new Link(eventLoop, network, address, new Listener(peerId)));
+          linksById.put(
+              peerId,
+              new Link(
+                  eventLoop,
+                  network,
+                  address,
+                  new ExpectedPeer(Role.CONTROLLER, peerId),
+                  new Listener(peerId)));
         });
   }
 
@@ -128,9 +141,10 @@ final class PeerLinks {
     public void handleMessage(Message message) {
       switch (message) {
         case ClockReading reading -> clock.handleReading(peerId, reading);
-        // A wrong address can lead both links to one controller.
-        case RunCounted(long count) ->
-            onRunCounted.accept(getLink(peerId).getPeer().nodeId(), count);
+        case RunCounted(long count) -> onRunCounted.accept(peerId, count);
+        case ControllerPayload(ByteBuf bytes)
+            when PeerMessage.CODEC.decode(bytes) instanceof PeerMessage.RunIdentified(long runId) ->
+            peerRuns.verifyRun(peerId, runId);
         default -> throw MalformedDataException.createUnexpected(message);
       }
     }

@@ -31,6 +31,10 @@ public sealed interface PeerMessage {
   @TypeId(4)
   record Status(String leaderId, boolean stopping) implements PeerMessage {}
 
+  /** The first answer on a connection that a peer has opened, for {@link PeerRuns}. */
+  @TypeId(11)
+  record RunIdentified(long runId) implements PeerMessage {}
+
   /** Sent on every tick, for {@link ClusterInspector}. */
   @TypeId(10)
   record Report(ControllerReport controller, NodeCondition condition) implements PeerMessage {}

@@ -54,16 +54,22 @@ final class PendingChangeTest {
     String isolatedId = cluster.getFollowerIds().getFirst();
     FakeNode majorityBroker = getBroker(cluster.waitForLeader());
     cluster.isolateZone(TestCluster.getZone(isolatedId));
+    cluster.runMillis(1000);
     var creation =
         new Command.CreateStreamInOrder(
             cluster.getMetadata().getVersion(), new Command.CreateStream("trades", 1));
     assertThat(cluster.executeCommand(getBroker(isolatedId), creation))
         .isInstanceOf(Result.Failure.class);
     cluster.runMillis(2000);
-    assertThat(cluster.executeCommand(majorityBroker, new Command.CreateStream("trades", 2)))
-        .isEqualTo(new Result.StreamCreated(2));
+    // After the heal, the first entry arrives alone, and the following ones in one batch.
+    cluster.createStream(majorityBroker, "reports");
+    var created =
+        (Result.StreamCreated)
+            cluster.executeCommand(majorityBroker, new Command.CreateStream("trades", 2));
     cluster.executeCommand(
-        majorityBroker, new Command.CompleteDeletion(cluster.getMetadata().getVersion(), 2, false));
+        majorityBroker,
+        new Command.CompleteDeletion(
+            cluster.getMetadata().getVersion(), created.streamId(), false));
     cluster.network.healAllRoutes();
     cluster.runMillis(2000);
 

@@ -21,7 +21,9 @@ import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
 import java.util.ArrayList;
@@ -192,8 +194,13 @@ public final class ControllerClient {
   }
 
   private Link createLink(int linkIndex, Address address) {
+    String controllerId = controllerIds.get(linkIndex);
     return new Link(
-        eventLoop, network, address, new LinkListener(controllerIds.get(linkIndex), linkIndex));
+        eventLoop,
+        network,
+        address,
+        new ExpectedPeer(Role.CONTROLLER, controllerId),
+        new LinkListener(controllerId, linkIndex));
   }
 
   /** Returns a heartbeat without the reachable targets, after reporting a change of those. */
@@ -259,10 +266,8 @@ public final class ControllerClient {
         }
         case ProbeUpload _ -> listener.probeUpload();
         case ClockReading reading -> clock.handleReading(controllerId, reading);
-        case CountRun request -> {
-          Link link = links.get(linkIndex);
-          link.send(runCounter.countRun(link.getPeer().nodeId(), request));
-        }
+        case CountRun request ->
+            links.get(linkIndex).send(runCounter.countRun(controllerId, request));
         case RequestReport request -> listener.sendReports(request, this::sendReport);
         default -> throw MalformedDataException.createUnexpected(message);
       }

@@ -11,8 +11,15 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
-/** A connection to one address that is redialed until it is closed, and that carries requests. */
+/**
+ * A connection to one address that is redialed until it is closed, and that carries requests.
+ * Another node can have that address now, so a link to a certain node names its {@link
+ * ExpectedPeer}, and never counts as connected to any other.
+ */
 public final class Link {
   /** Receives the events of a link. None follows {@link Link#close}. */
   public interface Listener {
@@ -30,9 +37,12 @@ public final class Link {
 
   private record PendingCall(Consumer<Result> callback, Cancellable timeout) {}
 
+  private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+
   private final EventLoop eventLoop;
   private final Network network;
   private final Address address;
+  private final @Nullable ExpectedPeer expectedPeer;
   private final Listener listener;
   private final Backoff redialBackoff = new Backoff(Duration.ofMillis(10), Duration.ofMillis(160));
   private final ConnectionHandler handler = new Handler();
@@ -46,22 +56,32 @@ public final class Link {
   private boolean standby;
   private String disconnectReason = "connecting";
 
-  /** Starts to connect, for a peer that sends nothing but responses. */
+  /** Starts to connect to any peer, which sends nothing but responses. */
   public Link(EventLoop eventLoop, Network network, Address address) {
-    this(
-        eventLoop,
-        network,
-        address,
-        message -> {
-          throw MalformedDataException.createUnexpected(message);
-        });
+    this(eventLoop, network, address, /* expectedPeer= */ null, Link::rejectMessage);
   }
 
-  /** Starts to connect. */
+  /** Starts to connect to any peer. */
   public Link(EventLoop eventLoop, Network network, Address address, Listener listener) {
+    this(eventLoop, network, address, /* expectedPeer= */ null, listener);
+  }
+
+  /** Starts to connect to {@code expectedPeer}, which sends nothing but responses. */
+  public Link(EventLoop eventLoop, Network network, Address address, ExpectedPeer expectedPeer) {
+    this(eventLoop, network, address, expectedPeer, Link::rejectMessage);
+  }
+
+  /** Starts to connect to {@code expectedPeer}, or to any peer if that is null. */
+  public Link(
+      EventLoop eventLoop,
+      Network network,
+      Address address,
+      @Nullable ExpectedPeer expectedPeer,
+      Listener listener) {
     this.eventLoop = eventLoop;
     this.network = network;
     this.address = address;
+    this.expectedPeer = expectedPeer;
     this.listener = listener;
     this.connection = network.connect(address, handler);
   }
@@ -137,6 +157,10 @@ public final class Link {
     connection.close("link closed");
   }
 
+  private static void rejectMessage(Message message) {
+    throw MalformedDataException.createUnexpected(message);
+  }
+
   private void updateStandby() {
     if (connected) {
       connection.setStandby(standby && pendingCalls.isEmpty());
@@ -165,6 +189,14 @@ public final class Link {
   private final class Handler implements ConnectionHandler {
     @Override
     public void handleOpen(Connection opened) {
+      if (expectedPeer != null && !expectedPeer.matches(opened.getPeer())) {
+        String reason = expectedPeer.describeMismatch(opened.getPeer());
+        if (!reason.equals(disconnectReason)) {
+          LOG.warn("Closing the connection to {}: {}", address, reason);
+        }
+        opened.close(reason);
+        return;
+      }
       connected = true;
       redialBackoff.reset();
       updateStandby();

@@ -2,14 +2,16 @@ package io.orderbus.broker.follower;
 
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.ReplicationMessage;
 import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
@@ -23,8 +25,10 @@ final class Peer implements Link.Listener {
   private final MessageBatcher appends;
   private final IntObjectMap<Follower> followersByStreamId = new IntObjectHashMap<>();
 
-  Peer(EventLoop eventLoop, Network network, Address address) {
-    link = new Link(eventLoop, network, address, this);
+  Peer(EventLoop eventLoop, Network network, NodeInfo node) {
+    link =
+        new Link(
+            eventLoop, network, node.address(), new ExpectedPeer(Role.BROKER, node.nodeId()), this);
     appends =
         new MessageBatcher(eventLoop, MAX_APPEND_BYTES, batches -> link.send(new Append(batches)));
   }

@@ -48,7 +48,7 @@ public final class PeerPool {
     if (peer != null) {
       peer.close();
     }
-    peersById.put(node.nodeId(), new Peer(eventLoop, network, node.address()));
+    peersById.put(node.nodeId(), new Peer(eventLoop, network, node));
   }
 
   public Stream<Integer> getFollowedStreamIds() {

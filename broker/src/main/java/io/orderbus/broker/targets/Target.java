@@ -17,7 +17,9 @@ import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
 import java.util.Objects;
@@ -81,8 +83,9 @@ public final class Target {
     this.listener = listener;
     this.onHealthChange = onHealthChange;
     this.health = new TargetHealth(clock, timeouts);
-    this.link = new Link(eventLoop, network, node.info().address(), new LinkListener());
-    this.backgroundLink = new Link(eventLoop, network, node.info().address());
+    var peer = new ExpectedPeer(Role.STORAGE, node.info().nodeId());
+    this.link = new Link(eventLoop, network, node.info().address(), peer, new LinkListener());
+    this.backgroundLink = new Link(eventLoop, network, node.info().address(), peer);
     if (node.mode() == NodeMode.REMOVED) {
       close();
     }
@@ -245,8 +248,7 @@ public final class Target {
     }
     if (health.isProbing()) {
       sendPing();
-    } else if (link.isConnected() && link.getPeer().nodeId().equals(getId())) {
-      // The check of nodeId excludes another process that has taken over the target's address.
+    } else if (link.isConnected()) {
       health.recordProbeStart();
       probeStartNanos = eventLoop.getTimeNanos();
       link.call(new ProbeTarget(), timeouts.failedNanos(), this::handleProbeResult);

@@ -52,7 +52,8 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
     TARGET_LOST(Verdict.HEALTHY),
     PINNED_TO_REMOVED_BROKER(Verdict.HEALTHY),
     OBJECT_DELETION_PENDING(Verdict.HEALTHY),
-    MIXED_RELEASES(Verdict.HEALTHY);
+    MIXED_RELEASES(Verdict.HEALTHY),
+    DUPLICATE_NODE(Verdict.DEGRADED);
 
     private final Verdict verdict;
 

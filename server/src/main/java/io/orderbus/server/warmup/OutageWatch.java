@@ -8,6 +8,7 @@ import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
@@ -32,8 +33,14 @@ public final class OutageWatch implements Cancellable {
     this.onOutage = onOutage;
     Network peers = new IncarnationCheckingNetwork(network, eventLoop, role, _ -> {});
     this.links =
-        config.controllers().values().stream()
-            .map(address -> new Link(eventLoop, peers, address))
+        config.controllers().entrySet().stream()
+            .map(
+                entry ->
+                    new Link(
+                        eventLoop,
+                        peers,
+                        entry.getValue(),
+                        new ExpectedPeer(Role.CONTROLLER, entry.getKey())))
             .toList();
     this.pollTimer =
         eventLoop.scheduleRepeating(config.failureTimeout().toNanos(), this::requestMetadata);

@@ -36,6 +36,7 @@ public final class ServerHost extends Host {
   public static final String CLUSTER_ID = "simulation";
   private static final int FIRST_PORT = 7000;
 
+  private final String nodeId;
   private final SimulatedDisk disk;
   private String configuredZone;
   private Node node;
@@ -49,7 +50,12 @@ public final class ServerHost extends Host {
   private UncheckedIOException exitCause;
 
   ServerHost(SimulatedCluster cluster, String name, String zone, Role role) {
+    this(cluster, name, zone, role, name);
+  }
+
+  ServerHost(SimulatedCluster cluster, String name, String zone, Role role, String nodeId) {
     super(cluster, name, zone, role);
+    this.nodeId = nodeId;
     configuredZone = zone;
     address = new Address(name, FIRST_PORT);
     disk = new SimulatedDisk(cluster.getRandom().nextLong());
@@ -170,7 +176,7 @@ public final class ServerHost extends Host {
     NodeConfig config =
         new NodeConfig(
             cluster.getClusterId(),
-            getName(),
+            nodeId,
             configuredZone,
             getAddress(),
             getAddress(),
@@ -178,7 +184,7 @@ public final class ServerHost extends Host {
             NodeConfig.DEFAULT_FAILURE_TIMEOUT);
     Network network =
         createNetwork(
-            new Identity(cluster.getClusterId(), getRole(), getName()), config.getIdleTimeout());
+            new Identity(cluster.getClusterId(), getRole(), nodeId), config.getIdleTimeout());
     ClusterConfig sizes = cluster.getConfig();
     return switch (getRole()) {
       case BROKER -> {

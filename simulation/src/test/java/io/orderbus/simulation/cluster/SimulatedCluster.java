@@ -50,6 +50,7 @@ public final class SimulatedCluster {
   private final SimulatedEventLoop environmentLoop;
   private final InMemoryObjectStore objectStore;
   private final Map<String, Host> hosts = new LinkedHashMap<>();
+  private final Map<String, ServerHost> duplicates = new HashMap<>();
   private final Map<String, StreamHistory> streams = new TreeMap<>();
   private final Map<Integer, StreamHistory> streamsById = new HashMap<>();
   private final List<RecordingProducer> producers = new ArrayList<>();
@@ -135,7 +136,7 @@ public final class SimulatedCluster {
   }
 
   public Host getHost(String name) {
-    return Objects.requireNonNull(hosts.get(name), name);
+    return Objects.requireNonNull(hosts.getOrDefault(name, duplicates.get(name)), name);
   }
 
   public ServerHost getServer(String name) {
@@ -158,6 +159,18 @@ public final class SimulatedCluster {
     return addHost(
         new ServerHost(
             this, createHostName(role == Role.STORAGE ? "target" : "broker", zone), zone, role));
+  }
+
+  /**
+   * Starts a process of {@code role} with the node id of {@code original}, on a machine of its own.
+   * The lists of hosts and servers omit it.
+   */
+  public ServerHost startDuplicate(Host original, Role role) {
+    String name = "duplicate-" + (duplicates.size() + 1);
+    ServerHost duplicate = new ServerHost(this, name, original.getZone(), role, original.getName());
+    duplicates.put(name, duplicate);
+    duplicate.start();
+    return duplicate;
   }
 
   public ClientHost startClient(String zone) {

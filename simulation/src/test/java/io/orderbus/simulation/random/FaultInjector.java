@@ -75,6 +75,9 @@ final class FaultInjector {
       case RANDOM_CUT -> cutRandomRoutes();
       case PARTIAL_SEND_AND_KILL -> killAfterPartialSend(host);
       case KILL_DURING_SYNC -> killOwnerDuringSync(getBroker(host));
+      case REUSED_ADDRESS -> new IdentityFaults(cluster, sampler, diskDamage).reuseAddress(host);
+      case DUPLICATE_PROCESS ->
+          new IdentityFaults(cluster, sampler, diskDamage).startDuplicate(host);
       case DELAY -> delayPackets(host);
       case RESET -> {
         network.resetConnections(host::equals, drawRole());

@@ -26,6 +26,10 @@ enum FaultKind {
    * finds queued entries, which that broker can still commit in the old epoch.
    */
   KILL_DURING_SYNC,
+  /** A server stops, and its address leads to another server. */
+  REUSED_ADDRESS,
+  /** A second process, of the same role or not, runs with the node id of a server. */
+  DUPLICATE_PROCESS,
   DELAY,
   RESET,
   SLOW_DISK,

@@ -101,7 +101,8 @@ final class FaultSchedule {
   }
 
   private void startFault(Host host) {
-    if (stopped || activeFaults.size() >= maxActiveCount) {
+    // The heal of a fault at a duplicate process would start that process again.
+    if (stopped || activeFaults.size() >= maxActiveCount || !cluster.getHosts().contains(host)) {
       return;
     }
     FaultKind kind = sampler.drawElement(kinds);

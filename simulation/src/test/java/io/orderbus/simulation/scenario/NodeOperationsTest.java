@@ -191,7 +191,9 @@ final class NodeOperationsTest {
     for (ServerHost controller : cluster.getServers(Role.CONTROLLER)) {
       controller.replaceMachine();
       controller.start();
-      operator.waitForState(controller.getName(), State.JOINING);
+      assertThat(operator.waitForProblem("duplicate_node").description())
+          .contains(controller.getName());
+      operator.waitForState(controller.getName(), State.DOWN);
       cluster.getServers().forEach(ServerHost::updateControllerAddresses);
       assertThat(operator.waitUntilHealthy().findNode(controller.getName()).orElseThrow().address())
           .isEqualTo(controller.getAddress().toString());

@@ -45,6 +45,7 @@ public final class SimulatedNetwork {
   private final Simulator simulator;
   private final Map<Address, Listener> listeners = new HashMap<>();
   private final Map<Address, String> hostsByAddress = new HashMap<>();
+  private final Map<Address, Address> redirects = new HashMap<>();
   private final Set<SimulatedConnection> connections = new LinkedHashSet<>();
   private final List<BiPredicate<String, String>> cuts = new ArrayList<>();
   private final List<BiPredicate<String, String>> smallMtuRoutes = new ArrayList<>();
@@ -74,7 +75,8 @@ public final class SimulatedNetwork {
     return new Network() {
       @Override
       public Connection connect(Address address, ConnectionHandler handler) {
-        return SimulatedConnection.connect(SimulatedNetwork.this, endpoint, address, handler);
+        return SimulatedConnection.connect(
+            SimulatedNetwork.this, endpoint, redirects.getOrDefault(address, address), handler);
       }
 
       @Override
@@ -103,6 +105,12 @@ public final class SimulatedNetwork {
   /** Routes later connections to {@code address} to {@code host}, whichever host it names. */
   public void routeAddress(Address address, String host) {
     hostsByAddress.put(address, host);
+  }
+
+  /** Leads later connections to {@code address} to {@code destination}, until it is cancelled. */
+  public Cancellable redirectAddress(Address address, Address destination) {
+    redirects.put(address, destination);
+    return () -> redirects.remove(address);
   }
 
   /** Sets the one-way delay in nanoseconds of each packet, by source and destination host. */
