@@ -57,12 +57,10 @@ final class PendingChangeTest {
     cluster.runMillis(1000);
     var creation =
         new Command.CreateStreamInOrder(
-            cluster.getMetadata().getVersion(), new Command.CreateStream("trades", 1));
+            getBroker(isolatedId).metadata.getVersion(), new Command.CreateStream("trades", 1));
     assertThat(cluster.executeCommand(getBroker(isolatedId), creation))
         .isInstanceOf(Result.Failure.class);
     cluster.runMillis(2000);
-    // After the heal, the first entry arrives alone, and the following ones in one batch.
-    cluster.createStream(majorityBroker, "reports");
     var created =
         (Result.StreamCreated)
             cluster.executeCommand(majorityBroker, new Command.CreateStream("trades", 2));
