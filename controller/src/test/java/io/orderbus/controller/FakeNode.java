@@ -65,7 +65,8 @@ final class FakeNode implements ControllerClient.Listener {
     return new Heartbeat(
         info,
         metadata.getVersion(),
-        /* streamVersion= */ 0,
+        /* recordedVersion= */ 0,
+        /* acceptsOlderMetadata= */ false,
         draining,
         targetIds,
         unavailableStreamIds,

@@ -7,6 +7,7 @@ import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.NodeStatistics.TargetStatistics;
 import io.orderbus.storage.file.Catalog;
@@ -41,6 +42,7 @@ final class SegmentStore implements Closeable {
 
   private final TargetDirectories directories;
   private final Catalog catalog;
+  private final MetadataVersionRecorder versionRecorder;
   private final SegmentIndex index;
   private final WalPool pool;
   private final SpillStore spill;
@@ -66,6 +68,7 @@ final class SegmentStore implements Closeable {
     WalGeometry geometry = new WalGeometry(config.walBytes(), config.walFileBytes());
     directories = register(new TargetDirectories(config, eventLoop, disk));
     catalog = register(directories.openCatalog());
+    versionRecorder = new MetadataVersionRecorder(catalog, eventLoop);
     index = new SegmentIndex(catalog);
     spill = register(new SpillStore(disk, config.spillDirectory(), catalog, eventLoop));
     pool = register(new WalPool(disk, config.dataDirectory(), geometry, catalog, eventLoop));
@@ -144,6 +147,10 @@ final class SegmentStore implements Closeable {
     return catalog.getStreamVersion();
   }
 
+  boolean acceptsOlderMetadata() {
+    return directories.acceptsOlderMetadata();
+  }
+
   SegmentIndex getIndex() {
     return index;
   }
@@ -212,10 +219,13 @@ final class SegmentStore implements Closeable {
     }
   }
 
-  /** Fences and trims as the metadata of {@code streams} allows. */
-  void applyMetadata(List<StreamMetadata> streams) {
+  /** Fences and trims as {@code update} allows, and records its version. */
+  void applyMetadata(MetadataUpdate update) {
+    versionRecorder.recordUpdate(update);
+    List<StreamMetadata> streams = update.streams();
     streams.forEach(reserve::applyMetadata);
     streams.forEach(index::applyMetadata);
+    index.deleteLostStreams();
     reclaimFiles();
   }
 

@@ -220,6 +220,9 @@ public final class StorageNode implements Node, AutoCloseable {
           info,
           metadata.getVersion(),
           store.getStreamVersion(),
+          // The acceptance ends once a controller has sent metadata that covers the recorded
+          // version.
+          store.acceptsOlderMetadata() && metadata.getVersion() == 0,
           draining,
           List.of(),
           List.of(),
@@ -243,7 +246,7 @@ public final class StorageNode implements Node, AutoCloseable {
 
     @Override
     public void handleMetadataUpdate(MetadataUpdate update) {
-      store.applyMetadata(update.streams());
+      store.applyMetadata(update);
       checkDrained();
     }
   }

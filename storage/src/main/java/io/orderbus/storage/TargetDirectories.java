@@ -31,7 +31,7 @@ final class TargetDirectories implements Closeable {
   /** An operator creates this file in the data directory. It applies to one start. */
   private static final String ACCEPTANCE_FILE = "accept-missing-files";
 
-  /** Likewise. The target then forgets which metadata its earlier runs have seen. */
+  /** Likewise. The controllers may then give up the metadata that earlier runs have seen. */
   private static final String METADATA_ACCEPTANCE_FILE = "accept-older-metadata";
 
   private static final String DISCARD_REMEDY =
@@ -43,6 +43,8 @@ final class TargetDirectories implements Closeable {
 
   /** The data directory, and the spill directory if that is another one. */
   private final List<DataDirectory> directories = new ArrayList<>();
+
+  private boolean acceptsOlderMetadata;
 
   TargetDirectories(StorageConfig config, EventLoop eventLoop, Disk disk) {
     this.config = config;
@@ -84,13 +86,18 @@ final class TargetDirectories implements Closeable {
     }
     storeIncarnation(getIncarnation());
     files.setDiskIds(diskIds);
-    boolean acceptsOlderMetadata = disk.exists(data.getPath().resolve(METADATA_ACCEPTANCE_FILE));
+    acceptsOlderMetadata = disk.exists(data.getPath().resolve(METADATA_ACCEPTANCE_FILE));
     return new Catalog(
         disk,
         eventLoop,
         files,
         manifest.orElseGet(() -> createEmptyManifest(data)),
-        acceptsOlderMetadata ? 0 : files.getRecordedStreamVersion());
+        files.getRecordedStreamVersion());
+  }
+
+  /** Returns whether {@link #openCatalog} has found the operator's acceptance. */
+  boolean acceptsOlderMetadata() {
+    return acceptsOlderMetadata;
   }
 
   /** Ends an operator's acceptance, once the durable manifest reflects it. Blocks. */

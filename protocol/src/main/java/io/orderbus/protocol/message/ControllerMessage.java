@@ -60,28 +60,6 @@ public sealed interface ControllerMessage extends Message {
           PathStatus.IDLE);
     }
 
-    /** Creates the heartbeat of a node that accepts no older metadata. */
-    public Heartbeat(
-        NodeInfo node,
-        long metadataVersion,
-        long streamVersion,
-        boolean draining,
-        List<String> reachableTargetIds,
-        List<Integer> unavailableStreamIds,
-        UploadState uploadState,
-        PathStatus pathStatus) {
-      this(
-          node,
-          metadataVersion,
-          streamVersion,
-          /* acceptsOlderMetadata= */ false,
-          draining,
-          reachableTargetIds,
-          unavailableStreamIds,
-          uploadState,
-          pathStatus);
-    }
-
     public Heartbeat withReachableTargetIds(List<String> targetIds) {
       return new Heartbeat(
           node,

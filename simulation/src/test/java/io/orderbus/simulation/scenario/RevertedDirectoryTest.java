@@ -149,12 +149,18 @@ final class RevertedDirectoryTest {
     verifyRollbackIsReported();
 
     Path acceptanceFile = DATA_DIRECTORY.resolve("accept-older-metadata");
-    for (ServerHost target : cluster.getServers(STORAGE)) {
+    // The acceptance ends their producers and readers with DATA_LOST.
+    SimulatedCluster.ZONES.forEach(zone -> venue.getClient(zone).kill());
+    for (ServerHost target : cluster.getServers(STORAGE).reversed()) {
+      verifyRollbackIsReported();
       target.getDisk().replaceFile(acceptanceFile, ByteBuffer.allocate(0));
       LoadedCluster.restartHost(target);
+      cluster.runFor(ofSeconds(1));
     }
 
-    verifyRecovery();
+    venue.setObjectStoreDown(false);
+    operator.waitUntilHealthy();
+    cluster.verifyHistories();
     assertThat(cluster.getServers(STORAGE))
         .noneMatch(target -> target.getDisk().exists(acceptanceFile));
   }

@@ -8,6 +8,7 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.storage.file.Catalog;
 import io.orderbus.transport.Connection;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,8 @@ public final class SegmentIndex {
   private final Catalog catalog;
   private final IntObjectMap<StoredStream> streams = new IntObjectHashMap<>();
   private final List<StoredSegment> corruptSegments = new ArrayList<>();
+  private final BitSet knownStreamIds = new BitSet();
+  private int checkedStreamId;
 
   public SegmentIndex(Catalog catalog) {
     this.catalog = catalog;
@@ -35,14 +38,21 @@ public final class SegmentIndex {
     return stream;
   }
 
-  /** Fences and trims as {@code metadata} allows, and records its version. */
+  /** Fences and trims as {@code metadata} allows. */
   public void applyMetadata(StreamMetadata metadata) {
-    StoredStream stream = getOrCreateStream(metadata.streamId());
-    catalog.raiseStreamVersion(metadata.version());
-    if (stream.getOpenSegmentId() != metadata.getOpenSegmentId()) {
-      catalog.requestWrite();
+    getOrCreateStream(metadata.streamId()).applyMetadata(metadata);
+    knownStreamIds.set(metadata.streamId());
+  }
+
+  /** Deletes the segments of each stream whose id the metadata has skipped in an accepted loss. */
+  public void deleteLostStreams() {
+    for (; checkedStreamId < knownStreamIds.length(); checkedStreamId++) {
+      StoredStream lost =
+          knownStreamIds.get(checkedStreamId) ? null : streams.remove(checkedStreamId);
+      if (lost != null) {
+        lost.getSegments().forEach(StoredSegment::delete);
+      }
     }
-    stream.applyMetadata(metadata);
   }
 
   public @Nullable StoredSegment findSegment(int streamId, long segmentId) {

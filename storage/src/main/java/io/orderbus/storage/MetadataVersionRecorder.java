@@ -1,0 +1,63 @@
+package io.orderbus.storage;
+
+import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.StreamAttribute;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.storage.file.Catalog;
+import io.orderbus.transport.EventLoop;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * Stores each metadata version in the manifest, so that a later run exposes controllers on old
+ * directories. Only watermarks share a delayed write: they are frequent, and their loss is harmless
+ * until a file is reused, which writes the manifest.
+ */
+final class MetadataVersionRecorder {
+  private static final Duration WATERMARK_DELAY = Duration.ofSeconds(1);
+
+  private final Catalog catalog;
+  private final EventLoop eventLoop;
+  private final Map<Integer, StreamMetadata> streamsById = new HashMap<>();
+
+  private boolean isWriteScheduled;
+
+  MetadataVersionRecorder(Catalog catalog, EventLoop eventLoop) {
+    this.catalog = catalog;
+    this.eventLoop = eventLoop;
+  }
+
+  void recordUpdate(MetadataUpdate update) {
+    catalog.raiseStreamVersion(update.version());
+    boolean hasOnlyWatermarks = update.nodes().isEmpty();
+    for (StreamMetadata stream : update.streams()) {
+      StreamMetadata previous = streamsById.put(stream.streamId(), stream);
+      hasOnlyWatermarks &= previous != null && differsOnlyInWatermark(previous, stream);
+    }
+    if (!hasOnlyWatermarks) {
+      catalog.requestWrite();
+    } else if (!isWriteScheduled) {
+      isWriteScheduled = true;
+      eventLoop.schedule(
+          WATERMARK_DELAY.toNanos(),
+          () -> {
+            isWriteScheduled = false;
+            catalog.requestWrite();
+          });
+    }
+  }
+
+  private static boolean differsOnlyInWatermark(StreamMetadata previous, StreamMetadata stream) {
+    return previous.epoch() == stream.epoch()
+        && previous.getOpenSegmentId() == stream.getOpenSegmentId()
+        && previous.offloadedIndex() < stream.offloadedIndex()
+        && listSettings(previous).equals(listSettings(stream));
+  }
+
+  private static List<StreamAttribute> listSettings(StreamMetadata stream) {
+    return stream.withoutAttribute(RecordedBucket.class, stream.version()).attributes();
+  }
+}
