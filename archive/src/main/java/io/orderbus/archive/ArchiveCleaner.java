@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -92,13 +93,11 @@ final class ArchiveCleaner {
 
   Cancellable sweepDeletedStream(int streamId, Runnable onFinished) {
     String prefix = ObjectKey.formatPrefix(clusterId, streamId);
-    String endKey = ObjectKey.formatPrefixEnd(clusterId, streamId);
     String tombstoneKey = StreamDescriptor.formatTombstoneKey(clusterId, streamId);
     return new StepSequence(
         List.of(
             createSweep(
-                streamId,
-                new Selection(prefix, prefix, endKey, key -> ObjectKey.parse(key).isPresent())),
+                streamId, Selection.ofDirectory(prefix, key -> ObjectKey.parse(key).isPresent())),
             archive.getSnapshots().createDeletedStreamSweep(streamId),
             createDescriptorSweep(streamId, Optional.empty(), tombstoneKey)),
         onFinished);
@@ -122,8 +121,38 @@ final class ArchiveCleaner {
                   onRead.run();
                 },
                 _ -> onFinished.run());
-    Step store = createPut(key.streamId(), key.toString(), () -> ArchivedObject.encode(key, entry));
-    return new StepSequence(List.of(read, store), onFinished);
+    return new StepSequence(List.of(read, createConfirmedPut(key, entry)), onFinished);
+  }
+
+  /** Repeats the put until the cluster's bucket lists the object. */
+  private Step createConfirmedPut(ObjectKey key, ByteBuf entries) {
+    return onFinished ->
+        retries.retryCommand(
+            "upload",
+            key.streamId(),
+            (onConfirmed, onFailure) ->
+                store.put(
+                    key.toString(),
+                    () -> ArchivedObject.encode(key, entries),
+                    () -> confirmObject(key, onConfirmed, onFailure),
+                    onFailure),
+            onFinished);
+  }
+
+  private void confirmObject(
+      ObjectKey key, Runnable onConfirmed, Consumer<RuntimeException> onFailure) {
+    String text = key.toString();
+    store.listProven(
+        ObjectKey.formatPrefix(clusterId, key.streamId()),
+        ObjectKey.formatEndPrefix(clusterId, key.streamId(), key.end()),
+        page -> {
+          if (page.objects().stream().anyMatch(object -> object.key().equals(text))) {
+            onConfirmed.run();
+          } else {
+            onFailure.accept(new ObjectStore.NoSuchObjectException(text));
+          }
+        },
+        onFailure);
   }
 
   private Step createPut(int streamId, String key, Supplier<ByteBuf> encoder) {

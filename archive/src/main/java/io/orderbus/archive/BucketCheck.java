@@ -5,13 +5,15 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
 /**
  * One comparison of a bucket with the cluster's {@link BucketIdentity}. The bucket is the cluster's
  * if no other incarnation has claimed the prefix, it has the latest offload, and its location is a
- * recorded one or was proven to name the same bucket. A claim needs the votes of most brokers. See
+ * recorded one or was proven to name the same bucket. A claim is always a copy, of a vote, an
+ * adoption or an earlier claim, so it never reaches a server that has none of those. See
  * journal/bucket-identity.md.
  */
 final class BucketCheck {
@@ -39,8 +41,12 @@ final class BucketCheck {
 
   private static final int MAX_KEY_COUNT = 1000;
 
+  /** The first broker to register is a majority, and can be the one with a wrong bucket. */
+  private static final int MIN_VOTE_COUNT = 2;
+
   private final ObjectStore store;
-  private final String brokerId;
+  private final BrokerVote vote;
+  private final long requestId;
   private final BucketMarkers markers;
   private final BucketIdentity identity;
   private final Listener listener;
@@ -50,12 +56,14 @@ final class BucketCheck {
 
   BucketCheck(
       ObjectStore store,
-      String brokerId,
+      BrokerVote vote,
+      long requestId,
       BucketMarkers markers,
       BucketIdentity identity,
       Listener listener) {
     this.store = store;
-    this.brokerId = brokerId;
+    this.vote = vote;
+    this.requestId = requestId;
     this.markers = markers;
     this.identity = identity;
     this.listener = listener;
@@ -82,12 +90,13 @@ final class BucketCheck {
 
   private void listMarkers(Runnable onNoForeignClaim) {
     String prefix = markers.formatClaimPrefix();
-    listKeys(
+    listAllKeys(
         prefix,
-        prefix,
-        MAX_KEY_COUNT,
         keys -> {
           markerKeys = keys;
+          if (hasClaim() || keys.contains(markers.formatVoteKey(vote.getBrokerId()))) {
+            vote.recordEvidence();
+          }
           keys.stream()
               .filter(markers::isForeignClaim)
               .findFirst()
@@ -97,7 +106,7 @@ final class BucketCheck {
 
   private void checkHistory() {
     StreamMetadata stream = identity.latestStream();
-    if (stream == null || (hasClaim() && identity.offloadVersion() == 0)) {
+    if (stream == null || isAdopted() || (hasClaim() && identity.offloadVersion() == 0)) {
       checkLocation();
     } else {
       findLatestObject(stream, this::checkLocation, () -> findOffloadMarker(stream));
@@ -139,8 +148,7 @@ final class BucketCheck {
         createCountdown(
             3,
             () -> {
-              objectKeys.remove(BucketMarkers.formatProbeKey(markers.clusterId()));
-              if (hasClaim()) {
+              if (hasClaim() || isAdopted()) {
                 checkLocation();
               } else if (!clusterIds.isEmpty() && !clusterIds.contains(markers.clusterId())) {
                 refuseBucket("the bucket belongs to cluster_id=" + String.join(",", clusterIds));
@@ -152,22 +160,34 @@ final class BucketCheck {
               }
             });
     listMarkers(onListed);
-    store.list(
+    listAllKeys(
         BucketMarkers.CLUSTER_PREFIX,
-        BucketMarkers.CLUSTER_PREFIX,
-        MAX_KEY_COUNT,
-        page -> {
-          clusterIds.addAll(BucketMarkers.parseClusterIds(page));
-          onListed.run();
-        },
-        listener::handleFailure);
-    listKeys(
-        prefix,
-        prefix,
-        /* maxKeyCount= */ 2,
         keys -> {
-          objectKeys.addAll(keys);
+          keys.forEach(key -> clusterIds.add(key.substring(BucketMarkers.CLUSTER_PREFIX.length())));
           onListed.run();
+        });
+    listFirstObjects(prefix, objectKeys, onListed);
+  }
+
+  /** Skips the probe and the copies of the claim, which precede the record of the bucket. */
+  private void listFirstObjects(String startAfter, List<String> objectKeys, Runnable onListed) {
+    String probeKey = BucketMarkers.formatProbeKey(markers.clusterId());
+    listKeys(
+        markers.clusterId() + "/",
+        startAfter,
+        /* maxKeyCount= */ 2,
+        new ArrayList<>(),
+        keys -> {
+          keys.stream()
+              .filter(
+                  key ->
+                      !key.equals(probeKey) && !key.endsWith(BucketMarkers.DIRECTORY_CLAIM_SUFFIX))
+              .forEach(objectKeys::add);
+          if (objectKeys.isEmpty() && keys.size() == 2) {
+            listFirstObjects(keys.getLast(), objectKeys, onListed);
+          } else {
+            onListed.run();
+          }
         });
   }
 
@@ -189,71 +209,120 @@ final class BucketCheck {
       return;
     }
     storeMissingMarkers(
-        hasClaim() ? List.of(markers.formatRequestKey(store.getLocation())) : List.of(),
+        hasClaim() ? List.of(markers.formatRequestKey(requestId)) : List.of(),
         () ->
             refuseBucket(
                 "the cluster uses %s, and no broker there has confirmed that both are one bucket"
                     .formatted(String.join(", ", identity.locations()))));
   }
 
-  /**
-   * Only the other brokers can tell a new cluster's bucket from another empty one, and a bucket
-   * whose claim has expired from one that took a misrouted upload of the latest object.
-   */
+  /** Only the other brokers, or an operator, can tell a new cluster's bucket from another one. */
   private void checkVotes() {
-    boolean isOnlyBroker = identity.voterIds().stream().allMatch(brokerId::equals);
-    if (isOnlyBroker || (hasClaim() && (identity.hasOffloaded() || hasLocationMarker()))) {
-      completeMarkers();
-      return;
-    }
-    String voteKey = markers.formatVoteKey(brokerId);
-    if (!markerKeys.contains(voteKey)) {
-      storeElectionMarkers(List.of(voteKey), () -> listMarkers(this::countVotes));
-    } else {
+    boolean isRecorded = !identity.locations().isEmpty();
+    if (isAdopted()) {
+      completeMarkers(formatAdoptionKey());
+    } else if (hasClaim() && (isRecorded || identity.hasOffloaded())) {
+      answerRequests();
+    } else if (isRecorded && findStreamClaimKey().isPresent()) {
+      completeMarkers(findStreamClaimKey().get());
+    } else if (markerKeys.contains(markers.formatVoteKey(vote.getBrokerId()))) {
       countVotes();
+    } else {
+      confirmIdentity(this::storeVote);
     }
   }
 
+  private void storeVote() {
+    if (vote.isCast() && !hasClaim()) {
+      countVotes();
+      return;
+    }
+    vote.recordEvidence();
+    String key = markers.formatVoteKey(vote.getBrokerId());
+    store.put(
+        key,
+        () -> BucketMarkers.encodeContent(key),
+        () -> listMarkers(this::countVotes),
+        failure -> {
+          vote.recordFailure();
+          listener.handleFailure(failure);
+        });
+  }
+
+  /**
+   * A vote holds if a listing shows it, and none of another incarnation. Listings are strongly
+   * consistent, so two incarnations never both claim, and the store needs no conditional write.
+   */
   private void countVotes() {
+    List<String> voteKeys = markerKeys.stream().filter(markers::isVote).toList();
     List<String> absentIds =
         identity.voterIds().stream()
-            .filter(voterId -> !markerKeys.contains(markers.formatVoteKey(voterId)))
+            .filter(voterId -> !voteKeys.contains(markers.formatVoteKey(voterId)))
             .toList();
-    int voteMargin = identity.voterIds().size() - 2 * absentIds.size();
-    // The latest object decides a tie, so that one of two brokers can replace an expired claim.
-    if (voteMargin > 0 || (voteMargin == 0 && identity.latestStream() != null)) {
-      completeMarkers();
-    } else {
+    if (!absentIds.isEmpty() && 2 * absentIds.size() >= identity.voterIds().size()) {
       listener.handleUndecided(
           "claiming it needs the votes of most brokers, and it has none of %s"
               .formatted(String.join(", ", absentIds)));
+    } else if (voteKeys.size() < MIN_VOTE_COUNT) {
+      listener.handleUndecided("claiming it needs the vote of a second broker, or adopt-bucket");
+    } else {
+      completeMarkers(findStreamClaimKey().orElse(voteKeys.getFirst()));
     }
   }
 
-  /**
-   * A claim holds if a listing that starts after it was stored shows no other. Listings are
-   * strongly consistent, so two claims never both hold, and the store needs no conditional write. A
-   * listed vote has passed that test already.
-   */
-  private void completeMarkers() {
+  /** Accepts the bucket, with a copy of {@code sourceKey} as its claim if it has none. */
+  private void completeMarkers(String sourceKey) {
     if (hasClaim()) {
-      storeMissingMarkers(markers.listRequestedKeys(markerKeys), listener::handleAccepted);
+      answerRequests();
     } else {
-      storeElectionMarkers(
-          List.of(markers.formatClusterKey(), markers.formatClaimKey()),
-          markerKeys.contains(markers.formatVoteKey(brokerId))
-              ? listener::handleAccepted
-              : () -> listMarkers(listener::handleAccepted));
+      confirmIdentity(() -> copyClaim(sourceKey));
     }
+  }
+
+  private void copyClaim(String sourceKey) {
+    store.copy(
+        sourceKey,
+        markers.formatClaimKey(),
+        () -> {
+          storeMissingMarkers(List.of(markers.formatClusterKey()), () -> {});
+          answerRequests();
+        },
+        failure -> {
+          if (failure instanceof ObjectStore.NoSuchObjectException) {
+            refuseBucket(
+                "it lacks the cluster's claim, %s, and %s"
+                    .formatted(markers.formatClaimKey(), sourceKey));
+          } else {
+            listener.handleFailure(failure);
+          }
+        });
+  }
+
+  private void answerRequests() {
+    storeMissingMarkers(markers.listRequestedKeys(markerKeys), listener::handleAccepted);
   }
 
   /** Stale metadata can lack the first offload or most voters, and so admit any empty bucket. */
-  private void storeElectionMarkers(List<String> keys, Runnable onStored) {
+  private void confirmIdentity(Runnable onConfirmed) {
     if (identity.latestStream() == null) {
-      listener.confirmIdentity(() -> storeMissingMarkers(keys, onStored));
+      listener.confirmIdentity(onConfirmed);
     } else {
-      storeMissingMarkers(keys, onStored);
+      onConfirmed.run();
     }
+  }
+
+  private Optional<String> findStreamClaimKey() {
+    return identity.claimedStreamId().stream()
+        .mapToObj(streamId -> BucketMarkers.formatStreamClaimKey(markers.clusterId(), streamId))
+        .findFirst();
+  }
+
+  private boolean isAdopted() {
+    return markerKeys.contains(formatAdoptionKey());
+  }
+
+  private String formatAdoptionKey() {
+    return markers.formatAdoptionKey(store.getLocation(), identity.adoptionVersion());
   }
 
   private boolean hasClaim() {
@@ -261,11 +330,9 @@ final class BucketCheck {
   }
 
   private boolean isLocationProven() {
-    return identity.allowsLocation(store.getLocation()) || hasLocationMarker();
-  }
-
-  private boolean hasLocationMarker() {
-    return markerKeys.contains(markers.formatLocationKey(store.getLocation()));
+    return identity.allowsLocation(store.getLocation())
+        || isAdopted()
+        || markerKeys.contains(markers.formatLocationKey(requestId));
   }
 
   private void refuseForeignObject(String key) {
@@ -300,16 +367,37 @@ final class BucketCheck {
   }
 
   private void findKey(String prefix, String startAfter, Runnable onFound, Runnable onMissing) {
-    listKeys(prefix, startAfter, 1, keys -> (keys.isEmpty() ? onMissing : onFound).run());
+    listKeys(
+        prefix,
+        startAfter,
+        1,
+        new ArrayList<>(),
+        keys -> (keys.isEmpty() ? onMissing : onFound).run());
   }
 
+  private void listAllKeys(String prefix, Consumer<List<String>> onListed) {
+    listKeys(prefix, prefix, Integer.MAX_VALUE, new ArrayList<>(), onListed);
+  }
+
+  /** Extends {@code keys} to at most {@code maxKeyCount}. A server may return short pages. */
   private void listKeys(
-      String prefix, String startAfter, int maxKeyCount, Consumer<List<String>> onListed) {
+      String prefix,
+      String startAfter,
+      int maxKeyCount,
+      List<String> keys,
+      Consumer<List<String>> onListed) {
     store.list(
         prefix,
         startAfter,
-        maxKeyCount,
-        page -> onListed.accept(page.objects().stream().map(Summary::key).toList()),
+        Math.min(maxKeyCount - keys.size(), MAX_KEY_COUNT),
+        page -> {
+          page.objects().stream().map(Summary::key).forEach(keys::add);
+          if (page.isTruncated() && keys.size() < maxKeyCount) {
+            listKeys(prefix, keys.getLast(), maxKeyCount, keys, onListed);
+          } else {
+            onListed.accept(keys);
+          }
+        },
         listener::handleFailure);
   }
 

@@ -13,7 +13,9 @@ import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.RateLimitedLog;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
@@ -50,7 +52,7 @@ public final class BucketGate implements ObjectStore {
 
   private final ObjectStore store;
   private final String clusterId;
-  private final String brokerId;
+  private final BrokerVote vote;
   private final EventLoop loop;
   private final ClusterMetadata metadata;
   private final MetadataRefresher refresher;
@@ -60,6 +62,12 @@ public final class BucketGate implements ObjectStore {
 
   /** The requests that wait for the next check. Their callers bound their number. */
   private final List<Request> waitingRequests = new ArrayList<>();
+
+  /** Identifies this run's request at an unrecorded location, so that no copy has the answer. */
+  private final long requestId;
+
+  /** Whether the copy of the claim beside a stream is stored, or only requested. */
+  private final Map<Integer, Boolean> isClaimedByStreamId = new HashMap<>();
 
   private long incarnation = Incarnation.UNKNOWN;
   private boolean isCheckScheduled;
@@ -84,7 +92,8 @@ public final class BucketGate implements ObjectStore {
       MetadataRefresher refresher) {
     this.store = store;
     this.clusterId = clusterId;
-    this.brokerId = brokerId;
+    this.vote = new BrokerVote(brokerId, loop);
+    this.requestId = loop.getRandom().nextLong();
     this.loop = loop;
     this.metadata = metadata;
     this.refresher = refresher;
@@ -122,10 +131,25 @@ public final class BucketGate implements ObjectStore {
     return uncheckedCause;
   }
 
-  /** Returns the change that records this bucket for a stream, if the bucket is accepted. */
-  public Optional<RecordBucket> createRecordChange() {
-    return acceptedIdentity.map(
-        identity -> new RecordBucket(getLocation(), identity.locations().isEmpty()));
+  /**
+   * Returns the change that records this bucket for a stream, once the bucket is accepted and has a
+   * copy of the claim beside that stream. From then on, no other bucket can be elected.
+   */
+  public Optional<RecordBucket> createRecordChange(int streamId) {
+    if (acceptedIdentity.isPresent() && isClaimedByStreamId.putIfAbsent(streamId, false) == null) {
+      store.copy(
+          getMarkers().formatClaimKey(),
+          BucketMarkers.formatStreamClaimKey(clusterId, streamId),
+          () -> isClaimedByStreamId.put(streamId, true),
+          failure -> {
+            log.logWarning(
+                "Cannot copy the claim for streamId=%d: %s".formatted(streamId, failure));
+            loop.schedule(MAX_CHECK_AGE_NANOS, () -> isClaimedByStreamId.remove(streamId));
+          });
+    }
+    return acceptedIdentity
+        .filter(_ -> isClaimedByStreamId.getOrDefault(streamId, false))
+        .map(identity -> new RecordBucket(getLocation(), identity.locations().isEmpty()));
   }
 
   /**
@@ -142,8 +166,11 @@ public final class BucketGate implements ObjectStore {
       Consumer<RuntimeException> onFailure) {
     var confirmation =
         new OffloadConfirmation(
-            store,
+            this,
             new ObjectKey(clusterId, streamId, start, end),
+            /* isFirstOffload= */ acceptedIdentity
+                .filter(identity -> !identity.hasOffloaded())
+                .isPresent(),
             onConfirmed,
             pageEnd -> confirmObjects(streamId, pageEnd, end, onConfirmed, onFailure),
             onFailure);
@@ -190,6 +217,12 @@ public final class BucketGate implements ObjectStore {
   }
 
   @Override
+  public void copy(
+      String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
+    submitChange(() -> store.copy(sourceKey, key, onCopied, onFailure), onFailure);
+  }
+
+  @Override
   public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
     submitRecordedChange(() -> store.delete(key, onDeleted, onFailure), onFailure);
   }
@@ -211,6 +244,25 @@ public final class BucketGate implements ObjectStore {
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
     submitRead(() -> store.list(prefix, startAfter, maxKeyCount, onPage, onFailure), onFailure);
+  }
+
+  @Override
+  public void listProven(
+      String directory,
+      String startAfter,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    Consumer<RuntimeException> onUnproven =
+        failure -> {
+          log.logWarning("Cannot confirm the objects in %s: %s".formatted(directory, failure));
+          onFailure.accept(failure);
+        };
+    submitRead(
+        () ->
+            new ProvenListing(
+                    store, getMarkers().formatClaimKey(), directory, startAfter, onPage, onUnproven)
+                .start(),
+        onFailure);
   }
 
   private void submitRead(Runnable start, Consumer<RuntimeException> onFailure) {
@@ -283,7 +335,7 @@ public final class BucketGate implements ObjectStore {
     var identity = BucketIdentity.of(metadata);
     var listener = new CheckListener(identity, List.copyOf(waitingRequests));
     waitingRequests.clear();
-    var check = new BucketCheck(store, brokerId, getMarkers(), identity, listener);
+    var check = new BucketCheck(store, vote, requestId, getMarkers(), identity, listener);
     if (isFullCheckDue()) {
       fullCheckStartNanos = checkStartNanos;
       check.startFullCheck();
@@ -311,12 +363,17 @@ public final class BucketGate implements ObjectStore {
     public void handleAccepted() {
       if (startNanos - verdictNanos >= 0) {
         verdictNanos = startNanos;
+        if (acceptedIdentity.isEmpty() && identity.locations().isEmpty()) {
+          // An election takes most of MAX_CHECK_AGE_NANOS, so the first upload needs a newer check.
+          scheduleCheck();
+        }
         acceptedIdentity = Optional.of(identity);
         refusal = Optional.empty();
         allowsReads = true;
         uncheckedCause = Optional.empty();
         electionStartNanos = OptionalLong.empty();
         markerRefresh.handleAccepted(getMarkers(), identity.offloadVersion(), startNanos);
+        markerRefresh.renewOldClaim(getMarkers(), RefreshInterval.computeNanos(metadata));
       }
       takeRequests().forEach(request -> request.start().run());
     }
@@ -349,7 +406,7 @@ public final class BucketGate implements ObjectStore {
                   + " bucket was moved here or is lost: orderbus adopt-bucket --config FILE --token"
                   + " %s. If the controllers lost their metadata: stop, and use orderbus restore.")
               .formatted(
-                  getMarkers().formatAdoptionToken(getLocation(), identity.offloadVersion()));
+                  getMarkers().formatAdoptionToken(getLocation(), identity.adoptionVersion()));
       verdictNanos = startNanos;
       acceptedIdentity = Optional.empty();
       refusal = Optional.of(ReportedProblem.ofNode(Kind.WRONG_BUCKET, description, action));

@@ -9,7 +9,9 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.Comparator;
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.OptionalInt;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,13 +22,17 @@ import org.jspecify.annotations.Nullable;
  * @param offloadVersion the metadata version of that advance, or 0 if none is recorded
  * @param voterIds the brokers that elect the bucket
  * @param hasOffloaded whether a stream has advanced its watermark over an object
+ * @param adoptionVersion that of the last advance of any stream, also a deleted one. It only grows.
+ * @param claimedStreamId a stream beside which the bucket got a copy of the claim, if there is one
  */
 record BucketIdentity(
     NavigableSet<String> locations,
     @Nullable StreamMetadata latestStream,
     long offloadVersion,
     List<String> voterIds,
-    boolean hasOffloaded) {
+    boolean hasOffloaded,
+    long adoptionVersion,
+    OptionalInt claimedStreamId) {
   static BucketIdentity of(ClusterMetadata metadata) {
     NavigableSet<String> locations = new TreeSet<>();
     StreamMetadata latestStream = null;
@@ -51,7 +57,16 @@ record BucketIdentity(
         latestStream,
         latestVersion,
         listVoterIds(metadata),
-        metadata.getStreams().stream().anyMatch(BucketIdentity::hasEverOffloaded));
+        metadata.getStreams().stream().anyMatch(BucketIdentity::hasEverOffloaded),
+        Stream.concat(metadata.getStreams().stream(), metadata.getDeletedStreams().stream())
+            .flatMap(stream -> stream.findAttribute(RecordedBucket.class).stream())
+            .mapToLong(RecordedBucket::offloadVersion)
+            .max()
+            .orElse(0),
+        Stream.concat(Stream.ofNullable(latestStream), metadata.getStreams().stream())
+            .filter(BucketIdentity::isClaimed)
+            .mapToInt(StreamMetadata::streamId)
+            .findFirst());
   }
 
   /** Returns whether {@code location} needs no proof that it names the cluster's bucket. */
@@ -65,6 +80,13 @@ record BucketIdentity(
         .filter(node -> node.role() == Role.BROKER)
         .map(NodeInfo::nodeId)
         .toList();
+  }
+
+  /** An owner copies the claim before it records the bucket, and a restore stores a substitute. */
+  private static boolean isClaimed(StreamMetadata stream) {
+    return stream.findAttribute(RecordedBucket.class).isPresent()
+        || stream.getOrigins().stream()
+            .anyMatch(origin -> origin.end().offset() == stream.offloadedOffset());
   }
 
   private static boolean hasEverOffloaded(StreamMetadata stream) {

@@ -16,8 +16,11 @@ public record BucketMarkers(String clusterId, long incarnation) {
   /** The prefix of the keys that admit clusters to a bucket. */
   public static final String CLUSTER_PREFIX = ".clusters/";
 
+  static final String DIRECTORY_CLAIM_SUFFIX = "_claim";
+
   private static final String REQUEST_INFIX = ".request-";
   private static final String LOCATION_INFIX = ".location-";
+  private static final String ADOPTION_INFIX = ".adoption-";
   private static final String VOTE_INFIX = ".vote-";
   private static final Pattern TOKEN_SYNTAX = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})-.+");
 
@@ -29,21 +32,32 @@ public record BucketMarkers(String clusterId, long incarnation) {
   }
 
   /**
-   * Returns the keys that make brokers accept the bucket at {@code location} as it is.
+   * What makes brokers accept a bucket as it is.
+   *
+   * @param keys the markers to store, in order
+   * @param answerKey a broker stores it once it has accepted the bucket
+   */
+  public record Adoption(List<String> keys, String answerKey) {}
+
+  /**
+   * Returns the adoption of the bucket at {@code location}. {@code requestId} is random.
    *
    * @throws IllegalArgumentException if no broker of the cluster issued {@code token} for it
    */
-  public static List<String> listAdoptionKeys(String clusterId, String location, String token) {
+  public static Adoption createAdoption(
+      String clusterId, String location, String token, long requestId) {
     Matcher fields = TOKEN_SYNTAX.matcher(token);
     if (fields.matches()) {
       var markers = new BucketMarkers(clusterId, HexFormat.fromHexDigitsToLong(fields.group(1)));
       long offloadVersion = Long.parseLong(fields.group(2));
       if (markers.formatAdoptionToken(location, offloadVersion).equals(token)) {
-        return List.of(
-            markers.formatClusterKey(),
-            markers.formatLocationKey(location),
-            markers.formatOffloadKey(offloadVersion),
-            markers.formatClaimKey());
+        return new Adoption(
+            List.of(
+                markers.formatClusterKey(),
+                markers.formatOffloadKey(offloadVersion),
+                markers.formatAdoptionKey(location, offloadVersion),
+                markers.formatRequestKey(requestId)),
+            markers.formatLocationKey(requestId));
       }
     }
     throw new IllegalArgumentException(
@@ -60,6 +74,16 @@ public record BucketMarkers(String clusterId, long incarnation) {
   /** Returns the key of the empty object with which a broker tests its uploads. */
   static String formatProbeKey(String clusterId) {
     return clusterId + "/probe";
+  }
+
+  /** Returns the key of the copy of the claim that follows a stream's entries in a listing. */
+  public static String formatStreamClaimKey(String clusterId, int streamId) {
+    return formatDirectoryClaimKey(ObjectKey.formatPrefix(clusterId, streamId));
+  }
+
+  /** '_' sorts after the slash that ends {@code directory}. */
+  static String formatDirectoryClaimKey(String directory) {
+    return directory.substring(0, directory.length() - 1) + DIRECTORY_CLAIM_SUFFIX;
   }
 
   public String formatClusterKey() {
@@ -85,14 +109,25 @@ public record BucketMarkers(String clusterId, long incarnation) {
         && (infixIndex < 0 || key.startsWith(VOTE_INFIX, infixIndex));
   }
 
-  /** Returns the key which states that {@code location} names the cluster's bucket. */
-  String formatLocationKey(String location) {
-    return formatClaimKey() + LOCATION_INFIX + computeHash(location);
+  /** Returns the key which states that a request was stored in the cluster's bucket. */
+  String formatLocationKey(long requestId) {
+    return formatClaimKey() + LOCATION_INFIX + HexFormat.of().toHexDigits(requestId);
   }
 
   /** Returns the key that asks the brokers of this bucket for {@link #formatLocationKey}. */
-  String formatRequestKey(String location) {
-    return formatClaimKey() + REQUEST_INFIX + computeHash(location);
+  String formatRequestKey(long requestId) {
+    return formatClaimKey() + REQUEST_INFIX + HexFormat.of().toHexDigits(requestId);
+  }
+
+  /**
+   * Returns the key that adopts {@code location} until the offload after {@code offloadVersion}.
+   */
+  String formatAdoptionKey(String location, long offloadVersion) {
+    return formatClaimKey() + ADOPTION_INFIX + offloadVersion + "-" + computeHash(location);
+  }
+
+  boolean isVote(String key) {
+    return key.startsWith(formatClaimKey() + VOTE_INFIX);
   }
 
   /** Returns the key which states that {@code brokerId} is configured with this bucket. */

@@ -4,25 +4,24 @@ import io.orderbus.transport.Backoff;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.RateLimitedLog;
 import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Keeps an idle cluster's markers younger than its latest object, so that they outlast that object
- * under a lifecycle rule. It stores the claim, and after another check the offload marker. A bucket
- * without the latest object needs both, and an endpoint that switches misroutes only one.
+ * under a lifecycle rule. It renews the claim, and after another check the offload marker. A bucket
+ * without the latest object needs both, and only the latter can be misrouted.
  */
 final class MarkerRefresh {
-  /** The first refresh follows this time without an offload. The interval then doubles. */
-  private static final long MIN_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
-
-  /** Far below one day, which is the lowest age at which a lifecycle rule deletes an object. */
-  private static final long MAX_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
-
   private final ObjectStore store;
   private final EventLoop loop;
   private final Runnable requestCheck;
   private final RateLimitedLog log;
-  private final Backoff backoff = new Backoff(MIN_INTERVAL_NANOS, MAX_INTERVAL_NANOS);
+
+  /** The time without an offload that precedes a refresh. */
+  private final Backoff backoff = new Backoff(RefreshInterval.MIN_NANOS, RefreshInterval.MAX_NANOS);
+
+  private OptionalLong renewalNanos = OptionalLong.empty();
+  private boolean isRenewing;
   private long offloadVersion;
   private long storedVersion;
   private long intervalNanos = backoff.increaseDelay();
@@ -55,13 +54,43 @@ final class MarkerRefresh {
     } else if (offloadVersion > 0 && nowNanos - intervalStartNanos >= intervalNanos) {
       intervalStartNanos = nowNanos;
       intervalNanos = backoff.increaseDelay();
-      storeMarker(
-          markers.formatClaimKey(),
+      renewClaim(
+          markers,
           () -> {
             claimNanos = OptionalLong.of(loop.getTimeNanos());
             requestCheck.run();
           });
     }
+  }
+
+  /** Renews the claim of a cluster that is not idle, or has not offloaded yet. */
+  void renewOldClaim(BucketMarkers markers, long maxAgeNanos) {
+    if (!isRenewing
+        && (renewalNanos.isEmpty()
+            || loop.getTimeNanos() - renewalNanos.getAsLong() >= maxAgeNanos)) {
+      renewClaim(markers, () -> {});
+    }
+  }
+
+  /** Copies the claim there and back, since a put could give it to another server. */
+  private void renewClaim(BucketMarkers markers, Runnable onRenewed) {
+    isRenewing = true;
+    long startNanos = loop.getTimeNanos();
+    String claimKey = markers.formatClaimKey();
+    String copyKey = claimKey + ".copy";
+    Consumer<RuntimeException> onFailure =
+        failure -> {
+          isRenewing = false;
+          log.logWarning("Cannot renew key=%s: %s".formatted(claimKey, failure));
+        };
+    Runnable onCopiedBack =
+        () -> {
+          isRenewing = false;
+          renewalNanos = OptionalLong.of(startNanos);
+          onRenewed.run();
+        };
+    store.copy(
+        claimKey, copyKey, () -> store.copy(copyKey, claimKey, onCopiedBack, onFailure), onFailure);
   }
 
   /** A marker that remains is harmless, so the deletion needs neither a right nor a retry. */

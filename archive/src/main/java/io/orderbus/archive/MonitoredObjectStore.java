@@ -184,6 +184,24 @@ final class MonitoredObjectStore implements ObjectStore {
   }
 
   @Override
+  public void listProven(
+      String directory,
+      String startAfter,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    lists.sendRequest(
+        (onResult, onError) -> store.listProven(directory, startAfter, onResult, onError),
+        onPage,
+        onFailure);
+  }
+
+  @Override
+  public void copy(
+      String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
+    store.copy(sourceKey, key, onCopied, onFailure);
+  }
+
+  @Override
   public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
     lastDeletedKey = key;
     deletes.<Boolean>sendRequest(

@@ -54,6 +54,26 @@ public interface ObjectStore {
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure);
 
+  /**
+   * Like {@link #list}, but the response also proves that it is from the cluster's bucket. Only a
+   * {@link BucketGate} can tell that bucket from another.
+   *
+   * @param directory a prefix that ends with a slash
+   */
+  default void listProven(
+      String directory,
+      String startAfter,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    list(directory, startAfter, OffloadConfirmation.MAX_KEY_COUNT, onPage, onFailure);
+  }
+
+  /**
+   * Copies an object within one server. Fails with {@link NoSuchObjectException} if that server
+   * lacks {@code sourceKey}.
+   */
+  void copy(String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure);
+
   /** Deletes an object if it exists. A request that failed may still take effect, at any time. */
   void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure);
 

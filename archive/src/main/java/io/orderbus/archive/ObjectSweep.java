@@ -17,7 +17,19 @@ final class ObjectSweep implements Cancellable {
    * The objects to delete: those that have {@code prefix}, sort between {@code startAfter} and
    * {@code endKey} and satisfy {@code filter}.
    */
-  record Selection(String prefix, String startAfter, String endKey, Predicate<String> filter) {}
+  record Selection(String prefix, String startAfter, String endKey, Predicate<String> filter) {
+    /**
+     * Selects the keys in {@code directory} that satisfy {@code filter}, and its claim's copies.
+     */
+    static Selection ofDirectory(String directory, Predicate<String> filter) {
+      String claimKey = BucketMarkers.formatDirectoryClaimKey(directory);
+      return new Selection(
+          directory.substring(0, directory.length() - 1),
+          directory,
+          claimKey + "~",
+          filter.or(key -> key.equals(claimKey) || key.endsWith(ProvenListing.PAGE_CLAIM_SUFFIX)));
+    }
+  }
 
   private static final int PAGE_KEY_COUNT = 256;
   private static final int MAX_DELETION_COUNT = 16;

@@ -6,15 +6,20 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds how much of an uploaded range the cluster's bucket has. Its listing runs beside a {@link
- * BucketCheck}, and counts if it also shows the object before the range, which ties it to the same
- * bucket. Otherwise it is repeated after the check.
+ * Finds how much of an uploaded range the cluster's bucket has. Its {@link ProvenListing} excludes
+ * every server but a copy of that bucket. Against a stale copy, it runs beside a {@link
+ * BucketCheck}, and counts if it also shows the object before the range. Otherwise it is repeated
+ * after the check.
  */
 final class OffloadConfirmation {
   static final int MAX_KEY_COUNT = 1000;
 
   private final ObjectStore store;
   private final ObjectKey range;
+
+  /** Whether the cluster has not offloaded yet, so that no copy of its bucket is stale. */
+  private final boolean isFirstOffload;
+
   private final Consumer<LogPosition> onConfirmed;
 
   /** Gets the confirmed end instead, if the range continues after the listing's one page. */
@@ -30,11 +35,13 @@ final class OffloadConfirmation {
   OffloadConfirmation(
       ObjectStore store,
       ObjectKey range,
+      boolean isFirstOffload,
       Consumer<LogPosition> onConfirmed,
       Consumer<LogPosition> onPageEnd,
       Consumer<RuntimeException> onFailure) {
     this.store = store;
     this.range = range;
+    this.isFirstOffload = isFirstOffload;
     this.onConfirmed = onConfirmed;
     this.onPageEnd = onPageEnd;
     this.onFailure = onFailure;
@@ -42,10 +49,9 @@ final class OffloadConfirmation {
 
   void listObjects() {
     isListedAfterCheck = isAccepted;
-    store.list(
+    store.listProven(
         ObjectKey.formatPrefix(range.clusterId(), range.streamId()),
         ObjectKey.formatEndPrefix(range.clusterId(), range.streamId(), range.start()),
-        MAX_KEY_COUNT,
         page -> {
           keys =
               page.objects().stream()
@@ -73,7 +79,9 @@ final class OffloadConfirmation {
     if (!isAccepted || keys == null) {
       return;
     }
-    if (!isListedAfterCheck && keys.stream().noneMatch(key -> key.end().equals(range.start()))) {
+    if (!isFirstOffload
+        && !isListedAfterCheck
+        && keys.stream().noneMatch(key -> key.end().equals(range.start()))) {
       listObjects();
       return;
     }

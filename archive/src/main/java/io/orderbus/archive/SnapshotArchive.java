@@ -17,9 +17,6 @@ import java.util.function.Predicate;
  * is one attempt, which the client repeats.
  */
 public final class SnapshotArchive {
-  /** Bounds the time that the check of one page takes on the event loop. */
-  private static final int PAGE_KEY_COUNT = 512;
-
   private final String clusterId;
   private final ObjectStore store;
   private final RetryScheduler retries;
@@ -92,7 +89,11 @@ public final class SnapshotArchive {
 
   /** Returns the step that deletes all snapshots of a stream that the bucket shows as deleted. */
   Step createDeletedStreamSweep(int streamId) {
-    return createSweep(streamId, SnapshotObjects.formatPrefix(clusterId, streamId), _ -> true);
+    var selection =
+        Selection.ofDirectory(
+            SnapshotObjects.formatPrefix(clusterId, streamId),
+            key -> SnapshotObjects.parseSnapshotId(key).isPresent());
+    return onSwept -> new ObjectSweep(store, retries, streamId, selection, onSwept);
   }
 
   private Step createSweep(int streamId, String prefix, Predicate<Long> isObsolete) {
@@ -116,10 +117,9 @@ public final class SnapshotArchive {
         firstIndex == 0
             ? prefix
             : SnapshotObjects.describePart(streamId, snapshot, firstIndex - 1).key();
-    store.list(
-        prefix,
+    store.listProven(
+        SnapshotObjects.formatPrefix(clusterId, streamId),
         startAfter,
-        PAGE_KEY_COUNT,
         page -> {
           int partCount = firstIndex;
           for (Summary object : page.objects()) {

@@ -3,6 +3,7 @@ package io.orderbus.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
+import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.orderbus.archive.InMemoryObjectStore.Fault;
 import io.orderbus.protocol.log.LogPosition;
@@ -49,8 +50,49 @@ class BucketGateTest {
     assertThat(store.getObjects()).isEmpty();
 
     gate.startChecks(1);
+    startSecondBroker(store, loop, 1);
     simulator.runFor(Duration.ofSeconds(5));
-    assertThat(store.getObjects()).containsOnlyKeys(".clusters/venue", CLAIM_KEY, "venue/key");
+    assertThat(store.getObjects().keySet())
+        .filteredOn(key -> !key.contains(".vote-"))
+        .containsOnly(".clusters/venue", CLAIM_KEY, CLAIM_KEY + ".copy", "venue/key");
+  }
+
+  @Test
+  void letsSoleBrokerUseOnlyAnAdoptedBucket() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    BucketGate gate = createGate(store, loop);
+
+    gate.startChecks(1);
+    assertThat(putObject(simulator, gate)).contains("needs the vote of a second broker");
+
+    String token = new BucketMarkers("venue", 1).formatAdoptionToken(gate.getLocation(), 0);
+    BucketMarkers.createAdoption("venue", gate.getLocation(), token, 1)
+        .keys()
+        .forEach(
+            key ->
+                store
+                    .getObjects()
+                    .put(key, ByteBufUtil.getBytes(BucketMarkers.encodeContent(key))));
+    assertThat(putObject(simulator, gate)).isEqualTo("stored");
+  }
+
+  @Test
+  void findsForeignClaimAfterTheFirstPage() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = createBucket(simulator, loop, /* objectCount= */ 1);
+    for (int index = 0; index < 1000; index++) {
+      store.getObjects().put(CLAIM_KEY + ".location-" + index, new byte[0]);
+    }
+    store.getObjects().put(new BucketMarkers("venue", 2).formatClaimKey(), new byte[0]);
+    BucketGate gate = createGate(store, loop, createStream(1, store.connect(loop)));
+
+    gate.startChecks(1);
+    simulator.runFor(Duration.ofSeconds(2));
+
+    assertThat(listProblems(gate)).singleElement().asString().contains("of another cluster");
   }
 
   @Test
@@ -66,6 +108,7 @@ class BucketGateTest {
     assertThat(listProblems(gate)).isNotEmpty();
 
     store.getObjects().put(CLAIM_KEY, new byte[0]);
+    startSecondBroker(store, loop, 1);
     simulator.runFor(Duration.ofSeconds(5));
     assertThat(listProblems(gate)).isEmpty();
   }
@@ -89,6 +132,7 @@ class BucketGateTest {
     assertThat(store.getObjects()).containsOnlyKeys(".clusters/venue-2");
 
     store.getObjects().put(".clusters/venue", "venue\n".getBytes(StandardCharsets.UTF_8));
+    startSecondBroker(store, loop, 1);
     simulator.runFor(Duration.ofSeconds(5));
     assertThat(listProblems(gate)).isEmpty();
   }
@@ -107,10 +151,15 @@ class BucketGateTest {
     simulator.runFor(Duration.ofSeconds(5));
     assertThat(listProblems(gate)).singleElement().asString().contains(token);
     assertThatIllegalArgumentException()
-        .isThrownBy(() -> BucketMarkers.listAdoptionKeys("venue", "other", token));
+        .isThrownBy(() -> BucketMarkers.createAdoption("venue", "other", token, 1));
 
-    BucketMarkers.listAdoptionKeys("venue", gate.getLocation(), token)
-        .forEach(key -> store.getObjects().put(key, new byte[0]));
+    BucketMarkers.createAdoption("venue", gate.getLocation(), token, 1)
+        .keys()
+        .forEach(
+            key ->
+                store
+                    .getObjects()
+                    .put(key, ByteBufUtil.getBytes(BucketMarkers.encodeContent(key))));
     simulator.runFor(Duration.ofSeconds(5));
     assertThat(listProblems(gate)).isEmpty();
   }
@@ -146,6 +195,7 @@ class BucketGateTest {
     assertThat(store.getObjects()).containsOnlyKeys(".clusters/other");
 
     store.getObjects().put(".clusters/venue", "venue\n".getBytes(StandardCharsets.UTF_8));
+    startSecondBroker(store, loop, 1);
     assertThat(putObject(simulator, gate)).isEqualTo("stored");
     assertThat(listProblems(gate)).isEmpty();
   }
@@ -164,6 +214,7 @@ class BucketGateTest {
     assertThat(archive.getRecentFailure()).contains("injected fault");
 
     store.setFault(Fault.NONE, 0);
+    startSecondBroker(store, loop, 1);
     simulator.runFor(Duration.ofSeconds(5));
     assertThat(archive.getRecentFailure()).isEmpty();
     assertThat(gate.findUncheckedCause()).isEmpty();
@@ -267,15 +318,20 @@ class BucketGateTest {
 
   private static BucketGate createGate(
       InMemoryObjectStore store, EventLoop loop, StreamMetadata... streams) {
+    return createGate("broker-a", store, loop, streams);
+  }
+
+  private static BucketGate createGate(
+      String brokerId, InMemoryObjectStore store, EventLoop loop, StreamMetadata... streams) {
     ClusterMetadata metadata = new ClusterMetadata();
     metadata.apply(new MetadataUpdate(0, 1, List.of(), List.of(streams)));
     return new BucketGate(
-        store.connect(loop),
-        "venue",
-        "broker-a",
-        loop,
-        metadata,
-        callback -> callback.accept(true));
+        store.connect(loop), "venue", brokerId, loop, metadata, callback -> callback.accept(true));
+  }
+
+  private static void startSecondBroker(
+      InMemoryObjectStore store, EventLoop loop, long incarnation) {
+    createGate("broker-b", store, loop).startChecks(incarnation);
   }
 
   private static List<String> listProblems(BucketGate gate) {
@@ -301,6 +357,7 @@ class BucketGateTest {
     for (long incarnation : incarnations) {
       BucketGate gate = createGate(store, loop);
       gate.startChecks(incarnation);
+      startSecondBroker(store, loop, incarnation);
       gate.put("venue/key", () -> Unpooled.copyInt(1), () -> writers.add(incarnation), _ -> {});
       simulator.runFor(Duration.ofMillis(simulator.getRandom().nextInt(600)));
     }

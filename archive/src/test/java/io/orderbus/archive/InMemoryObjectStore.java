@@ -146,6 +146,11 @@ public final class InMemoryObjectStore {
     return key;
   }
 
+  private String copyObject(String sourceKey, String key) {
+    objects.put(key, readObject(new ObjectStore.Summary(sourceKey, Long.MAX_VALUE)));
+    return key;
+  }
+
   private String deleteObject(String key) {
     if (objects.remove(key) != null) {
       deletionObserver.accept(key);
@@ -263,6 +268,13 @@ public final class InMemoryObjectStore {
       }
       scheduleRequest(
           drawFault(), () -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
+    }
+
+    @Override
+    public void copy(
+        String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
+      scheduleRequest(
+          drawFault(), () -> copyObject(sourceKey, key), _ -> onCopied.run(), onFailure);
     }
 
     @Override

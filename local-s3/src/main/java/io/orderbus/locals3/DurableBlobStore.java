@@ -9,11 +9,14 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.gaul.s3proxy.blobstore.BlobStore;
 import org.gaul.s3proxy.blobstore.ForwardingBlobStore;
 import org.gaul.s3proxy.blobstore.S3Exceptions;
 import org.gaul.s3proxy.nio2blob.FilesystemNio2BlobStore;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 
@@ -53,20 +56,41 @@ final class DurableBlobStore extends ForwardingBlobStore {
 
   @Override
   public PutObjectResponse putBlob(PutObjectRequest request, InputStream payload) {
-    if (!request.bucket().equals(bucket)
-        || !SUPPORTED_KEY.matcher(request.key()).matches()
-        || request.ifMatch() != null
-        || request.ifNoneMatch() != null) {
+    if (request.ifMatch() != null || request.ifNoneMatch() != null) {
+      throw S3Exceptions.invalidArgument("only unconditional PUTs are supported");
+    }
+    return storeDurably(
+        request.bucket(),
+        request.key(),
+        stagingKey ->
+            super.putBlob(
+                request.toBuilder().bucket(STAGING_BUCKET).key(stagingKey).build(), payload));
+  }
+
+  @Override
+  public CopyObjectResponse copyBlob(CopyObjectRequest request) {
+    return storeDurably(
+        request.destinationBucket(),
+        request.destinationKey(),
+        stagingKey ->
+            super.copyBlob(
+                request.toBuilder()
+                    .destinationBucket(STAGING_BUCKET)
+                    .destinationKey(stagingKey)
+                    .build()));
+  }
+
+  /** {@code stageObject} writes the object under the key that it gets, in the staging bucket. */
+  private <T> T storeDurably(String requestBucket, String key, Function<String, T> stageObject) {
+    if (!requestBucket.equals(bucket) || !SUPPORTED_KEY.matcher(key).matches()) {
       throw S3Exceptions.invalidArgument(
-          "only unconditional PUTs to bucket=%s with a key like %s are supported"
+          "only PUTs to bucket=%s with a key like %s are supported"
               .formatted(bucket, SUPPORTED_KEY));
     }
     String stagingKey = UUID.randomUUID().toString();
-    PutObjectResponse response =
-        super.putBlob(request.toBuilder().bucket(STAGING_BUCKET).key(stagingKey).build(), payload);
+    T response = stageObject.apply(stagingKey);
     try {
-      moveDurably(
-          root.resolve(STAGING_BUCKET, stagingKey), root.resolve(request.bucket(), request.key()));
+      moveDurably(root.resolve(STAGING_BUCKET, stagingKey), root.resolve(bucket, key));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

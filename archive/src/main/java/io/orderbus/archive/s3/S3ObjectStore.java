@@ -28,6 +28,8 @@ import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
+import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
@@ -139,6 +141,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   }
 
   @Override
+  public void copy(
+      String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
+    uploads.submitRequest(() -> copyObject(sourceKey, key), _ -> onCopied.run(), onFailure);
+  }
+
+  @Override
   public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
     DeleteObjectRequest request =
         DeleteObjectRequest.builder()
@@ -178,6 +186,23 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       return entityTag;
     } finally {
       content.release();
+    }
+  }
+
+  private CopyObjectResponse copyObject(String sourceKey, String key) {
+    try {
+      return client.copyObject(
+          CopyObjectRequest.builder()
+              .sourceBucket(bucket)
+              .sourceKey(sourceKey)
+              .destinationBucket(bucket)
+              .destinationKey(key)
+              .serverSideEncryption(kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS)
+              .ssekmsKeyId(kmsKeyId)
+              .overrideConfiguration(createTimeout(0))
+              .build());
+    } catch (NoSuchKeyException _) {
+      throw new NoSuchObjectException(sourceKey);
     }
   }
 

@@ -79,8 +79,12 @@ public final class ClusterRestorer {
 
     private Stream<String> listKeys() {
       return Stream.concat(
-          Stream.of(getObjectKey().toString(), descriptor.formatKey()),
+          Stream.of(getObjectKey().toString(), descriptor.formatKey(), formatClaimKey()),
           snapshots.stream().map(this::formatManifestKey));
+    }
+
+    private String formatClaimKey() {
+      return BucketMarkers.formatStreamClaimKey(descriptor.clusterId(), descriptor.streamId());
     }
 
     private String formatManifestKey(Snapshot snapshot) {
@@ -222,6 +226,7 @@ public final class ClusterRestorer {
     bucket.writeObject(key.toString(), content);
     content.release();
     bucket.writeObject(plan.descriptor.formatKey(), plan.descriptor.encode());
+    bucket.writeObject(plan.formatClaimKey(), BucketMarkers.encodeContent(plan.formatClaimKey()));
     for (Snapshot snapshot : plan.snapshots) {
       bucket.writeObject(
           plan.formatManifestKey(snapshot), SnapshotObjects.encodeManifest(snapshot));

@@ -1,12 +1,10 @@
 package io.orderbus.cli.bucket;
 
-import io.orderbus.archive.BucketMarkers;
 import io.orderbus.cli.console.Output;
 import io.orderbus.server.config.ConfigFiles;
 import io.orderbus.server.config.ConfigFiles.BucketFile;
 import io.orderbus.server.process.ExitCode;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -43,19 +41,10 @@ public final class AdoptBucketCommand implements Callable<Integer> {
   public Integer call() {
     BucketFile config = ConfigFiles.readBucket(configFile);
     String location = config.objectStore().formatLocation();
-    List<String> keys = BucketMarkers.listAdoptionKeys(config.clusterId(), location, token);
-    try (BucketSession session = new BucketSession(config.objectStore(), output)) {
-      Report report =
-          session.runWithProgress(
-              () -> {
-                keys.forEach(
-                    key -> session.getBucket().writeObject(key, BucketMarkers.encodeContent(key)));
-                return new Report(config.clusterId(), location);
-              },
-              () -> "storing the cluster's markers");
-      output.printResult(
-          report, "cluster %s adopted bucket %s".formatted(config.clusterId(), location));
-    }
+    BucketAdopter.adoptBucket(config, token, output);
+    output.printResult(
+        new Report(config.clusterId(), location),
+        "cluster %s adopted bucket %s".formatted(config.clusterId(), location));
     return ExitCode.SUCCESS.getValue();
   }
 }

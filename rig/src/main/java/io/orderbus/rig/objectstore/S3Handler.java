@@ -16,8 +16,13 @@ import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** PutObject, GetObject, ListObjectsV2 and HeadBucket on one path-style bucket. Thread-safe. */
+/**
+ * PutObject, CopyObject, GetObject, ListObjectsV2 and HeadBucket on one path-style bucket.
+ * Thread-safe.
+ */
 final class S3Handler implements BlockingHttpServer.Handler {
+  static final String COPY_SOURCE_HEADER = "x-amz-copy-source";
+
   private static final int MAX_KEYS_PER_PAGE = 1000;
   private static final Pattern RANGE = Pattern.compile("bytes=(?:(\\d+)-(\\d+)?|-(\\d+))");
   private static final Set<String> LIST_PARAMETERS =
@@ -55,7 +60,10 @@ final class S3Handler implements BlockingHttpServer.Handler {
       // An entity tag is opaque. Clients only check that there is one.
       exchange.getResponseHeaders().set("ETag", "\"0-1\"");
     }
-    if (isObjectRequest && method.equals("PUT")) {
+    String copySource = exchange.getRequestHeaders().getFirst(COPY_SOURCE_HEADER);
+    if (isObjectRequest && method.equals("PUT") && copySource != null) {
+      copyObject(exchange, URLDecoder.decode(copySource, UTF_8).replaceFirst("/?[^/]+/", ""), key);
+    } else if (isObjectRequest && method.equals("PUT")) {
       putObject(exchange, key);
     } else if (isObjectRequest && method.equals("GET")) {
       getObject(exchange, key);
@@ -80,6 +88,14 @@ final class S3Handler implements BlockingHttpServer.Handler {
       exchange.getResponseHeaders().set(RequestBody.CHECKSUM_HEADER, checksum);
     }
     exchange.startResponse(200, 0);
+  }
+
+  private void copyObject(Exchange exchange, String sourceKey, String key) throws IOException {
+    try (FileChannel source = bucket.openObject(sourceKey)) {
+      bucket.putObject(
+          key, /* requireAbsent= */ false, Channels.newInputStream(source)::transferTo);
+    }
+    sendXml(exchange, 200, "<CopyObjectResult/>");
   }
 
   private void getObject(Exchange exchange, String key) throws IOException {

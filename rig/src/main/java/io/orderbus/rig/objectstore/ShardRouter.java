@@ -49,15 +49,24 @@ final class ShardRouter implements BlockingHttpServer.Handler {
       if (S3Handler.parseQuery(exchange).containsKey("list-type")) {
         mergeListings(exchange);
       } else {
-        CRC32C hash = new CRC32C();
-        hash.update(exchange.getRequestUri().getPath().getBytes(StandardCharsets.UTF_8));
-        URI shard = shards.get(Math.floorMod(hash.getValue(), shards.size()));
-        sendResponse(exchange, forwardRequest(exchange, shard).join());
+        sendResponse(exchange, forwardRequest(exchange, selectShard(exchange)).join());
       }
     } catch (CompletionException e) {
       S3Handler.sendError(
           exchange, new S3Error(503, "ServiceUnavailable", "a shard failed: " + e.getCause()));
     }
+  }
+
+  /** Brokers copy only markers and their copies, and read neither. So one shard has them all. */
+  private URI selectShard(Exchange exchange) {
+    String path = exchange.getRequestUri().getPath();
+    if (path.contains("/.")
+        || exchange.getRequestHeaders().containsKey(S3Handler.COPY_SOURCE_HEADER)) {
+      return shards.getFirst();
+    }
+    CRC32C hash = new CRC32C();
+    hash.update(path.getBytes(StandardCharsets.UTF_8));
+    return shards.get(Math.floorMod(hash.getValue(), shards.size()));
   }
 
   private void mergeListings(Exchange exchange) throws IOException {

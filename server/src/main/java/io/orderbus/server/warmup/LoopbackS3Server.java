@@ -52,7 +52,11 @@ final class LoopbackS3Server implements AutoCloseable {
       String path = exchange.getRequestURI().getPath();
       String key = path.substring(Math.min(path.length(), bucketName.length() + "//".length()));
       exchange.getResponseHeaders().set("ETag", "\"0\"");
-      if (exchange.getRequestMethod().equals("PUT")) {
+      String copySource = exchange.getRequestHeaders().getFirst("x-amz-copy-source");
+      if (copySource != null) {
+        boolean isCopied = bucket.copyObject(copySource.substring(bucketName.length() + 1), key);
+        sendResponse(exchange, isCopied ? 200 : 404, NO_BODY);
+      } else if (exchange.getRequestMethod().equals("PUT")) {
         bucket.getContentsByKey().put(key, exchange.getRequestBody().readAllBytes());
         sendResponse(exchange, 200, NO_BODY);
       } else if (exchange.getRequestMethod().equals("DELETE")) {

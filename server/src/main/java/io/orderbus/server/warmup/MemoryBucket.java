@@ -22,6 +22,15 @@ public final class MemoryBucket {
     return contentsByKey;
   }
 
+  /** Returns false if {@code sourceKey} does not exist. */
+  boolean copyObject(String sourceKey, String key) {
+    byte[] content = contentsByKey.get(sourceKey);
+    if (content != null) {
+      contentsByKey.put(key, content);
+    }
+    return content != null;
+  }
+
   Page listObjects(String prefix, String startAfter, int maxKeyCount) {
     List<Summary> objects =
         contentsByKey.tailMap(startAfter, false).entrySet().stream()
@@ -62,6 +71,15 @@ public final class MemoryBucket {
                 onDecoded.accept(decoder.apply(Unpooled.wrappedBuffer(content, 0, length)));
               }
             });
+      }
+
+      @Override
+      public void copy(
+          String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
+        eventLoop.execute(
+            copyObject(sourceKey, key)
+                ? onCopied
+                : () -> onFailure.accept(new NoSuchObjectException(sourceKey)));
       }
 
       @Override

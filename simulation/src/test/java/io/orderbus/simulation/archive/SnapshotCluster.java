@@ -77,7 +77,9 @@ record SnapshotCluster(ArchiveCluster venue) {
   }
 
   List<String> listKeys() {
-    return venue.getObjects().keySet().stream().filter(key -> key.contains("/snapshots/")).toList();
+    return venue.getObjects().keySet().stream()
+        .filter(key -> key.matches(".*/snapshots/.*/.*"))
+        .toList();
   }
 
   void waitForNewKey(String keyInfix) {

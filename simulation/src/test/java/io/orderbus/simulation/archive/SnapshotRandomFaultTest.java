@@ -91,7 +91,7 @@ final class SnapshotRandomFaultTest {
     cluster.runFor(SWEEP_TIMEOUT);
     Snapshots snapshots = cluster.getMetadata(stream).getSnapshots();
     assertThat(cluster.getObjectStore().getObjects().keySet())
-        .filteredOn(key -> key.contains("/snapshots/"))
+        .filteredOn(key -> key.matches(".*/snapshots/.*/.*"))
         .isNotEmpty()
         .noneMatch(
             key ->

@@ -41,8 +41,8 @@ final class BucketFaults {
 
   /**
    * Restarts {@code broker} with an empty bucket, at another endpoint or behind the same one, and
-   * requires that the bucket stays empty. One vote is permitted while the metadata cannot tell the
-   * two buckets apart.
+   * requires that the bucket stays empty. One vote is permitted while no stream records the bucket,
+   * since the election needs it.
    */
   Cancellable misconfigureBroker(ServerHost broker) {
     boolean hasOtherLocation = sampler.drawBoolean(0.5);
@@ -53,11 +53,7 @@ final class BucketFaults {
     }
     List<Integer> identifyingStreamIds =
         cluster.getMetadata().getStreams().stream()
-            .filter(
-                stream ->
-                    stream.offloadedIndex() > 0
-                        || (hasOtherLocation
-                            && stream.findAttribute(RecordedBucket.class).isPresent()))
+            .filter(stream -> stream.findAttribute(RecordedBucket.class).isPresent())
             .map(StreamMetadata::streamId)
             .toList();
     restartBroker(broker, _ -> otherStore.connect(broker.getEventLoop()));

@@ -26,8 +26,7 @@ record ObjectDamage(StreamHistory stream, long offset, Runnable repair) {
             .filter(key -> key.streamId() == metadata.streamId())
             .filter(key -> key.start().offset() >= metadata.getRetainedStart().offset())
             .filter(key -> key.start().offset() < key.end().offset())
-            // The latest object identifies the bucket, so its loss is a wrong bucket.
-            .filter(key -> key.end().index() <= metadata.offloadedIndex())
+            .filter(key -> key.end().index() <= metadata.offloadedIndex() + 1)
             .toList();
     if (keys.isEmpty() || metadata.getRetention().maxAgeMillis() != Retention.FOREVER) {
       return Optional.empty();

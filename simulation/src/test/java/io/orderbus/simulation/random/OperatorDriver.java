@@ -179,24 +179,12 @@ final class OperatorDriver {
     for (NodeMetadata node : cluster.getMetadata().getNodes()) {
       ServerHost server = cluster.getServer(node.info().nodeId());
       if (node.status() == NodeStatus.DOWN) {
-        if (!isRequiredVoter(server)) {
-          addRequest("remove " + server, admin.removeNodeAsync(server.getName()));
-        }
+        addRequest("remove " + server, admin.removeNodeAsync(server.getName()));
       } else if (node.mode() == NodeMode.DRAINED
           && cluster.getMetadata().getStreamsOn(server.getName()).isEmpty()) {
         server.kill();
       }
     }
-  }
-
-  /**
-   * Keeps two brokers registered until the first offload. A sole broker elects any empty bucket, so
-   * a wrong one would be outside the fault model.
-   */
-  private boolean isRequiredVoter(ServerHost server) {
-    return cluster.getServers(Role.BROKER).subList(0, 2).contains(server)
-        && cluster.getStreams().stream()
-            .allMatch(stream -> cluster.getMetadata(stream).offloadedIndex() == 0);
   }
 
   private void addServer(Role role, String zone) {

@@ -34,7 +34,8 @@ final class CheckpointTest {
 
     assertThat(cluster.getMetadata(stream).offloadedIndex()).isGreaterThan(4000);
     assertThat(entriesAfterCheckpoint.getMax()).isLessThan(300);
-    assertThat(cluster.getObjectStore().getObjects().tailMap(cluster.getClusterId()))
+    assertThat(cluster.getObjectStore().getObjects().tailMap(cluster.getClusterId()).keySet())
+        .filteredOn(key -> !key.endsWith("_claim"))
         .hasSizeBetween(2, 4);
     cluster.verifyHistories();
   }

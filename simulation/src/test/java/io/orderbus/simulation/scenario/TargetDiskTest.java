@@ -145,8 +145,8 @@ final class TargetDiskTest {
     venue.verifyWritesResume();
     cluster.verifyHistories();
     assertThat(cluster.getObjectStore().getObjects().tailMap(cluster.getClusterId()).keySet())
-        .as("only descriptors, and no entries")
-        .allMatch(key -> StreamDescriptor.parseStreamId(key).isPresent());
+        .as("only descriptors and claims, and no entries")
+        .allMatch(key -> StreamDescriptor.parseStreamId(key).isPresent() || key.endsWith("_claim"));
   }
 
   @Test

@@ -24,7 +24,11 @@ public final class BucketRecorder {
 
   public void update() {
     if (!isBucketRecorded(stream)) {
-      stream.broker().bucket().createRecordChange().ifPresent(proposer::propose);
+      stream
+          .broker()
+          .bucket()
+          .createRecordChange(stream.getStreamId())
+          .ifPresent(proposer::propose);
     }
   }
 }

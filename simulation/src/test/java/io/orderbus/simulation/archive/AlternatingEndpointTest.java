@@ -1,0 +1,131 @@
+package io.orderbus.simulation.archive;
+
+import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore;
+import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.client.Producer;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The brokers' endpoint sends each request to the cluster's server or a second one, at random. */
+final class AlternatingEndpointTest {
+  private static final int STREAM_COUNT = 6;
+
+  private final ArchiveCluster archive = new ArchiveCluster();
+  private final SimulatedCluster cluster = archive.cluster;
+  private final InMemoryObjectStore other = cluster.createObjectStore();
+  private final Random random = new Random(1);
+  private boolean isAlternating;
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void passesNoObjectThatOnlyAnEmptyServerGot(boolean hasOffloaded) {
+    cluster.runFor(ofSeconds(3));
+    if (hasOffloaded) {
+      archive.appendObjects(archive.openProducer("gateway"), 1);
+    }
+
+    appendWhileAlternating(/* hasRetention= */ false);
+
+    assertThat(other.getObjects().keySet()).anyMatch(key -> ObjectKey.parse(key).isPresent());
+    assertThat(archive.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
+  }
+
+  @Test
+  void keepsTheCheckpointAtTheRetainedStart() {
+    archive.appendObjects(archive.openProducer("gateway"), 1);
+    List<String> lostKeys = new ArrayList<>();
+    cluster
+        .getObjectStore()
+        .setDeletionObserver(
+            text ->
+                ObjectKey.parse(text)
+                    .filter(key -> !hasRetainedStart(key.streamId()))
+                    .ifPresent(_ -> lostKeys.add(text)));
+
+    appendWhileAlternating(/* hasRetention= */ true);
+
+    assertThat(lostKeys).isEmpty();
+  }
+
+  @Test
+  // @ExpectedToFail("A copy has the claim too. See journal/bug-alternating-copy.md.")
+  void passesNoObjectThatOnlyACopyOfTheBucketGot() {
+    archive.appendObjects(archive.openProducer("gateway"), 1);
+    other.getObjects().putAll(archive.getObjects());
+
+    appendWhileAlternating(/* hasRetention= */ false);
+
+    assertThat(archive.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
+  }
+
+  private boolean hasRetainedStart(int streamId) {
+    long index =
+        cluster.getMetadata().findStream(streamId).orElseThrow().getRetainedStart().index();
+    return archive.getObjects().keySet().stream()
+        .flatMap(text -> ObjectKey.parse(text).stream())
+        .anyMatch(
+            key ->
+                key.streamId() == streamId
+                    && key.start().index() <= index
+                    && index < key.end().index());
+  }
+
+  /** Appends to new streams for 60 s of the fault and 10 s after it, and waits for the offload. */
+  private void appendWhileAlternating(boolean hasRetention) {
+    for (ServerHost broker : cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store -> createEndpoint(store, other.connect(broker.getEventLoop())));
+    }
+    archive.restartBrokers();
+    isAlternating = true;
+    List<Producer> producers = new ArrayList<>();
+    for (int index = 0; index < STREAM_COUNT; index++) {
+      String name = "stream-" + index;
+      archive.createStream(name);
+      if (hasRetention) {
+        archive.waitForResult(archive.client.getAdmin().setRetentionAsync(name, ofSeconds(1)));
+      }
+      producers.add(archive.waitForResult(archive.client.openProducerAsync(name, "gateway")));
+    }
+    for (int second = 0; second < 70; second++) {
+      isAlternating = second < 60;
+      producers.forEach(producer -> archive.waitForResult(producer.appendRecordAsync(new byte[1])));
+      cluster.runFor(ofSeconds(1));
+    }
+    for (Producer producer : producers) {
+      cluster.waitUntil(
+          "offload",
+          TIMEOUT,
+          () ->
+              cluster
+                      .getMetadata()
+                      .findStream(producer.getStreamId())
+                      .orElseThrow()
+                      .offloadedOffset()
+                  == 70);
+    }
+  }
+
+  private ObjectStore createEndpoint(ObjectStore first, ObjectStore second) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) ->
+                method.invoke(isAlternating && random.nextBoolean() ? second : first, arguments));
+  }
+}
