@@ -100,14 +100,19 @@ public final class Archive {
         onFound);
   }
 
+  /** Stores {@code stream}, and deletes nothing. */
+  public Cancellable storeDescriptor(StreamDescriptor stream, Runnable onStored) {
+    return cleaner.createDescriptorPut(stream).start(onStored);
+  }
+
+  /** Marks a stream as deleted in the bucket, and deletes nothing. */
+  public Cancellable storeTombstone(int streamId, Runnable onStored) {
+    return cleaner.createTombstonePut(streamId).start(onStored);
+  }
+
   /** Marks a stream as deleted in the bucket, and then deletes its objects. */
   public Cancellable deleteStream(int streamId, Runnable onFinished) {
     return cleaner.deleteStream(streamId, onFinished);
-  }
-
-  /** Deletes the objects of a deleted stream that were stored after {@link #deleteStream}. */
-  public Cancellable sweepDeletedStream(int streamId, Runnable onFinished) {
-    return cleaner.sweepDeletedStream(streamId, onFinished);
   }
 
   /**

@@ -42,7 +42,7 @@ final class ArchiveCleaner {
 
   Cancellable applyDescriptor(StreamDescriptor stream, Runnable onFinished) {
     int streamId = stream.streamId();
-    Step storeDescriptor = createPut(streamId, stream.formatKey(), stream::encode);
+    Step storeDescriptor = createDescriptorPut(stream);
     LogPosition start = stream.start();
     if (start.equals(LogPosition.FIRST)
         || !stream.listRetainedRanges().getFirst().clusterId().equals(clusterId)) {
@@ -81,21 +81,24 @@ final class ArchiveCleaner {
         });
   }
 
-  Cancellable deleteStream(int streamId, Runnable onFinished) {
-    progressByStreamId.remove(streamId);
-    String tombstoneKey = StreamDescriptor.formatTombstoneKey(clusterId, streamId);
-    return new StepSequence(
-        List.of(
-            createPut(streamId, tombstoneKey, StreamDescriptor::encodeTombstone),
-            onSwept -> sweepDeletedStream(streamId, onSwept)),
-        onFinished);
+  Step createDescriptorPut(StreamDescriptor stream) {
+    return createPut(stream.streamId(), stream.formatKey(), stream::encode);
   }
 
-  Cancellable sweepDeletedStream(int streamId, Runnable onFinished) {
+  Step createTombstonePut(int streamId) {
+    return createPut(
+        streamId,
+        StreamDescriptor.formatTombstoneKey(clusterId, streamId),
+        StreamDescriptor::encodeTombstone);
+  }
+
+  Cancellable deleteStream(int streamId, Runnable onFinished) {
+    progressByStreamId.remove(streamId);
     String prefix = ObjectKey.formatPrefix(clusterId, streamId);
     String tombstoneKey = StreamDescriptor.formatTombstoneKey(clusterId, streamId);
     return new StepSequence(
         List.of(
+            createTombstonePut(streamId),
             createSweep(
                 streamId, Selection.ofDirectory(prefix, key -> ObjectKey.parse(key).isPresent())),
             archive.getSnapshots().createDeletedStreamSweep(streamId),

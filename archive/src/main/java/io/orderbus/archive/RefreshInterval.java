@@ -10,7 +10,7 @@ import java.util.concurrent.TimeUnit;
  * is longer than the retention.
  */
 public final class RefreshInterval {
-  static final long MIN_NANOS = TimeUnit.SECONDS.toNanos(5);
+  public static final long MIN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Far below one day, which is the lowest age at which a lifecycle rule deletes an object. */
   static final long MAX_NANOS = TimeUnit.HOURS.toNanos(1);

@@ -22,8 +22,9 @@ import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Deletes the objects of deleted streams, on the first broker by id that is up. A tombstone is
- * final, so it is harmless if two brokers do so at once.
+ * Deletes the objects of deleted streams, on the first broker by id that is up. That one may not
+ * reach the bucket, so the others join after a delay. A tombstone is final, so it is harmless if
+ * two brokers do so at once.
  *
  * <p>An upload can arrive at any later time: it was queued, timed out, or came from an owner that
  * is cut off from the controllers. So the bucket is compared with each tombstone again and again,
@@ -36,8 +37,10 @@ final class DeletedStreamCleaner {
   private static final long MAX_SWEEP_INTERVAL_NANOS = TimeUnit.DAYS.toNanos(1);
   private static final int MAX_RUNNING_COUNT = 16;
   private static final long CONFIRMATION_RETRY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long JOIN_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final BrokerContext broker;
+  private final TombstoneWriter tombstones;
   private final SortedSet<Integer> pendingStreamIds = new TreeSet<>();
   private final Map<Integer, Cancellable> runningDeletions = new TreeMap<>();
   private final Set<Integer> sweptStreamIds = new HashSet<>();
@@ -45,9 +48,14 @@ final class DeletedStreamCleaner {
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
   private boolean sweeping;
 
+  /** When the first pending deletion appeared, or one last ended. */
+  private long progressNanos;
+
   DeletedStreamCleaner(BrokerContext broker) {
     this.broker = broker;
+    this.tombstones = new TombstoneWriter(broker.archive());
     broker.eventLoop().scheduleRepeating(MIN_SWEEP_INTERVAL_NANOS, this::startDueSweep);
+    broker.eventLoop().scheduleRepeating(MIN_SWEEP_INTERVAL_NANOS, this::startDueDeletions);
   }
 
   void handleMetadataUpdate(MetadataUpdate update) {
@@ -61,13 +69,29 @@ final class DeletedStreamCleaner {
             stream.streamId(), new Backoff(MIN_SWEEP_INTERVAL_NANOS, MAX_SWEEP_INTERVAL_NANOS));
       }
       if (stream.findAttribute(Deleted.class).filter(Deleted::objectDeletionPending).isPresent()) {
-        pendingStreamIds.add(stream.streamId());
+        addPendingStream(stream.streamId());
       } else if (pendingStreamIds.remove(stream.streamId())) {
+        progressNanos = broker.eventLoop().getTimeNanos();
         runningDeletions.getOrDefault(stream.streamId(), Cancellable.NONE).cancel();
         runningDeletions.remove(stream.streamId());
       }
     }
-    if (!pendingStreamIds.isEmpty() && isFirstLiveBroker(broker.metadata())) {
+    startDueDeletions();
+  }
+
+  private void addPendingStream(int streamId) {
+    if (pendingStreamIds.isEmpty()) {
+      progressNanos = broker.eventLoop().getTimeNanos();
+    }
+    if (pendingStreamIds.add(streamId)) {
+      tombstones.storeTombstone(streamId);
+    }
+  }
+
+  private void startDueDeletions() {
+    if (!pendingStreamIds.isEmpty()
+        && (isFirstLiveBroker(broker.metadata())
+            || broker.eventLoop().getTimeNanos() - progressNanos >= JOIN_DELAY_NANOS)) {
       pendingStreamIds.stream()
           .filter(streamId -> !runningDeletions.containsKey(streamId))
           .limit(MAX_RUNNING_COUNT - runningDeletions.size())
@@ -93,7 +117,7 @@ final class DeletedStreamCleaner {
     sweeping = true;
     broker
         .archive()
-        .sweepDeletedStream(
+        .deleteStream(
             sweep.streamId,
             () -> {
               sweeping = false;

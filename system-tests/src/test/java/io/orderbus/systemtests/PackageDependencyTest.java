@@ -64,7 +64,8 @@ class PackageDependencyTest {
             "server"),
         List.of(
             "cli.console",
-            "cli.local cli.bucket cli.security",
+            "cli.bucket cli.security",
+            "cli.local",
             "cli.client",
             "cli.cluster",
             "cli"));

@@ -81,6 +81,12 @@ public final class UnreadableHistory {
                     : Optional.empty()));
   }
 
+  /** Returns whether the checkpoint at the watermark of {@code stream} was found unreadable. */
+  public boolean isWatermarkUnreadable(StreamMetadata stream) {
+    Findings findings = findingsByStreamId.get(stream.streamId());
+    return findings != null && findings.byEndIndex.containsKey(stream.offloadedIndex() + 1);
+  }
+
   public void reportProblems(Consumer<ReportedProblem> sink) {
     findingsByStreamId.forEach(
         (streamId, findings) -> {

@@ -9,6 +9,7 @@ import io.orderbus.archive.SnapshotObjects;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.log.Continuation;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.StreamAttribute;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;
@@ -19,7 +20,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -98,12 +101,16 @@ public final class ClusterRestorer {
     }
   }
 
+  /** A stream that is too damaged to be restored, for the reason in {@code problem}. */
+  public record OmittedStream(String name, int streamId, Problem problem) {}
+
   private static final int PARALLELISM = 16;
 
   private final Bucket bucket;
   private final String oldClusterId;
   private final String newClusterId;
   private final AtomicInteger plannedStreamCount = new AtomicInteger();
+  private final Map<Integer, OmittedStream> omittedStreamsById = new ConcurrentSkipListMap<>();
 
   /** Prepares a restore. Throws {@link IllegalArgumentException} if the two ids are equal. */
   public ClusterRestorer(Bucket bucket, String oldClusterId, String newClusterId) {
@@ -118,16 +125,23 @@ public final class ClusterRestorer {
   }
 
   /**
-   * Returns a plan for each stream of the old cluster, ordered by id. Writes nothing.
-   *
-   * @throws MalformedDataException if the state of a stream's producers is not in the bucket
+   * Returns a plan for each stream of the old cluster, ordered by id, except for the {@link
+   * #getOmittedStreams omitted} ones. Writes nothing.
    */
   public List<StreamPlan> planStreams(GapPolicy policy) {
+    omittedStreamsById.clear();
     List<StoredStream> streams = StoredStream.listStreams(bucket, oldClusterId, PARALLELISM);
     Map<Integer, String> names = assignNames(streams);
     return streams.stream()
-        .gather(Gatherers.mapConcurrent(PARALLELISM, stream -> planStream(stream, names, policy)))
+        .gather(
+            Gatherers.mapConcurrent(PARALLELISM, stream -> tryPlanStream(stream, names, policy)))
+        .flatMap(Optional::stream)
         .toList();
+  }
+
+  /** Returns the streams for which {@link #planStreams} has found no plan, ordered by id. */
+  public List<OmittedStream> getOmittedStreams() {
+    return List.copyOf(omittedStreamsById.values());
   }
 
   /** Returns how many streams {@link #planStreams} has finished. Thread-safe. */
@@ -157,6 +171,23 @@ public final class ClusterRestorer {
     String clusterKey = new BucketMarkers(newClusterId, incarnation).formatClusterKey();
     bucket.writeObject(clusterKey, BucketMarkers.encodeContent(clusterKey));
     return lastStreamId;
+  }
+
+  private Optional<StreamPlan> tryPlanStream(
+      StoredStream stream, Map<Integer, String> names, GapPolicy policy) {
+    try {
+      return Optional.of(planStream(stream, names, policy));
+    } catch (UnsupportedFormatException e) {
+      throw e;
+    } catch (MalformedDataException e) {
+      StreamDescriptor old = stream.descriptor();
+      long offset = old.start().offset();
+      var problem =
+          new Problem(Problem.Kind.CORRUPT, offset, offset, null, String.valueOf(e.getMessage()));
+      omittedStreamsById.put(
+          old.streamId(), new OmittedStream(old.name(), old.streamId(), problem));
+      return Optional.empty();
+    }
   }
 
   private StreamPlan planStream(StoredStream stream, Map<Integer, String> names, GapPolicy policy) {

@@ -98,13 +98,16 @@ record StoredStream(StreamDescriptor descriptor, List<Problem> problems) {
   }
 
   private static Optional<StoredStream> readStream(Bucket bucket, String clusterId, int streamId) {
+    return readStream(bucket, clusterId, streamId, findLastDescriptor(bucket, clusterId, streamId));
+  }
+
+  private static Optional<Summary> findLastDescriptor(
+      Bucket bucket, String clusterId, int streamId) {
     String prefix = StreamDescriptor.formatPrefix(clusterId, streamId);
-    Optional<Summary> last =
-        bucket
-            .listObjects(prefix, prefix)
-            .filter(object -> StreamDescriptor.parseStreamId(object.key()).isPresent())
-            .reduce((_, second) -> second);
-    return readStream(bucket, clusterId, streamId, last);
+    return bucket
+        .listObjects(prefix, prefix)
+        .filter(object -> StreamDescriptor.parseStreamId(object.key()).isPresent())
+        .reduce((_, second) -> second);
   }
 
   private static Optional<StoredStream> readStream(
@@ -126,6 +129,11 @@ record StoredStream(StreamDescriptor descriptor, List<Problem> problems) {
     } catch (UnsupportedFormatException e) {
       throw e;
     } catch (MalformedDataException | NoSuchObjectException e) {
+      // A running cluster deletes a descriptor once it has stored the next one.
+      Optional<Summary> current = findLastDescriptor(bucket, clusterId, streamId);
+      if (current.filter(listed -> listed.key().compareTo(key) > 0).isPresent()) {
+        return readStream(bucket, clusterId, streamId, current);
+      }
       var problem = new Problem(Problem.Kind.CORRUPT, 0, 0, key, String.valueOf(e.getMessage()));
       return Optional.of(new StoredStream(unnamed, List.of(problem)));
     }

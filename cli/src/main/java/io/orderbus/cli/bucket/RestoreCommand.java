@@ -3,6 +3,7 @@ package io.orderbus.cli.bucket;
 import io.orderbus.archive.KeyRange;
 import io.orderbus.broker.recovery.ClusterRestorer;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.recovery.ClusterRestorer.OmittedStream;
 import io.orderbus.broker.recovery.ClusterRestorer.StreamPlan;
 import io.orderbus.cli.console.Output;
 import io.orderbus.controller.consensus.InitialLog;
@@ -61,7 +62,12 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   record Report(
-      String clusterId, String from, boolean restored, List<Row> streams, List<Finding> problems) {}
+      String clusterId,
+      String from,
+      boolean restored,
+      List<Row> streams,
+      List<Integer> omittedStreamIds,
+      List<Finding> problems) {}
 
   @Option(
       names = "--config",
@@ -111,7 +117,10 @@ public final class RestoreCommand implements Callable<Integer> {
     try (BucketSession session = new BucketSession(config.objectStore(), output)) {
       var restorer = new ClusterRestorer(session.getBucket(), oldClusterId, config.clusterId());
       List<StreamPlan> plans = planStreams(session, restorer, gapPolicy);
-      List<Finding> findings = listFindings(plans);
+      List<OmittedStream> omitted = restorer.getOmittedStreams();
+      List<Finding> findings = new ArrayList<>(listFindings(plans));
+      omitted.forEach(
+          stream -> findings.add(Finding.of(stream.name(), stream.streamId(), stream.problem())));
       boolean isRefused = gapPolicy == GapPolicy.FAIL && !findings.isEmpty();
       if (!isRefused && !dryRun) {
         long incarnation = Incarnation.create(new SecureRandom());
@@ -126,7 +135,7 @@ public final class RestoreCommand implements Callable<Integer> {
             lastStreamId,
             plans.stream().map(StreamPlan::toMetadata).toList());
       }
-      printReport(config.clusterId(), plans, findings, isRefused);
+      printReport(config.clusterId(), plans, omitted, findings, isRefused);
       return (isRefused ? Finding.getExitCode(findings) : ExitCode.SUCCESS).getValue();
     }
   }
@@ -166,6 +175,10 @@ public final class RestoreCommand implements Callable<Integer> {
     } catch (MalformedDataException e) {
       throw new CommandException(ExitCode.CORRUPT, CommandException.formatMessage(e));
     }
+    if (plans.isEmpty() && !restorer.getOmittedStreams().isEmpty()) {
+      throw new CommandException(
+          ExitCode.CORRUPT, restorer.getOmittedStreams().getFirst().problem().message());
+    }
     if (plans.isEmpty()) {
       throw session.createNotFoundError("no stream", oldClusterId);
     }
@@ -185,7 +198,11 @@ public final class RestoreCommand implements Callable<Integer> {
   }
 
   private void printReport(
-      String clusterId, List<StreamPlan> plans, List<Finding> findings, boolean isRefused) {
+      String clusterId,
+      List<StreamPlan> plans,
+      List<OmittedStream> omitted,
+      List<Finding> findings,
+      boolean isRefused) {
     List<Row> rows = plans.stream().map(Row::of).toList();
     List<String> lines = new ArrayList<>(findings.stream().map(Finding::formatLine).toList());
     for (StreamPlan plan : plans) {
@@ -198,6 +215,11 @@ public final class RestoreCommand implements Callable<Integer> {
                         ? "the bucket has none for that stream"
                         : "a newer stream is named " + plan.storedName()));
       }
+    }
+    for (OmittedStream stream : omitted) {
+      lines.add(
+          "stream \"%s\" (id %d) is omitted: the new cluster lacks all its records"
+              .formatted(stream.name(), stream.streamId()));
     }
     if (isRefused) {
       lines.add(
@@ -223,7 +245,13 @@ public final class RestoreCommand implements Callable<Integer> {
       output.printTable(rows);
     }
     output.printResult(
-        new Report(clusterId, oldClusterId, !isRefused && !dryRun, rows, findings),
+        new Report(
+            clusterId,
+            oldClusterId,
+            !isRefused && !dryRun,
+            rows,
+            omitted.stream().map(OmittedStream::streamId).toList(),
+            findings),
         String.join("\n", lines));
   }
 }

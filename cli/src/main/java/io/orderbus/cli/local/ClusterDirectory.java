@@ -109,6 +109,7 @@ public final class ClusterDirectory {
   ClusterDirectory moveToFreePorts() throws IOException {
     ClusterDirectory moved =
         new ClusterDirectory(path, clusterId, secretKey, Ports.findFreeRange(PORT_COUNT));
+    writeFile(getMoveMarkerFile(), "");
     for (LocalNode node : getNodes()) {
       String config = Files.readString(node.getConfigFile());
       for (int index = 0; index < PORT_COUNT; index++) {
@@ -152,6 +153,11 @@ public final class ClusterDirectory {
     throw new CommandException(
         ExitCode.UNAVAILABLE,
         "the cluster is not running; start it with: ./orderbus local start --directory " + path);
+  }
+
+  /** Returns the file that exists from a move until the brokers accept the bucket's new port. */
+  Path getMoveMarkerFile() {
+    return path.resolve("ports-moved");
   }
 
   String getClusterId() {

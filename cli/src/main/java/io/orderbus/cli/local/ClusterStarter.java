@@ -92,7 +92,7 @@ final class ClusterStarter {
       while (true) {
         Thread.sleep(POLL_INTERVAL);
         checkNodesRunning();
-        Optional<String> problem = findProblem(client);
+        Optional<String> problem = findProblem(client, output);
         if (problem.isEmpty()) {
           return;
         }
@@ -122,7 +122,7 @@ final class ClusterStarter {
     }
   }
 
-  private Optional<String> findProblem(OrderbusClient client) {
+  private Optional<String> findProblem(OrderbusClient client, Output output) throws IOException {
     for (LocalNode node : startedNodes) {
       if (!isListening(node)) {
         return Optional.of(node.name() + " is not listening; see " + node.getLogFile());
@@ -141,7 +141,7 @@ final class ClusterStarter {
       for (StreamDescription stream : description.streams()) {
         client.getEndOffset(stream.name());
       }
-      return Optional.empty();
+      return MovedBucket.adoptIfMoved(cluster, client, output);
     } catch (OrderbusException e) {
       return Optional.of(CommandException.formatMessage(e));
     }

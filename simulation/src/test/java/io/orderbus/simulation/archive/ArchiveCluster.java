@@ -149,6 +149,18 @@ final class ArchiveCluster {
     cluster.runFor(Duration.ofSeconds(5));
   }
 
+  /** Loses the targets' disks and the brokers' memory, and waits until the stream continues. */
+  void acceptLossOfAllDisks() {
+    cluster.getServers(Role.STORAGE).forEach(ServerHost::replaceMachine);
+    cluster.getServers(Role.STORAGE).forEach(ServerHost::start);
+    restartBrokers();
+    waitForResult(client.getAdmin().acceptDataLossAsync(STREAM));
+    cluster.waitUntil(
+        "the takeover",
+        TIMEOUT,
+        () -> !getMetadata().getOrigins().isEmpty() && getMetadata().isTakeoverComplete());
+  }
+
   void deleteMarkers() {
     getObjects().keySet().removeIf(key -> key.startsWith("."));
   }

@@ -97,10 +97,16 @@ class ProducerEvictionTest {
   }
 
   @Test
-  void stopsCopyingPagesWhenTheStreamIsIdle() {
+  void copiesNoPageBetweenTheRefreshesOfAnIdleStream() {
     evictGateway();
-    venue.setRetention(ofSeconds(1));
-    venue.cluster.runFor(ofSeconds(30));
+    venue.setRetention(ofSeconds(64));
+    venue.cluster.runFor(ofSeconds(100));
+    long indexBeforeRefresh = venue.getMetadata().offloadedIndex();
+    venue.cluster.waitUntil(
+        "a refresh",
+        ofSeconds(35),
+        () -> venue.getMetadata().offloadedIndex() > indexBeforeRefresh);
+    venue.cluster.runFor(ofSeconds(10));
     long offloadedIndex = venue.getMetadata().offloadedIndex();
 
     venue.cluster.runFor(ofSeconds(20));

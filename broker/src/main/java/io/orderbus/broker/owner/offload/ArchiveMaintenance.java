@@ -1,5 +1,6 @@
 package io.orderbus.broker.owner.offload;
 
+import io.orderbus.archive.RefreshInterval;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.node.TickClock;
@@ -20,7 +21,7 @@ final class ArchiveMaintenance {
    */
   private static final long RUN_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
 
-  /** A run is also repeated after an offload, so that no lifecycle rule expires the name first. */
+  /** The descriptor is stored again after an offload, so that no rule expires it first. */
   private static final long REFRESH_INTERVAL_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final StreamContext stream;
@@ -31,7 +32,9 @@ final class ArchiveMaintenance {
 
   private @Nullable Cancellable run;
   private @Nullable LogPosition runStart;
-  private long runOffloadedIndex;
+  private @Nullable Cancellable refresh;
+  private long refreshOffloadedIndex;
+  private long refreshNanos;
   private long runNanos;
   private boolean hasFinishedRun;
 
@@ -57,13 +60,16 @@ final class ArchiveMaintenance {
       }
     } else if (run == null
         && !start.equals(LogPosition.FIRST)
-        && clock.hasElapsed(repeatBackoff.getDelayNanos(), runNanos)) {
+        && clock.hasElapsed(
+            Math.min(repeatBackoff.getDelayNanos(), RefreshInterval.computeNanos(metadata)),
+            runNanos)) {
       repeatBackoff.increaseDelay();
       startRun(metadata);
-    } else if (run == null
-        && metadata.offloadedIndex() > runOffloadedIndex
-        && clock.hasElapsed(REFRESH_INTERVAL_NANOS, runNanos)) {
-      startRun(metadata);
+    } else if (refresh == null
+        && clock.hasElapsed(getRefreshIntervalNanos(metadata), refreshNanos)) {
+      // It is independent of the run, which does not end while the bucket refuses a deletion.
+      refresh =
+          stream.broker().archive().storeDescriptor(describeStream(metadata), () -> refresh = null);
     }
   }
 
@@ -71,19 +77,39 @@ final class ArchiveMaintenance {
     if (run != null) {
       run.cancel();
     }
+    if (refresh != null) {
+      refresh.cancel();
+      refresh = null;
+    }
+  }
+
+  private long getRefreshIntervalNanos(StreamMetadata metadata) {
+    if (stream.broker().unreadableHistory().isWatermarkUnreadable(metadata)) {
+      return RefreshInterval.MIN_NANOS;
+    }
+    long intervalNanos = RefreshInterval.computeNanos(metadata);
+    return metadata.offloadedIndex() > refreshOffloadedIndex
+        ? Math.min(intervalNanos, REFRESH_INTERVAL_NANOS)
+        : intervalNanos;
+  }
+
+  /** Returns the descriptor to store now, and restarts the interval of its refresh. */
+  private StreamDescriptor describeStream(StreamMetadata metadata) {
+    refreshOffloadedIndex = metadata.offloadedIndex();
+    refreshNanos = clock.getTimeNanos();
+    return StreamDescriptor.of(stream.broker().config().clusterId(), metadata);
   }
 
   private void startRun(StreamMetadata metadata) {
     close();
     runStart = metadata.getRetainedStart();
-    runOffloadedIndex = metadata.offloadedIndex();
     runNanos = clock.getTimeNanos();
     run =
         stream
             .broker()
             .archive()
             .applyDescriptor(
-                StreamDescriptor.of(stream.broker().config().clusterId(), metadata),
+                describeStream(metadata),
                 () -> {
                   run = null;
                   hasFinishedRun = true;

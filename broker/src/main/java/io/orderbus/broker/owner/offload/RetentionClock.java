@@ -26,6 +26,7 @@ public final class RetentionClock {
   private final ChangeProposer proposer;
   private final Sequencer sequencer;
   private final PageCopier pageCopier;
+  private final CheckpointRefresh checkpointRefresh;
   private Retention retention;
   private long intervalStartNanos;
   private long nextProposalNanos;
@@ -37,6 +38,7 @@ public final class RetentionClock {
     this.proposer = proposer;
     this.sequencer = sequencer;
     this.pageCopier = new PageCopier(stream, sequencer);
+    this.checkpointRefresh = new CheckpointRefresh(stream, sequencer);
     this.retention = stream.getMetadata().getRetention();
     startInterval();
   }
@@ -49,6 +51,7 @@ public final class RetentionClock {
         || retention.maxAgeMillis() != previous.maxAgeMillis()) {
       startInterval();
     }
+    checkpointRefresh.update();
     StreamLog log = stream.log();
     if (retention.maxAgeMillis() == Retention.FOREVER
         || isFullyExpired(log, metadata.getRetainedStart())) {
@@ -85,8 +88,7 @@ public final class RetentionClock {
    * {@code start} has reached its end.
    */
   private static boolean isFullyExpired(StreamLog log, LogPosition start) {
-    return log.getCommitOffset() == start.offset()
-        && (start.offset() == 0 || log.getCheckpointIndex() <= start.index());
+    return log.getCommitOffset() == start.offset() && log.getCheckpointIndex() <= start.index();
   }
 
   private void startInterval() {

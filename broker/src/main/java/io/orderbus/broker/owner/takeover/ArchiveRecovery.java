@@ -3,6 +3,7 @@ package io.orderbus.broker.owner.takeover;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.archive.Archive;
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.log.Continuation;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
@@ -15,7 +16,9 @@ import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * so it first stores the {@link Continuation}. Every owner derives the same one.
  */
 public final class ArchiveRecovery implements LogRecovery {
-  private static final int LOOKBACK_GROWTH_FACTOR = 16;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final StreamContext stream;
   private final Archive archive;
@@ -35,7 +38,9 @@ public final class ArchiveRecovery implements LogRecovery {
   /** The origin's entries from the last checkpoint that was read, or from its first entry. */
   private @Nullable List<Entry> tail;
 
-  private long lookbackRecords = 1;
+  /** No entry from here to the origin's end is a checkpoint, unless {@code tail} starts with it. */
+  private LogPosition searchStart;
+
   private @Nullable AdvanceWatermark proposal;
   private boolean isUnconfirmed;
   private Cancellable request = Cancellable.NONE;
@@ -46,13 +51,14 @@ public final class ArchiveRecovery implements LogRecovery {
     this.proposer = proposer;
     this.origin = stream.getMetadata().getOrigins().getLast();
     this.onRecovered = onRecovered;
+    this.searchStart = origin.end();
     if (hasContinuation()) {
       readCheckpoint();
     } else {
       // Without the origin in the bucket, the continuation would seem to follow a gap.
       var descriptor =
           StreamDescriptor.of(stream.broker().config().clusterId(), stream.getMetadata());
-      request = archive.applyDescriptor(descriptor, this::searchCheckpoint);
+      request = archive.storeDescriptor(descriptor, this::searchCheckpoint);
     }
   }
 
@@ -67,7 +73,7 @@ public final class ArchiveRecovery implements LogRecovery {
   public void update() {
     if (isUnconfirmed) {
       isUnconfirmed = false;
-      lookbackRecords = 1;
+      searchStart = origin.end();
       searchCheckpoint();
     }
     if (proposal == null) {
@@ -90,15 +96,40 @@ public final class ArchiveRecovery implements LogRecovery {
     return stream.getMetadata().offloadedIndex() >= origin.getNextStart().index();
   }
 
-  /** Reads the origin's last records, and more of them until they include a checkpoint. */
+  /** Reads the origin's last object, and earlier ones only until they include a checkpoint. */
   private void searchCheckpoint() {
     LogPosition retainedStart = stream.getMetadata().getRetainedStart();
-    long offset = origin.end().offset() - lookbackRecords;
-    lookbackRecords *= LOOKBACK_GROWTH_FACTOR;
-    LogPosition start =
-        offset > retainedStart.offset() ? LogPosition.atOffset(offset) : retainedStart;
-    tail = start.equals(LogPosition.FIRST) ? new ArrayList<>() : null;
-    readTail(start);
+    if (searchStart.index() <= retainedStart.index()) {
+      startTail(retainedStart);
+    } else {
+      var lastEntry = new LogPosition(searchStart.index() - 1, searchStart.offset());
+      request = archive.listKeys(stream.getStreamId(), lastEntry, this::handleKeys);
+    }
+  }
+
+  private void handleKeys(List<ObjectKey> keys) {
+    keys.stream()
+        .filter(
+            key ->
+                key.start().index() < searchStart.index()
+                    && searchStart.index() <= key.end().index())
+        .map(ObjectKey::start)
+        .max(Comparator.comparingLong(LogPosition::index))
+        .ifPresentOrElse(
+            this::startTail,
+            () ->
+                request =
+                    stream
+                        .broker()
+                        .eventLoop()
+                        .schedule(RETRY_DELAY_NANOS, this::searchCheckpoint));
+  }
+
+  private void startTail(LogPosition objectStart) {
+    LogPosition retainedStart = stream.getMetadata().getRetainedStart();
+    searchStart = objectStart.index() > retainedStart.index() ? objectStart : retainedStart;
+    tail = searchStart.equals(LogPosition.FIRST) ? new ArrayList<>() : null;
+    readTail(searchStart);
   }
 
   private void readTail(LogPosition position) {

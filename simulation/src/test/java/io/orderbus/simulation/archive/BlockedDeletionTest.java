@@ -1,0 +1,99 @@
+package io.orderbus.simulation.archive;
+
+import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.StreamDescriptor;
+import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.client.Producer;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import java.lang.reflect.Proxy;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** Work that must not wait for a deletion, a broker or an object that it does not need. */
+final class BlockedDeletionTest {
+  private final ArchiveCluster venue = new ArchiveCluster();
+  private final SimulatedCluster cluster = venue.cluster;
+  private final Producer producer = venue.openProducer("gateway");
+
+  @Test
+  void deletesStreamWhileTheFirstBrokerLacksTheObjectStore() {
+    venue.appendObjects(producer, 1);
+    cluster.getServers(Role.BROKER).getFirst().setObjectStorePartitioned(true);
+
+    venue.waitForResult(venue.client.getAdmin().deleteStreamAsync(STREAM));
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(venue.getObjects()).containsKey(StreamDescriptor.formatTombstoneKey("old", 1));
+    cluster.waitUntil("the deletion", ofSeconds(15), () -> venue.listKeys().isEmpty());
+  }
+
+  @Test
+  void storesEveryTombstoneWhileDeletionsAreRefused() {
+    refuseDeletions();
+    for (int index = 0; index < 20; index++) {
+      venue.createStream("stream-" + index);
+    }
+    cluster.runFor(ofSeconds(3));
+
+    for (int index = 0; index < 20; index++) {
+      venue.waitForResult(venue.client.getAdmin().deleteStreamAsync("stream-" + index));
+    }
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(venue.verifyBucket()).extracting(StreamReport::name).containsExactly(STREAM);
+  }
+
+  @Test
+  void acceptsLossWhileDeletionsAreRefused() {
+    refuseDeletions();
+    venue.appendObjects(producer, 1);
+    venue.expireAllRecords();
+
+    venue.acceptLossOfAllDisks();
+
+    assertThat(venue.openProducer("gateway").getInitialPosition().lastSequence()).isEqualTo(10);
+  }
+
+  @Test
+  void acceptsLossWhileTheLastRecordIsArchived() {
+    venue.appendObjects(producer, 1);
+    String key = venue.listKeys().getLast().toString();
+    venue.openProducer("matcher");
+    cluster.runFor(ofSeconds(10));
+    cluster.getObjectStore().getArchivedKeys().add(key);
+
+    venue.acceptLossOfAllDisks();
+
+    assertThat(venue.openProducer("gateway").getInitialPosition().lastSequence()).isEqualTo(10);
+  }
+
+  @SuppressWarnings("unchecked")
+  private void refuseDeletions() {
+    for (ServerHost broker : cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store ->
+              (ObjectStore)
+                  Proxy.newProxyInstance(
+                      ObjectStore.class.getClassLoader(),
+                      new Class<?>[] {ObjectStore.class},
+                      (_, method, arguments) -> {
+                        if (!method.getName().equals("delete")) {
+                          return method.invoke(store, arguments);
+                        }
+                        var onFailure = (Consumer<RuntimeException>) arguments[2];
+                        broker
+                            .getEventLoop()
+                            .execute(
+                                () -> onFailure.accept(new IllegalStateException("AccessDenied")));
+                        return null;
+                      }));
+    }
+    venue.restartBrokers();
+  }
+}
