@@ -12,6 +12,7 @@ import io.orderbus.server.process.CommandException;
 import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.util.Optional;
+import java.util.function.Function;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -42,10 +43,7 @@ public final class NodeCommand {
       Admin admin = client.getAdmin();
       admin.drainNode(nodeId);
       Optional<String> pendingWork =
-          findDrainWork(
-              wait.pollUntilDone(
-                  output, admin::getClusterStatus, status -> findDrainWork(status, nodeId)),
-              nodeId);
+          wait.pollUntilDone(output, () -> findDrainWork(admin, nodeId), Function.identity());
       output.printResult(
           new Change(nodeId, pendingWork.isEmpty() ? "drained" : "draining"),
           pendingWork.orElse("drained " + nodeId));
@@ -130,19 +128,30 @@ public final class NodeCommand {
     }
   }
 
-  private static Optional<String> findDrainWork(ClusterStatus status, String nodeId) {
-    return status
-        .findNode(nodeId)
-        .filter(node -> node.streamCount() > 0 || node.state() == ClusterStatus.State.UNKNOWN)
-        .map(
-            node ->
-                status.problems().stream()
-                    .filter(
-                        problem ->
-                            problem.subjects().contains(nodeId)
-                                || problem.verdict() == ClusterStatus.Verdict.UNAVAILABLE)
-                    .map(StatusCommand::formatProblem)
-                    .findFirst()
-                    .orElse("%s has %d streams".formatted(nodeId, node.streamCount())));
+  /** Returns empty only on evidence that the node is drained and has no stream, or is removed. */
+  private static Optional<String> findDrainWork(Admin admin, String nodeId) {
+    ClusterStatus status = admin.getClusterStatus();
+    if (status.problems().stream()
+        .anyMatch(
+            problem ->
+                problem.kind().equals("node_drained") && problem.subjects().contains(nodeId))) {
+      return Optional.empty();
+    }
+    // A status can omit any node. The description is a linearizable read.
+    if (status.findNode(nodeId).isEmpty()
+        && status.nodes().stream().anyMatch(node -> node.state() == ClusterStatus.State.LEADER)
+        && admin.describeCluster().nodes().stream()
+            .noneMatch(node -> node.nodeId().equals(nodeId))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        status.problems().stream()
+            .filter(
+                problem ->
+                    problem.subjects().contains(nodeId)
+                        || problem.verdict() == ClusterStatus.Verdict.UNAVAILABLE)
+            .map(StatusCommand::formatProblem)
+            .findFirst()
+            .orElse("the status does not show %s as drained".formatted(nodeId)));
   }
 }
