@@ -10,6 +10,7 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.server.process.CommandException;
 import io.orderbus.storage.StorageConfig;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -194,9 +195,18 @@ public final class ConfigFiles {
     return new S3Config(
         section.getString("bucket"),
         section.getString("region"),
-        section.findValue("endpoint", URI::create).orElse(null),
+        section.findValue("endpoint", ConfigFiles::parseUrl).orElse(null),
         section.findValue("access_key", Function.identity()).orElse(null),
         section.findValue("secret_key", Function.identity()).orElse(null),
         section.findValue("kms_key_id", Function.identity()).orElse(null));
+  }
+
+  /** The message of {@link URI#create} would quote {@code text}, which may hold a password. */
+  private static URI parseUrl(String text) {
+    try {
+      return new URI(text);
+    } catch (URISyntaxException e) {
+      throw new IllegalArgumentException("not a valid URL: " + e.getReason(), e);
+    }
   }
 }

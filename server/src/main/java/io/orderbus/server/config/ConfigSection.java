@@ -36,6 +36,7 @@ import org.snakeyaml.engine.v2.nodes.Tag;
  * file's other lines, which may hold a secret.
  */
 final class ConfigSection {
+  private static final Pattern KEY_NAME = Pattern.compile("[\\w.-]+");
   private static final Pattern VARIABLE =
       Pattern.compile("\\$\\{.+}|(^|/)\\$[A-Z_][A-Z0-9_]*([/:]|$)");
 
@@ -51,7 +52,7 @@ final class ConfigSection {
         throw createError(entry, "a key must be a single value");
       }
       if (entriesByKey.put(key.getValue(), entry) != null) {
-        throw createError(entry, "duplicate key " + keyPrefix + key.getValue());
+        throw createError(entry, "duplicate key " + formatKey(key.getValue(), entry));
       }
     }
   }
@@ -64,7 +65,15 @@ final class ConfigSection {
       }
       throw createError(file, Optional.empty(), "expected lines of the form \"key: value\"");
     } catch (MarkedYamlEngineException e) {
-      throw createError(file, e.getProblemMark(), "invalid YAML: " + e.getProblem());
+      // The parser's own text quotes the input.
+      throw createError(
+          file,
+          e.getProblemMark(),
+          "invalid YAML%s: expected one document of \"key: value\" lines, indented with spaces, with single quotes around a value that has special characters"
+              .formatted(
+                  e.getProblemMark()
+                      .map(mark -> " at column " + (mark.getColumn() + 1))
+                      .orElse("")));
     } catch (NoSuchFileException _) {
       throw createError(file, Optional.empty(), "file does not exist");
     } catch (YamlEngineException | IOException e) {
@@ -117,8 +126,8 @@ final class ConfigSection {
           if (!knownKeys.contains(key)) {
             throw createError(
                 entry,
-                "unknown key %s%s; expected one of: %s"
-                    .formatted(keyPrefix, key, String.join(", ", knownKeys)));
+                "unknown key %s; expected one of: %s"
+                    .formatted(formatKey(key, entry), String.join(", ", knownKeys)));
           }
         });
   }
@@ -197,6 +206,13 @@ final class ConfigSection {
 
   CommandException createError(String message) {
     return createError(file, Optional.empty(), message);
+  }
+
+  /** A typing error can turn a secret into a key, which then has no value or is not a name. */
+  private String formatKey(String key, NodeTuple entry) {
+    return KEY_NAME.matcher(key).matches() && !entry.getValueNode().getTag().equals(Tag.NULL)
+        ? keyPrefix + key
+        : keyPrefix + "(not shown: the entry does not have the form \"key: value\")";
   }
 
   private static String getLiteral(ScalarNode value) {

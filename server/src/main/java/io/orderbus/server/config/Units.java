@@ -53,12 +53,12 @@ public final class Units {
 
   /** Returns whole milliseconds in the largest unit that divides them. */
   public static String formatDuration(Duration duration) {
-    long nanos = duration.toNanos();
+    long millis = duration.toMillis();
     return TIME_UNITS.stream()
-        .filter(unit -> nanos % unit.factor == 0)
+        .filter(unit -> millis % TimeUnit.NANOSECONDS.toMillis(unit.factor) == 0)
         .findFirst()
-        .map(unit -> nanos / unit.factor + unit.names[0])
-        .orElse(duration.toMillis() + "ms");
+        .map(unit -> millis / TimeUnit.NANOSECONDS.toMillis(unit.factor) + unit.names[0])
+        .orElseThrow();
   }
 
   public static long parseBytes(String text) {

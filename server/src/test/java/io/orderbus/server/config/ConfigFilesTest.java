@@ -127,6 +127,11 @@ class ConfigFilesTest {
           7003              | 7002                             | two controllers have the address
           c3:               | '#'                              | controllers must have 3 entries, not 2
           bucket: orderbus  | bucket: b;  endpoint: s3:9000    | object_store.endpoint must be http
+          1e500             | *1e500                           | :13: invalid YAML
+          1e500             | "\\U1e500xyz"                    | :13: invalid YAML
+          secret_key: 1e500 | ? secret_key:1e500               | :13: unknown key
+          secret_key: 1e500 | ? 1e500;  ? 1e500                | :14: duplicate key
+          bucket: orderbus  | bucket: b;  endpoint: http://k:%s1e500@h | object_store.endpoint: not a valid URL
           1e500             | '1e500: x'                       | :13: invalid YAML
           1e500             | 1e500;---;zone: b                | :14: invalid YAML
           """)

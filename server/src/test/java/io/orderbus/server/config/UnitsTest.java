@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -51,5 +52,11 @@ class UnitsTest {
   @ValueSource(strings = {"6M", "6 M", "1M15d"})
   void refusesAUnitThatMayMeanMonths(String text) {
     assertThatThrownBy(() -> Units.parseDuration(text)).hasMessageContaining("ambiguous");
+  }
+
+  @Test
+  void formatsADurationWhoseNanosecondsOverflow() {
+    assertThat(Units.formatDuration(Duration.ofMillis(Long.MAX_VALUE)))
+        .isEqualTo(Long.MAX_VALUE + "ms");
   }
 }
