@@ -307,9 +307,9 @@ public final class BrokerNode implements Node {
 
     @Override
     public void handleMetadataUpdate(MetadataUpdate update) {
-      connections.authorizeUndecidedSessions();
       boolean wasOwner = !streams.getOwners().isEmpty();
       streams.applyUpdate(update);
+      connections.resumeDeferredRequests(update);
       // An update names this broker if its status has changed, as in a partition or a drain.
       if (wasOwner
           && streams.getOwners().isEmpty()

@@ -5,6 +5,7 @@ import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.owner.takeover.LossAssessment;
+import io.orderbus.broker.read.FetchBudget;
 import io.orderbus.broker.read.GapFinder;
 import io.orderbus.broker.read.LogReader;
 import io.orderbus.broker.role.Availability;
@@ -42,8 +43,8 @@ final class BrokerStream implements ServedStream {
   /** Whether this broker follows the stream even without clients, as its zone's warm standby. */
   private boolean standby;
 
-  /** Creates a stream without an owner: a client can name one before the metadata does. */
-  BrokerStream(BrokerContext broker, PeerPool peers, int streamId) {
+  /** Creates a stream that has no owner until {@link #setMetadata}. */
+  BrokerStream(BrokerContext broker, PeerPool peers, FetchBudget fetchBudget, int streamId) {
     this.peers = peers;
     metadata = new StreamMetadata(streamId, "#" + streamId, 0, "", 0, List.of(), 0, 0, 0);
     EventLoop eventLoop = broker.eventLoop();
@@ -59,6 +60,7 @@ final class BrokerStream implements ServedStream {
                 log, () -> metadata, broker.metadata(), broker.targets(), broker.controllers()),
             broker.unreadableHistory(),
             broker.scheduler(),
+            fetchBudget,
             broker.tuning().fetchBytes(),
             broker.tuning().readsTrimmedEntries());
     context = new StreamContext(broker, () -> metadata, log, reader, clients);
@@ -88,11 +90,6 @@ final class BrokerStream implements ServedStream {
 
   boolean isOwnedOrFollowed() {
     return metadata.version() > 0 && (role instanceof Owner || isFollowerNeeded());
-  }
-
-  /** Returns whether neither the metadata nor any client names this stream. */
-  boolean isUnused() {
-    return metadata.version() == 0 && clients.isEmpty();
   }
 
   /** Returns nothing for a stream that this broker neither owns nor has served. */

@@ -18,24 +18,21 @@ import io.orderbus.protocol.message.Message.Response;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.RateLimitedLog;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /**
  * Checks each message of a client against its rights, before the broker serves or forwards it.
  *
- * <p>A session or subscription can name a stream that this broker does not know yet. It carries
- * nothing until then, so it is admitted, and checked again when the metadata changes.
+ * <p>A session or subscription can name a stream that this broker does not know yet. If the client
+ * has any right, its request is deferred, and checked again when the metadata has the stream.
  */
 final class ClientAuthorizer {
   private final ClusterMetadata metadata;
   private final RateLimitedLog log;
-  private final Set<Connection> undecidedConnections = new LinkedHashSet<>();
   private AccessPolicy policy;
 
   ClientAuthorizer(EventLoop eventLoop, ClusterMetadata metadata, AccessPolicy policy) {
@@ -55,9 +52,8 @@ final class ClientAuthorizer {
     if (permission instanceof Permission.Sender || policy.isUnrestricted()) {
       return true;
     }
-    Optional<Right> right = resolveRight(permission);
+    Optional<Right> right = resolveRight(permission, connection.getPeer().nodeId());
     if (right.isEmpty() && (message instanceof AttachProducer || message instanceof Subscribe)) {
-      undecidedConnections.add(connection);
       return true;
     }
     if (right.isEmpty()) {
@@ -72,23 +68,18 @@ final class ClientAuthorizer {
     return denial.isEmpty();
   }
 
-  /** Removes and returns the connections whose sessions or subscriptions need another check. */
-  List<Connection> takeUndecidedConnections() {
-    List<Connection> connections = List.copyOf(undecidedConnections);
-    undecidedConnections.clear();
-    return connections;
-  }
-
-  void handleClose(Connection connection) {
-    undecidedConnections.remove(connection);
-  }
-
-  private Optional<Right> resolveRight(Permission permission) {
+  private Optional<Right> resolveRight(Permission permission, String clientName) {
     if (permission instanceof RightById right) {
       return metadata
           .findStream(right.streamId())
           .or(() -> metadata.findDeletedStream(right.streamId()))
-          .map(stream -> right.resolveName(stream.name()));
+          .map(StreamMetadata::name)
+          .or(
+              () ->
+                  policy.hasAnyRight(clientName)
+                      ? Optional.empty()
+                      : Optional.of("#" + right.streamId()))
+          .map(right::resolveName);
     }
     return Optional.of((Right) permission);
   }

@@ -14,6 +14,7 @@ import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.ReplicationMessage.AppendRefused;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
 import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
+import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.EventLoop;
@@ -52,9 +53,16 @@ final class InboundConnections implements ConnectionHandler {
     clients.keySet().forEach(this::authorizeSessions);
   }
 
-  /** Call it after the metadata has changed, and before a new stream can serve anything. */
-  void authorizeUndecidedSessions() {
-    authorizer.takeUndecidedConnections().forEach(this::authorizeSessions);
+  /**
+   * Authorizes and serves the requests that waited for a stream of {@code update}, which is
+   * applied.
+   */
+  void resumeDeferredRequests(MetadataUpdate update) {
+    clients.forEach(
+        (connection, client) ->
+            client
+                .takeDeferredRequests(update.streams())
+                .forEach(request -> handleMessage(connection, request)));
   }
 
   private void authorizeSessions(Connection connection) {
@@ -66,8 +74,7 @@ final class InboundConnections implements ConnectionHandler {
   public void handleOpen(Connection connection) {
     switch (connection.getPeer().role()) {
       case CLIENT ->
-          clients.put(
-              connection, new ClientConnection(connection, eventLoop, streams::getOrCreateStream));
+          clients.put(connection, new ClientConnection(connection, eventLoop, streams::findStream));
       case BROKER -> {}
       case STORAGE, CONTROLLER -> connection.close("this address belongs to a broker");
     }
@@ -102,7 +109,6 @@ final class InboundConnections implements ConnectionHandler {
   public void handleClose(Connection connection, String reason, boolean timedOut) {
     ClientConnection client = clients.remove(connection);
     if (client != null) {
-      authorizer.handleClose(connection);
       client.handleClose();
     } else {
       streams.getOwners().forEach(owner -> owner.removeFollower(connection));

@@ -30,6 +30,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Answers each request, or passes it to the stream's role or to a controller. */
@@ -51,6 +52,11 @@ final class RequestRouter {
   void handleRequest(Connection connection, Request request) {
     Consumer<Result> callback =
         result -> connection.send(new Response(request.requestId(), result));
+    Optional<Failure> violation = CommandLimits.findViolation(request.command());
+    if (violation.isPresent()) {
+      callback.accept(violation.get());
+      return;
+    }
     switch (request.command()) {
       case StreamCommand command ->
           executeStreamCommand(command, connection.getPeer().role() == Role.BROKER, callback);

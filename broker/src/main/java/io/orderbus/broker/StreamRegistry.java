@@ -4,9 +4,11 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.owner.Owner;
+import io.orderbus.broker.read.FetchBudget;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.StreamRole;
+import io.orderbus.broker.session.ServedStream;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.node.ClusterClock;
 import io.orderbus.protocol.health.NodeCondition;
@@ -26,6 +28,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
@@ -38,6 +41,7 @@ final class StreamRegistry {
 
   private final BrokerContext broker;
   private final PeerPool peers;
+  private final FetchBudget fetchBudget = new FetchBudget();
   private final IntObjectMap<BrokerStream> streamsById = new IntObjectHashMap<>();
   private final List<Owner> owners = new ArrayList<>();
 
@@ -47,7 +51,12 @@ final class StreamRegistry {
   }
 
   BrokerStream getOrCreateStream(int streamId) {
-    return streamsById.computeIfAbsent(streamId, _ -> new BrokerStream(broker, peers, streamId));
+    return streamsById.computeIfAbsent(
+        streamId, _ -> new BrokerStream(broker, peers, fetchBudget, streamId));
+  }
+
+  Optional<ServedStream> findStream(int streamId) {
+    return Optional.ofNullable(streamsById.get(streamId));
   }
 
   /**
@@ -213,13 +222,8 @@ final class StreamRegistry {
   void updateRoles() {
     peers.updateStandby(this::isBrokerSuspect);
     for (BrokerStream stream : List.copyOf(streamsById.values())) {
-      if (stream.isUnused()) {
-        streamsById.remove(stream.getContext().getStreamId());
-        stream.getContext().log().close();
-      } else {
-        stream.getRole().update();
-        stream.getClients().updateSubscriptions();
-      }
+      stream.getRole().update();
+      stream.getClients().updateSubscriptions();
     }
   }
 

@@ -12,7 +12,8 @@ public final class ProducerOptions {
 
   private static final Duration MIN_SESSION_TIMEOUT =
       Duration.ofMillis(Limits.MIN_SESSION_TIMEOUT_MILLIS);
-  private static final Duration MAX_SESSION_TIMEOUT = Duration.ofDays(1);
+  private static final Duration MAX_SESSION_TIMEOUT =
+      Duration.ofMillis(Limits.MAX_SESSION_TIMEOUT_MILLIS);
 
   private final @Nullable AppendListener listener;
   private final @Nullable Duration sessionTimeout;

@@ -27,6 +27,12 @@ public final class Limits {
   /** Shortest session timeout of a producer. It outlasts a client's move to another broker. */
   public static final int MIN_SESSION_TIMEOUT_MILLIS = 1000;
 
+  /** Longest session timeout of a producer: one day. */
+  public static final int MAX_SESSION_TIMEOUT_MILLIS = 86_400_000;
+
+  /** Longest retention other than forever: 36,500 days. */
+  public static final long MAX_RETENTION_MILLIS = 36_500 * 86_400_000L;
+
   public static final long MAX_SNAPSHOT_BYTES = 16L << 30;
 
   /** Most producer names of a stream that have a snapshot or an upload. It bounds the metadata. */

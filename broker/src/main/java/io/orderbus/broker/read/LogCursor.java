@@ -54,6 +54,12 @@ public final class LogCursor implements Cancellable {
   private Cancellable pauseTimer = Cancellable.NONE;
   private int fetchScale = 1;
 
+  /** What {@code fetchedEntries} count for in the {@link FetchBudget}. */
+  private int chargedBytes;
+
+  /** The size of a dropped fetch. The next step is charged with it, which paces the retries. */
+  private int droppedBytes;
+
   /** How many records {@link #resume} may still visit; negative after a large entry. */
   private long budgetRecords;
 
@@ -149,7 +155,9 @@ public final class LogCursor implements Cancellable {
 
   private long runStep() {
     stepQueued = false;
-    return visitEntries(STEP_BYTES, Long.MAX_VALUE);
+    long retryBytes = droppedBytes;
+    droppedBytes = 0;
+    return retryBytes + visitEntries(STEP_BYTES, Long.MAX_VALUE);
   }
 
   /**
@@ -183,6 +191,10 @@ public final class LogCursor implements Cancellable {
         pauseTimer = reader.schedule(PAUSE_TIMEOUT_NANOS, this::handlePauseTimeout);
       }
     }
+    if (visitedBytes > 0 && chargedBytes > 0 && !reader.getFetchBudget().hasCapacity(paused)) {
+      fetchScale = 1;
+      releaseFetchedEntries();
+    }
     return visitedBytes;
   }
 
@@ -193,7 +205,7 @@ public final class LogCursor implements Cancellable {
       entries = reader.copyCachedObjectEntries(position, STEP_BYTES);
     }
     if (entries != null) {
-      fetchedEntries = entries;
+      holdEntries(entries);
       return;
     }
     fetching = true;
@@ -203,13 +215,28 @@ public final class LogCursor implements Cancellable {
   }
 
   private void handleFetched(ByteBuf entries, boolean isFromTargets) {
-    fetchedEntries = entries;
+    // A reservation before the fetch would make reads from targets wait for the object store.
+    if (workClass == WorkClass.CATCH_UP && !reader.getFetchBudget().hasCapacity(paused)) {
+      droppedBytes = entries.readableBytes();
+      fetchScale = 1;
+      endFetch();
+      return;
+    }
+    holdEntries(reader.copyEntries(entries));
     // A search ends within the first, smaller fetches. The object store has its own prefetch.
     if (fetchScale == MAX_FETCH_SCALE && isFromTargets) {
-      readAhead.startAfter(entries);
+      readAhead.startAfter(fetchedEntries);
     }
     fetchScale = Math.min(2 * fetchScale, MAX_FETCH_SCALE);
     endFetch();
+  }
+
+  private void holdEntries(ByteBuf entries) {
+    fetchedEntries = entries;
+    if (workClass == WorkClass.CATCH_UP) {
+      chargedBytes = entries.capacity();
+      reader.getFetchBudget().addBytes(chargedBytes);
+    }
   }
 
   private void endFetch() {
@@ -227,6 +254,10 @@ public final class LogCursor implements Cancellable {
   private void releaseFetchedEntries() {
     pauseTimer.cancel();
     pauseTimer = Cancellable.NONE;
+    if (chargedBytes > 0) {
+      reader.getFetchBudget().addBytes(-chargedBytes);
+      chargedBytes = 0;
+    }
     fetchedEntries.release();
     fetchedEntries = Unpooled.EMPTY_BUFFER;
   }

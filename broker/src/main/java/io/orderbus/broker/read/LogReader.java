@@ -34,7 +34,10 @@ public final class LogReader {
   /** Receives the result of a {@link #fetch}. */
   @FunctionalInterface
   interface FetchHandler {
-    /** Releases {@code entries}, which come from the object store unless {@code isFromTargets}. */
+    /**
+     * {@code entries} are valid during the call, and come from the object store unless {@code
+     * isFromTargets}.
+     */
     void handleEntries(ByteBuf entries, boolean isFromTargets);
   }
 
@@ -48,6 +51,7 @@ public final class LogReader {
   private final GapFinder gapFinder;
   private final UnreadableHistory unreadableHistory;
   private final BackgroundScheduler scheduler;
+  private final FetchBudget fetchBudget;
   private final int fetchBytes;
   private final boolean readsTrimmedEntries;
   private final Set<Fetch> fetches = new LinkedHashSet<>();
@@ -67,6 +71,7 @@ public final class LogReader {
       GapFinder gapFinder,
       UnreadableHistory unreadableHistory,
       BackgroundScheduler scheduler,
+      FetchBudget fetchBudget,
       int fetchBytes,
       boolean readsTrimmedEntries) {
     this.log = log;
@@ -77,6 +82,7 @@ public final class LogReader {
     this.gapFinder = gapFinder;
     this.unreadableHistory = unreadableHistory;
     this.scheduler = scheduler;
+    this.fetchBudget = fetchBudget;
     this.fetchBytes = fetchBytes;
     this.readsTrimmedEntries = readsTrimmedEntries;
   }
@@ -221,6 +227,10 @@ public final class LogReader {
     return position.isWithin(stream.offloadedIndex(), stream.offloadedOffset());
   }
 
+  FetchBudget getFetchBudget() {
+    return fetchBudget;
+  }
+
   int getMaxFetchBytes() {
     return LogCursor.MAX_FETCH_SCALE * fetchBytes;
   }
@@ -283,7 +293,7 @@ public final class LogReader {
     return readsTrimmedEntries && target.isReachable() && !target.isSlow();
   }
 
-  private ByteBuf copyEntries(ByteBuf entries) {
+  ByteBuf copyEntries(ByteBuf entries) {
     return eventLoop.getAllocator().buffer(entries.readableBytes()).writeBytes(entries);
   }
 
@@ -377,7 +387,7 @@ public final class LogReader {
 
     private void complete(ByteBuf entries, boolean isFromTargets) {
       fetches.remove(this);
-      onEntries.handleEntries(copyEntries(entries), isFromTargets);
+      onEntries.handleEntries(entries, isFromTargets);
     }
   }
 }

@@ -18,10 +18,13 @@ import io.orderbus.protocol.message.ClientMessage.ProducerHeartbeat;
 import io.orderbus.protocol.message.ClientMessage.Subscribe;
 import io.orderbus.protocol.message.ClientMessage.Unsubscribe;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.MessageBatcher;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -32,9 +35,11 @@ public final class ClientConnection {
   private static final int MAX_SUBSCRIPTION_COUNT = 4096;
   private static final int MAX_ACKS_BYTES = 64 << 10;
 
+  private record SessionKey(int streamId, long producerEpoch) {}
+
   private final Connection connection;
   private final EventLoop eventLoop;
-  private final IntFunction<ServedStream> streams;
+  private final IntFunction<Optional<ServedStream>> streams;
   private final MessageBatcher acks;
   private final BatchReader batchReader = new BatchReader();
 
@@ -42,13 +47,19 @@ public final class ClientConnection {
   private final IntObjectMap<LongObjectMap<ProducerSession>> sessions = new IntObjectHashMap<>();
 
   private final IntObjectMap<Subscription> subscriptions = new IntObjectHashMap<>();
+  private final DeferredRequests<SessionKey, AttachProducer> deferredSessions =
+      new DeferredRequests<>(AttachProducer::streamId);
+  private final DeferredRequests<Integer, Subscribe> deferredSubscriptions =
+      new DeferredRequests<>(Subscribe::streamId);
   private int sessionCount;
   private long ackTimeNanos;
   private boolean hasAckTime;
 
-  /** Serves {@code connection}. {@code streams} returns the stream for any stream id. */
+  /**
+   * Serves {@code connection}. {@code streams} returns the stream of an id that is in the metadata.
+   */
   public ClientConnection(
-      Connection connection, EventLoop eventLoop, IntFunction<ServedStream> streams) {
+      Connection connection, EventLoop eventLoop, IntFunction<Optional<ServedStream>> streams) {
     this.connection = connection;
     this.eventLoop = eventLoop;
     this.streams = streams;
@@ -72,6 +83,9 @@ public final class ClientConnection {
         Subscription subscription = subscriptions.get(grant.subscriptionId());
         if (subscription != null) {
           subscription.addCredit(grant.creditBytes());
+        } else {
+          deferredSubscriptions.updateRequest(
+              grant.subscriptionId(), request -> addCredit(request, grant.creditBytes()));
         }
       }
       default -> throw MalformedDataException.createUnexpected(message);
@@ -80,6 +94,18 @@ public final class ClientConnection {
 
   public void handleWritable() {
     subscriptions.values().forEach(Subscription::deliver);
+  }
+
+  /** Removes and returns the requests that wait for one of {@code changedStreams}. */
+  public List<Message> takeDeferredRequests(List<StreamMetadata> changedStreams) {
+    List<Message> requests = new ArrayList<>();
+    if (deferredSessions.getCount() + deferredSubscriptions.getCount() > 0) {
+      for (StreamMetadata stream : changedStreams) {
+        requests.addAll(deferredSessions.takeRequests(stream.streamId()));
+        requests.addAll(deferredSubscriptions.takeRequests(stream.streamId()));
+      }
+    }
+    return requests;
   }
 
   /** Ends each session and subscription whose first message fails {@code filter}. */
@@ -168,8 +194,13 @@ public final class ClientConnection {
 
   private void attachProducer(AttachProducer attach) {
     detachProducer(attach.streamId(), attach.producerEpoch());
-    checkLimit("producer sessions", sessionCount, MAX_SESSION_COUNT);
-    ServedStream stream = streams.apply(attach.streamId());
+    checkLimit("producer sessions", sessionCount + deferredSessions.getCount(), MAX_SESSION_COUNT);
+    ServedStream stream = streams.apply(attach.streamId()).orElse(null);
+    if (stream == null) {
+      deferredSessions.addRequest(
+          new SessionKey(attach.streamId(), attach.producerEpoch()), attach);
+      return;
+    }
     if (!checkGeneration(stream, attach.generation())) {
       return;
     }
@@ -183,6 +214,7 @@ public final class ClientConnection {
   }
 
   private void detachProducer(int streamId, long producerEpoch) {
+    deferredSessions.removeRequest(new SessionKey(streamId, producerEpoch));
     LongObjectMap<ProducerSession> byEpoch = sessions.get(streamId);
     ProducerSession session = byEpoch == null ? null : byEpoch.remove(producerEpoch);
     if (byEpoch != null && session != null) {
@@ -196,8 +228,15 @@ public final class ClientConnection {
 
   private void subscribe(Subscribe subscribe) {
     unsubscribe(subscribe.subscriptionId());
-    checkLimit("subscriptions", subscriptions.size(), MAX_SUBSCRIPTION_COUNT);
-    ServedStream stream = streams.apply(subscribe.streamId());
+    checkLimit(
+        "subscriptions",
+        subscriptions.size() + deferredSubscriptions.getCount(),
+        MAX_SUBSCRIPTION_COUNT);
+    ServedStream stream = streams.apply(subscribe.streamId()).orElse(null);
+    if (stream == null) {
+      deferredSubscriptions.addRequest(subscribe.subscriptionId(), subscribe);
+      return;
+    }
     if (!checkGeneration(stream, subscribe.generation())) {
       return;
     }
@@ -209,6 +248,7 @@ public final class ClientConnection {
   }
 
   private void unsubscribe(int subscriptionId) {
+    deferredSubscriptions.removeRequest(subscriptionId);
     Subscription subscription = subscriptions.remove(subscriptionId);
     if (subscription != null) {
       subscription.close();
@@ -238,5 +278,17 @@ public final class ClientConnection {
       throw new MalformedDataException(
           "a connection may have at most %d %s".formatted(limit, description));
     }
+  }
+
+  private static Subscribe addCredit(Subscribe request, int creditBytes) {
+    return new Subscribe(
+        request.subscriptionId(),
+        request.streamId(),
+        request.generation(),
+        request.fromOffset(),
+        Math.clamp((long) request.creditBytes() + creditBytes, 0, Integer.MAX_VALUE),
+        request.tags(),
+        request.producerEvents(),
+        request.fromIndex());
   }
 }

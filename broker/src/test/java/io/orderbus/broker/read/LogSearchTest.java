@@ -46,6 +46,7 @@ class LogSearchTest {
           null,
           null,
           new BackgroundScheduler(eventLoop, () -> 0, () -> 0),
+          new FetchBudget(),
           BrokerTuning.DEFAULT.fetchBytes(),
           BrokerTuning.DEFAULT.readsTrimmedEntries());
 

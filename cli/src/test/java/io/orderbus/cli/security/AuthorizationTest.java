@@ -86,6 +86,19 @@ class AuthorizationTest {
     cluster.close();
   }
 
+  @Test
+  void deniesAnUnknownStreamIdToAClientWithoutRights() throws Exception {
+    try (TestPeer peer = cluster.connectPeer("unlisted", "broker-a")) {
+      peer.send(new ClientMessage.Subscribe(1, Integer.MAX_VALUE, 0, 1));
+      peer.send(new Message.Request(1, new Command.LookupStream("orders", "", true)));
+
+      assertThat(peer.takeEvent())
+          .isEqualTo(
+              new ClientMessage.SubscriptionStatus(
+                  1, ClientMessage.SubscriptionState.PERMISSION_DENIED, 0, 0));
+    }
+  }
+
   /** Includes every type that is added to the schema. */
   static Stream<Class<?>> listMessageTypes() {
     return Stream.of(Message.class, Command.class)

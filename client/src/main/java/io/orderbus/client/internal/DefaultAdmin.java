@@ -34,7 +34,7 @@ final class DefaultAdmin implements Admin {
   private static final long LEADER_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private static final Duration MIN_RETENTION = Duration.ofMillis(Retention.MIN_AGE_MILLIS);
-  private static final Duration MAX_RETENTION = Duration.ofDays(36_500);
+  private static final Duration MAX_RETENTION = Duration.ofMillis(Limits.MAX_RETENTION_MILLIS);
 
   private final ClientContext context;
   private final OperationRunner operations;

@@ -51,6 +51,10 @@ public final class AccessPolicy {
     return grants;
   }
 
+  public boolean hasAnyRight(String clientName) {
+    return !rightsByClient.getOrDefault(clientName, defaultRights).equals(ClientRights.NONE);
+  }
+
   /** Returns the error message for the client, if it lacks {@code right}. */
   public Optional<String> findDenial(String clientName, Right right) {
     return rightsByClient.getOrDefault(clientName, defaultRights).includes(right)
