@@ -31,6 +31,7 @@ public final class Archive {
   private final ObjectCache cache;
   private final ArchiveCleaner cleaner;
   private final SnapshotArchive snapshots;
+  private final ObjectRenewal renewal;
 
   /** Creates the archive of a cluster. {@code origins} returns those of a stream, by its id. */
   public Archive(
@@ -44,6 +45,7 @@ public final class Archive {
     this.retries = new RetryScheduler(loop);
     this.catalog = new ObjectCatalog(clusterId, store, origins);
     this.snapshots = new SnapshotArchive(clusterId, store, retries);
+    this.renewal = new ObjectRenewal(store, retries);
     this.cleaner = new ArchiveCleaner(clusterId, loop, store, retries, this);
     this.cache = new ObjectCache(loop, store, catalog, CACHE_BYTES);
   }
@@ -98,6 +100,12 @@ public final class Archive {
         (onResult, onFailure) ->
             new DescriptorLookup(store, known, onResult, onFailure).startListing(),
         onFound);
+  }
+
+  /** Restarts the age of a stream's snapshots and entries, in the background. */
+  public void renewObjects(int streamId) {
+    renewal.renewObjects(streamId, SnapshotObjects.formatPrefix(clusterId, streamId));
+    renewal.renewObjects(streamId, ObjectKey.formatPrefix(clusterId, streamId));
   }
 
   /** Stores {@code stream}, and deletes nothing. */

@@ -95,7 +95,7 @@ public record BucketMarkers(String clusterId, long incarnation) {
     return formatClaimPrefix() + Incarnation.format(incarnation);
   }
 
-  String formatClaimPrefix() {
+  public String formatClaimPrefix() {
     return ".incarnations/" + clusterId + "/";
   }
 

@@ -16,7 +16,7 @@ final class StepSequence implements Cancellable {
   private final Runnable onFinished;
   private Cancellable runningStep = Cancellable.NONE;
 
-  /** Starts the first of {@code steps}, which is not empty. */
+  /** Starts the first of {@code steps}. If there is none, it finishes within this call. */
   StepSequence(List<Step> steps, Runnable onFinished) {
     this.steps = steps.iterator();
     this.onFinished = onFinished;

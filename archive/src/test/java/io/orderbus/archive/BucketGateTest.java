@@ -165,6 +165,34 @@ class BucketGateTest {
   }
 
   @Test
+  void answersNoExpiredAdoption() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    BucketGate gate = createGate(store, loop, createStream(7, store.connect(loop)));
+    gate.startChecks(1);
+
+    for (int offloadVersion : List.of(6, 7)) {
+      String token =
+          new BucketMarkers("venue", 1).formatAdoptionToken(gate.getLocation(), offloadVersion);
+      var adoption =
+          BucketMarkers.createAdoption("venue", gate.getLocation(), token, offloadVersion);
+      adoption
+          .keys()
+          .forEach(
+              key ->
+                  store
+                      .getObjects()
+                      .put(key, ByteBufUtil.getBytes(BucketMarkers.encodeContent(key))));
+      simulator.runFor(Duration.ofSeconds(5));
+
+      assertThat(List.of(adoption.answerKey(), CLAIM_KEY))
+          .map(store.getObjects()::containsKey)
+          .containsOnly(offloadVersion == 7);
+    }
+  }
+
+  @Test
   void reportsAProblemUntilTheFirstCheckSucceeds() {
     Simulator simulator = new Simulator(1);
     EventLoop loop = createLoop(simulator);

@@ -49,6 +49,7 @@ class LocalCommandIT {
     }
     assertThat(cluster.getNode("storage-b").address().port()).isNotEqualTo(oldPort);
     assertThat(cluster.runCommand("consume", "orders").stdout()).isEqualTo("a\nb\n");
+    cluster.runCommand("cluster", "status", "--wait", "60s").assertSuccess();
   }
 
   @Test

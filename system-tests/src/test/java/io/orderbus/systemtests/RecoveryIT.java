@@ -5,16 +5,21 @@ import static org.awaitility.Awaitility.await;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.s3.S3ObjectStore;
 import io.orderbus.cli.local.ClusterDirectory;
 import io.orderbus.cli.local.LocalNode;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.StreamDescription;
+import io.orderbus.server.config.ConfigFiles;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -42,6 +47,7 @@ class RecoveryIT {
     try (SeaweedFs started = SeaweedFs.start(directory.resolve("seaweedfs"))) {
       server = started;
       Path oldConfig = createCluster("old");
+      verifyRenewalKeepsContent(oldConfig);
       Path newConfig = createCluster("new");
       runOldCluster();
 
@@ -57,6 +63,19 @@ class RecoveryIT {
 
       runNewCluster();
     }
+  }
+
+  private void verifyRenewalKeepsContent(Path config) {
+    byte[] content = formatLines(0, 1000).getBytes(StandardCharsets.UTF_8);
+    server.putObject("renewed", content);
+    var copied = new CompletableFuture<Boolean>();
+    Executor directExecutor = Runnable::run;
+    try (var store =
+        new S3ObjectStore(ConfigFiles.readBucket(config).objectStore(), directExecutor)) {
+      store.copy("renewed", "renewed", () -> copied.complete(true), copied::completeExceptionally);
+      assertThat(copied).succeedsWithin(TIMEOUT);
+    }
+    assertThat(server.getObject("renewed")).isEqualTo(content);
   }
 
   private void runOldCluster() throws IOException {

@@ -35,6 +35,7 @@ import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -197,12 +198,16 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
               .sourceKey(sourceKey)
               .destinationBucket(bucket)
               .destinationKey(key)
+              // S3 refuses a copy onto its source that changes nothing.
+              .metadataDirective(MetadataDirective.REPLACE)
               .serverSideEncryption(kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS)
               .ssekmsKeyId(kmsKeyId)
               .overrideConfiguration(createTimeout(0))
               .build());
     } catch (NoSuchKeyException _) {
       throw new NoSuchObjectException(sourceKey);
+    } catch (InvalidObjectStateException _) {
+      throw new ArchiveTierException(sourceKey);
     }
   }
 

@@ -48,6 +48,9 @@ public final class BucketVerifier {
   /** An object that was read, unless it has been deleted since the listing. */
   private record ObjectResult(StoredObject object, boolean isPresent, Optional<Problem> problem) {}
 
+  /** At intervals of 2 s, these cover an upload that times out and is then repeated. */
+  private static final int MAX_RECHECK_COUNT = 6;
+
   private final Bucket bucket;
   private final int parallelism;
   private final Duration recheckDelay;
@@ -160,7 +163,9 @@ public final class BucketVerifier {
     /** Returns nothing if the stream was deleted meanwhile. */
     Optional<StreamReport> createReport() {
       verifyObjects(stream.listObjects(bucket).map(this::extendEnd));
-      if (findProblems().size() > problemsByKey.size()) {
+      for (int recheck = 0;
+          recheck < MAX_RECHECK_COUNT && findProblems().size() > problemsByKey.size();
+          recheck++) {
         LockSupport.parkNanos(recheckDelay.toNanos());
         Optional<StoredStream> reloaded = stream.reload(bucket);
         if (reloaded.isEmpty()) {

@@ -105,6 +105,7 @@ public final class ClusterRestorer {
   public record OmittedStream(String name, int streamId, Problem problem) {}
 
   private static final int PARALLELISM = 16;
+  private static final int MAX_PLAN_ATTEMPT_COUNT = 16;
 
   private final Bucket bucket;
   private final String oldClusterId;
@@ -162,7 +163,7 @@ public final class ClusterRestorer {
     String tombstoneKey = StreamDescriptor.formatTombstoneKey(newClusterId, lastStreamId);
     boolean isLastDeleted =
         plans.stream().noneMatch(plan -> plan.descriptor.streamId() == lastStreamId);
-    checkPrefixIsUnused(plans, isLastDeleted ? Set.of(tombstoneKey) : Set.of());
+    checkPrefixIsUnused(incarnation, plans, isLastDeleted ? Set.of(tombstoneKey) : Set.of());
     plans.stream().gather(Gatherers.mapConcurrent(PARALLELISM, this::storePlan)).forEach(_ -> {});
     if (isLastDeleted) {
       // A later restore of the new cluster finds the id here.
@@ -176,7 +177,7 @@ public final class ClusterRestorer {
   private Optional<StreamPlan> tryPlanStream(
       StoredStream stream, Map<Integer, String> names, GapPolicy policy) {
     try {
-      return Optional.of(planStream(stream, names, policy));
+      return planCurrentStream(stream, names, policy);
     } catch (UnsupportedFormatException e) {
       throw e;
     } catch (MalformedDataException e) {
@@ -187,7 +188,38 @@ public final class ClusterRestorer {
       omittedStreamsById.put(
           old.streamId(), new OmittedStream(old.name(), old.streamId(), problem));
       return Optional.empty();
+    } finally {
+      plannedStreamCount.incrementAndGet();
     }
+  }
+
+  /**
+   * Repeats a plan that has found damage while the stream's descriptor has changed, since a running
+   * cluster deletes expired objects. Returns empty if the stream was deleted meanwhile.
+   */
+  private Optional<StreamPlan> planCurrentStream(
+      StoredStream listed, Map<Integer, String> names, GapPolicy policy) {
+    StoredStream stream = listed;
+    for (int attempt = 1; attempt < MAX_PLAN_ATTEMPT_COUNT; attempt++) {
+      Optional<StoredStream> current;
+      try {
+        StreamPlan plan = planStream(stream, names, policy);
+        current = plan.problems.isEmpty() ? Optional.of(stream) : stream.reload(bucket);
+        if (current.equals(Optional.of(stream))) {
+          return Optional.of(plan);
+        }
+      } catch (MalformedDataException e) {
+        current = stream.reload(bucket);
+        if (current.equals(Optional.of(stream))) {
+          throw e;
+        }
+      }
+      if (current.isEmpty()) {
+        return Optional.empty();
+      }
+      stream = current.get();
+    }
+    return Optional.of(planStream(stream, names, policy));
   }
 
   private StreamPlan planStream(StoredStream stream, Map<Integer, String> names, GapPolicy policy) {
@@ -198,7 +230,6 @@ public final class ClusterRestorer {
     String name = names.getOrDefault(old.streamId(), old.name());
     var snapshots = new StoredSnapshots(bucket, old);
     List<Snapshot> restorable = snapshots.selectRestorable(end.origins().getLast().end());
-    plannedStreamCount.incrementAndGet();
     return new StreamPlan(
         new StreamDescriptor(newClusterId, old.streamId(), name, old.start(), end.origins()),
         old.name(),
@@ -232,12 +263,13 @@ public final class ClusterRestorer {
     return substitutes;
   }
 
-  private void checkPrefixIsUnused(List<StreamPlan> plans, Set<String> tombstoneKeys) {
+  private void checkPrefixIsUnused(
+      long incarnation, List<StreamPlan> plans, Set<String> tombstoneKeys) {
     Set<String> plannedKeys =
         plans.stream().flatMap(StreamPlan::listKeys).collect(Collectors.toSet());
     String prefix = newClusterId + "/";
-    bucket
-        .listObjects(prefix, prefix)
+    String claimPrefix = new BucketMarkers(newClusterId, incarnation).formatClaimPrefix();
+    Stream.concat(bucket.listObjects(prefix, prefix), bucket.listObjects(claimPrefix, claimPrefix))
         .map(Summary::key)
         .filter(key -> !plannedKeys.contains(key) && !tombstoneKeys.contains(key))
         .findFirst()

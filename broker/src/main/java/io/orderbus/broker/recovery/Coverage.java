@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Gatherers;
 
 /**
  * The entries of one stream that a set of objects holds. Objects may overlap and come in any order.
@@ -46,6 +47,16 @@ final class Coverage {
   /** Returns the position after the last entry, or {@code start} if that is later. */
   LogPosition findLastEnd(LogPosition start) {
     return spans.isEmpty() ? start : getLater(start, spans.lastEntry().getValue().end);
+  }
+
+  /** Returns whether a gap is so long that it is an origin which the descriptor lacks. */
+  boolean hasUnknownOrigin() {
+    return spans.values().stream()
+        .gather(Gatherers.windowSliding(2))
+        .anyMatch(
+            pair ->
+                pair.getLast().start.index() - pair.getFirst().end.index()
+                    > Origin.SKIPPED_INDEX_COUNT / 2);
   }
 
   /** Returns the conflicts, and the gaps from {@code start} to {@code end}. */

@@ -16,7 +16,6 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.LongSummaryStatistics;
 import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
@@ -53,9 +52,6 @@ final class StreamEndSearch {
    * @throws MalformedDataException if no checkpoint precedes it without a gap
    */
   Result findEnd(GapPolicy policy) {
-    if (descriptor.name().isEmpty()) {
-      checkObjectsWithoutDescriptor(policy);
-    }
     while (corruptionsByKey.size() <= MAX_CORRUPT_OBJECT_COUNT) {
       Optional<Result> result = tryFindEnd(policy);
       if (result.isPresent()) {
@@ -63,24 +59,6 @@ final class StreamEndSearch {
       }
     }
     throw createError("its last %d objects are corrupt".formatted(corruptionsByKey.size()));
-  }
-
-  /** Only the descriptor has the retained start, and tells lost records from their successors. */
-  private void checkObjectsWithoutDescriptor(GapPolicy policy) {
-    LongSummaryStatistics startIndexes =
-        stream
-            .listObjects(bucket)
-            .mapToLong(object -> object.key().start().index())
-            .summaryStatistics();
-    if (startIndexes.getCount() == 0) {
-      throw createError("it has neither an intact descriptor nor an object");
-    }
-    if (startIndexes.getMax() - startIndexes.getMin() > Origin.SKIPPED_INDEX_COUNT / 2) {
-      throw createError("it has had an accepted loss, and no intact descriptor says where");
-    }
-    if (policy == GapPolicy.TRUNCATE && startIndexes.getMin() > LogPosition.FIRST.index()) {
-      throw createError("no intact descriptor has its start, so its first gap is unknown");
-    }
   }
 
   /** Returns nothing if it has found another corrupt object. */
@@ -101,6 +79,13 @@ final class StreamEndSearch {
     LogPosition end =
         toOriginEnd(
             policy == GapPolicy.TRUNCATE ? coverage.findEnd(start) : coverage.findLastEnd(start));
+
+    if (coverage.hasUnknownOrigin()) {
+      throw createError("it has had an accepted loss, and no intact descriptor says where");
+    }
+    if (descriptor.name().isEmpty() && end.equals(LogPosition.FIRST)) {
+      throw createError("no intact descriptor has its start, and no object its first entry");
+    }
 
     List<Problem> problems = new ArrayList<>(stream.problems());
     problems.addAll(corruptionsByKey.values());

@@ -19,6 +19,7 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The brokers' endpoint sends each request to the cluster's server or a second one, at random. */
 final class AlternatingEndpointTest {
@@ -59,6 +60,17 @@ final class AlternatingEndpointTest {
     appendWhileAlternating(/* hasRetention= */ true);
 
     assertThat(lostKeys).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail("A copy has the claim too. See journal/bug-alternating-copy.md.")
+  void passesNoObjectThatOnlyACopyOfTheBucketGot() {
+    archive.appendObjects(archive.openProducer("gateway"), 1);
+    other.getObjects().putAll(archive.getObjects());
+
+    appendWhileAlternating(/* hasRetention= */ false);
+
+    assertThat(archive.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
   }
 
   private boolean hasRetainedStart(int streamId) {

@@ -1,8 +1,11 @@
 package io.orderbus.simulation.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.archive.BucketMarkers;
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.recovery.ClusterRestorer;
@@ -11,6 +14,7 @@ import io.orderbus.broker.recovery.ClusterRestorer.StreamPlan;
 import io.orderbus.broker.recovery.MapBucket;
 import io.orderbus.client.Producer;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -66,6 +70,63 @@ final class DamagedStreamRestoreTest {
 
     assertThat(plan.problems()).isEmpty();
     assertThat(plan.continuation().end().offset()).isEqualTo(20);
+  }
+
+  @Test
+  void reportsNoGapForObjectsThatExpireAfterTheDescriptorWasRead() {
+    old.appendObjects(producer, 1);
+    var objects = new TreeMap<>(old.getObjects());
+    old.expireAllRecords();
+    old.appendObjects(producer, 1);
+    MapBucket bucket =
+        new MapBucket(objects) {
+          @Override
+          public synchronized ObjectStore.Page listPage(String prefix, String startAfter) {
+            if (prefix.equals(ObjectKey.formatPrefix("old", 1))) {
+              objects.clear();
+              objects.putAll(old.getObjects());
+            }
+            return super.listPage(prefix, startAfter);
+          }
+        };
+
+    StreamPlan plan =
+        new ClusterRestorer(bucket, "old", "new").planStreams(GapPolicy.FAIL).getFirst();
+
+    assertThat(plan.problems()).isEmpty();
+    assertThat(plan.descriptor().start().offset()).isEqualTo(10);
+  }
+
+  @Test
+  void refusesClusterIdThatAnotherIncarnationHasClaimed() {
+    old.appendObjects(producer, 1);
+    old.getObjects().put(new BucketMarkers("new", 1).formatClaimKey(), new byte[1]);
+    ClusterRestorer restorer = createRestorer();
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> restorer.storePlans(restorer.planStreams(GapPolicy.FAIL), 2))
+        .withMessageContaining("Choose another cluster_id");
+  }
+
+  @Test
+  void verifiesUploadThatEndsAfterTheFirstRecheck() {
+    old.appendObjects(producer, 3);
+    String key = old.listKeys().get(1).toString();
+    byte[] content = old.getObjects().remove(key);
+    AtomicInteger recheckCount = new AtomicInteger();
+    MapBucket bucket =
+        new MapBucket(old.getObjects()) {
+          @Override
+          public synchronized ObjectStore.Page listPage(String prefix, String startAfter) {
+            if (prefix.equals(StreamDescriptor.formatPrefix("old", 1))
+                && recheckCount.incrementAndGet() == 4) {
+              old.getObjects().put(key, content);
+            }
+            return super.listPage(prefix, startAfter);
+          }
+        };
+
+    assertThat(bucket.verifyCluster("old").getFirst().problems()).isEmpty();
   }
 
   private ClusterRestorer createRestorer() {

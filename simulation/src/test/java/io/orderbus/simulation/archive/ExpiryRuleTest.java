@@ -40,6 +40,21 @@ final class ExpiryRuleTest {
   }
 
   @Test
+  void keepsSnapshotAndTheRecordsAfterIt() {
+    var snapshots = new SnapshotCluster(venue);
+    byte[] content = SnapshotCluster.createContent(1, 100);
+    Producer matcher = venue.openProducer(SnapshotCluster.MATCHER);
+    venue.appendRecords(matcher, 10);
+    snapshots.storeSnapshot(matcher, 5, content);
+
+    runUnderRule();
+
+    venue.restartBrokers();
+    assertThat(snapshots.loadContent()).isEqualTo(content);
+    assertThat(venue.readRecords(5)).isEqualTo(ArchiveCluster.listRecords("old", 5, 10));
+  }
+
+  @Test
   void keepsEmptyStream() {
     runUnderRule();
 

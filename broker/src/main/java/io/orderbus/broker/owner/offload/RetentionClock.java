@@ -27,6 +27,7 @@ public final class RetentionClock {
   private final Sequencer sequencer;
   private final PageCopier pageCopier;
   private final CheckpointRefresh checkpointRefresh;
+  private final SnapshotRenewal snapshotRenewal;
   private Retention retention;
   private long intervalStartNanos;
   private long nextProposalNanos;
@@ -39,6 +40,7 @@ public final class RetentionClock {
     this.sequencer = sequencer;
     this.pageCopier = new PageCopier(stream, sequencer);
     this.checkpointRefresh = new CheckpointRefresh(stream, sequencer);
+    this.snapshotRenewal = new SnapshotRenewal(stream);
     this.retention = stream.getMetadata().getRetention();
     startInterval();
   }
@@ -57,6 +59,7 @@ public final class RetentionClock {
         || isFullyExpired(log, metadata.getRetainedStart())) {
       return;
     }
+    snapshotRenewal.update();
     pageCopier.update();
     if (eventLoop.getTimeNanos() - nextProposalNanos >= 0) {
       proposal = createProposal(log);
