@@ -135,11 +135,12 @@ public final class BrokerNode implements Node {
             new LoopMonitor(node, eventLoop),
             new BrokerCounters(),
             new NodeProblems());
-    streams = new StreamRegistry(context, new PeerPool(node.nodeId(), eventLoop, peers));
+    streams = new StreamRegistry(context, new PeerPool(node, eventLoop, peers, clock));
     connections = new InboundConnections(context, streams, policy);
     loadReporter = new LoadReporter(context, streams);
     pathMonitor = new PathMonitor(node, eventLoop, network, clock, context.targets());
     context.problems().addSource(pathMonitor::reportProblems);
+    context.problems().addSource(streams.getPeers()::reportProblems);
     context.problems().addSource(context.targets()::reportProblems);
     deletionFences = new DeletionFences(context);
     context.problems().addSource(bucket::reportProblems);
@@ -291,6 +292,7 @@ public final class BrokerNode implements Node {
           draining,
           context.targets().getReachableTargetIds(),
           streams.getUnavailableStreamIds(),
+          streams.getPeers().getUnreachableBrokerIds(),
           getUploadState(),
           pathMonitor.getStatus(context.loopMonitor().isSaturated()));
     }

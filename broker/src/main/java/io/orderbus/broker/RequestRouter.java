@@ -8,6 +8,7 @@ import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.GetCondition;
 import io.orderbus.protocol.message.Command.LookupStream;
+import io.orderbus.protocol.message.Command.PingBroker;
 import io.orderbus.protocol.message.Command.SnapshotCommand;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.Command.TargetCommand;
@@ -67,6 +68,7 @@ final class RequestRouter {
       case GetCondition _ ->
           callback.accept(
               new Result.ConditionReported(BrokerConditions.createCondition(broker, streams)));
+      case PingBroker _ -> callback.accept(new Result.Done());
       case LookupStream lookup -> lookUpStream(lookup, callback);
       case TargetCommand command -> throw MalformedDataException.createUnexpected(command);
     }

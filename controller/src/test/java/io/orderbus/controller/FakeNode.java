@@ -70,6 +70,7 @@ final class FakeNode implements ControllerClient.Listener {
         draining,
         targetIds,
         unavailableStreamIds,
+        /* unreachableBrokerIds= */ List.of(),
         UploadState.IDLE,
         pathStatus);
   }

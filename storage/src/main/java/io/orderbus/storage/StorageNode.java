@@ -226,6 +226,7 @@ public final class StorageNode implements Node, AutoCloseable {
           draining,
           List.of(),
           List.of(),
+          List.of(),
           UploadState.IDLE,
           PathStatus.IDLE);
     }

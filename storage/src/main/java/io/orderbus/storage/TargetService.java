@@ -14,6 +14,7 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.ResumeSegment;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
@@ -60,6 +61,7 @@ final class TargetService implements ConnectionHandler {
           connection.send(new SpaceLow(store.getSpaceLevel()));
         }
       }
+      case ResumeSegment request -> resumeSegment(connection, request);
       case Request(long requestId, PingTarget _) ->
           createResponder(connection, requestId, this::getTargetStatus).handleCompletion(true);
       case WatchStream(int streamId, WatchLevel level) ->
@@ -100,6 +102,19 @@ final class TargetService implements ConnectionHandler {
     store.getIndex().removeWatcher(connection);
     store.getReadQueue(true).cancelReads(connection);
     store.getReadQueue(false).cancelReads(connection);
+  }
+
+  private void resumeSegment(Connection connection, ResumeSegment request) {
+    StoredStream stream = store.getIndex().getOrCreateStream(request.streamId());
+    StoredSegment segment = stream.findSegment(request.segmentId());
+    if (Segment.getEpoch(request.segmentId()) < stream.getFenceEpoch()
+        || stream.isObsolete(request.segmentId())) {
+      connection.send(
+          new StoreRejected(request.streamId(), request.segmentId(), RejectReason.FENCED));
+    } else if (segment != null && segment.getRunNumber() == store.getRunNumber()) {
+      segment.setConnection(connection);
+      segment.reportSyncedIndex();
+    }
   }
 
   /** Returns null if the entry is queued or was accepted before, and otherwise why it is not. */

@@ -1,12 +1,16 @@
 package io.orderbus.broker.follower;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.ReplicationMessage;
+import io.orderbus.protocol.message.ReplicationMessage.InstallCheckpoint;
+import io.orderbus.protocol.message.ReplicationMessage.Replicate;
 import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.Role;
@@ -16,30 +20,47 @@ import io.orderbus.transport.Link;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
 import java.util.Set;
+import java.util.function.LongSupplier;
 
 /** The link to another broker, which all streams that it owns and this broker follows share. */
 final class Peer implements Link.Listener {
   private static final int MAX_APPEND_BYTES = 256 << 10;
 
   private final Link link;
+  private final PeerMonitor monitor;
   private final MessageBatcher appends;
   private final IntObjectMap<Follower> followersByStreamId = new IntObjectHashMap<>();
 
-  Peer(EventLoop eventLoop, Network network, NodeInfo node) {
+  private boolean standby;
+
+  Peer(
+      EventLoop eventLoop,
+      Network network,
+      NodeInfo node,
+      TickClock clock,
+      LongSupplier stallTimeoutNanos) {
     link =
         new Link(
             eventLoop, network, node.address(), new ExpectedPeer(Role.BROKER, node.nodeId()), this);
-    appends =
-        new MessageBatcher(eventLoop, MAX_APPEND_BYTES, batches -> link.send(new Append(batches)));
+    monitor = new PeerMonitor(link, clock, stallTimeoutNanos);
+    appends = new MessageBatcher(eventLoop, MAX_APPEND_BYTES, this::sendBatches);
   }
 
   Link getLink() {
     return link;
   }
 
+  PeerMonitor getMonitor() {
+    return monitor;
+  }
+
+  boolean isStandby() {
+    return standby;
+  }
+
   void addFollower(int streamId, Follower follower) {
     followersByStreamId.put(streamId, follower);
-    link.setStandby(false);
+    updateStandby(/* isSuspect= */ false);
   }
 
   Set<Integer> getFollowedStreamIds() {
@@ -47,7 +68,8 @@ final class Peer implements Link.Listener {
   }
 
   void updateStandby(boolean isSuspect) {
-    link.setStandby(followersByStreamId.isEmpty() && !isSuspect);
+    standby = followersByStreamId.isEmpty() && !isSuspect && !monitor.isSuspect();
+    link.setStandby(standby);
   }
 
   void removeFollower(int streamId) {
@@ -72,6 +94,7 @@ final class Peer implements Link.Listener {
 
   @Override
   public void handleConnect() {
+    monitor.sendProbe();
     followersByStreamId.values().forEach(Follower::sendFollow);
   }
 
@@ -79,6 +102,11 @@ final class Peer implements Link.Listener {
   public void handleMessage(Message message) {
     if (!(message instanceof ReplicationMessage replication)) {
       throw MalformedDataException.createUnexpected(message);
+    }
+    if (replication instanceof Replicate replicate) {
+      monitor.recordReceivedBytes(replicate.entry().getLength());
+    } else if (replication instanceof InstallCheckpoint install) {
+      monitor.recordReceivedBytes(install.checkpoint().getLength());
     }
     Follower follower = followersByStreamId.get(replication.streamId());
     if (follower != null) {
@@ -88,6 +116,13 @@ final class Peer implements Link.Listener {
 
   @Override
   public void handleDisconnect(String reason) {
+    monitor.handleDisconnect();
     followersByStreamId.values().forEach(Follower::handleDisconnect);
+  }
+
+  private void sendBatches(ByteBuf batches) {
+    int byteCount = batches.readableBytes();
+    link.send(new Append(batches));
+    monitor.recordSentBytes(byteCount);
   }
 }

@@ -1,18 +1,27 @@
 package io.orderbus.broker.follower;
 
+import io.orderbus.node.NodeConfig;
+import io.orderbus.node.TickClock;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
+import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Network;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -20,15 +29,30 @@ import org.jspecify.annotations.Nullable;
 
 /** Links to all other brokers. They are open before they are needed, to keep failover short. */
 public final class PeerPool {
+  // In failure timeouts.
+  private static final int PROBE_INTERVAL_TIMEOUTS = 2;
+  private static final int STALL_TIMEOUTS = 3;
+
+  /** One for each other broker of a group, and one for a link in standby. */
+  private static final int MIN_PROBES_PER_ROUND = 3;
+
   private final String selfId;
   private final EventLoop eventLoop;
   private final Network network;
+  private final TickClock clock;
+  private final long failureTimeoutNanos;
   private final Map<String, Peer> peersById = new HashMap<>();
+  private final Set<String> downBrokerIds = new HashSet<>();
 
-  public PeerPool(String selfId, EventLoop eventLoop, Network network) {
-    this.selfId = selfId;
+  private long probeRoundCount;
+
+  public PeerPool(NodeConfig config, EventLoop eventLoop, Network network, TickClock clock) {
+    this.selfId = config.nodeId();
     this.eventLoop = eventLoop;
     this.network = network;
+    this.clock = clock;
+    this.failureTimeoutNanos = config.failureTimeout().toNanos();
+    eventLoop.scheduleRepeating(PROBE_INTERVAL_TIMEOUTS * failureTimeoutNanos, this::sendProbes);
   }
 
   /** Connects to a broker that is new or has moved, and disconnects from one that is removed. */
@@ -42,13 +66,41 @@ public final class PeerPool {
       return;
     }
     Peer peer = peersById.get(node.nodeId());
+    if (metadata.status() == NodeStatus.DOWN) {
+      downBrokerIds.add(node.nodeId());
+    } else if (downBrokerIds.remove(node.nodeId()) && peer != null) {
+      peer.getMonitor().restartTimeout();
+    }
     if (peer != null && peer.getLink().getAddress().equals(node.address())) {
       return;
     }
     if (peer != null) {
       peer.close();
     }
-    peersById.put(node.nodeId(), new Peer(eventLoop, network, node));
+    peersById.put(
+        node.nodeId(), new Peer(eventLoop, network, node, clock, this::getStallTimeoutNanos));
+  }
+
+  /** Returns the brokers that run, and to which this broker cannot forward appends. */
+  public List<String> getUnreachableBrokerIds() {
+    return peersById.entrySet().stream()
+        .filter(entry -> entry.getValue().getMonitor().isStalled())
+        .map(Map.Entry::getKey)
+        .filter(brokerId -> !downBrokerIds.contains(brokerId))
+        .sorted()
+        .toList();
+  }
+
+  public void reportProblems(Consumer<ReportedProblem> sink) {
+    for (String brokerId : getUnreachableBrokerIds()) {
+      Address address = Objects.requireNonNull(findPeer(brokerId)).getLink().getAddress();
+      sink.accept(
+          ReportedProblem.ofNode(
+              Problem.Kind.BROKER_UNREACHABLE,
+              "cannot forward appends to broker %s at %s, which is up."
+                  .formatted(brokerId, address),
+              "Check that broker's advertise address and firewall, and the bandwidth, packet loss and MTU of the network to it."));
+    }
   }
 
   public Stream<Integer> getFollowedStreamIds() {
@@ -79,5 +131,29 @@ public final class PeerPool {
 
   @Nullable Peer findPeer(String brokerId) {
     return peersById.get(brokerId);
+  }
+
+  private long getStallTimeoutNanos() {
+    return (long) (STALL_TIMEOUTS * failureTimeoutNanos * network.getTimeoutFactor());
+  }
+
+  /** Probes the links in standby in turn, so that the traffic does not grow with the cluster. */
+  private void sendProbes() {
+    List<Peer> standbyPeers = new ArrayList<>();
+    for (Peer peer : peersById.values()) {
+      if (peer.isStandby()) {
+        standbyPeers.add(peer);
+      } else {
+        peer.getMonitor().sendProbe();
+      }
+    }
+    int usedCount = peersById.size() - standbyPeers.size();
+    int probeCount = Math.min(standbyPeers.size(), Math.max(1, MIN_PROBES_PER_ROUND - usedCount));
+    for (int count = 0; count < probeCount; count++) {
+      standbyPeers
+          .get(Math.floorMod(probeRoundCount++, standbyPeers.size()))
+          .getMonitor()
+          .sendProbe();
+    }
   }
 }

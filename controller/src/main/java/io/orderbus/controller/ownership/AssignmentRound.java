@@ -66,7 +66,7 @@ final class AssignmentRound {
   List<NodeHealth> getCandidates(StreamMetadata stream) {
     return candidatesByEnsemble.computeIfAbsent(
         stream.findOpenSegment().map(Segment::ensemble).orElse(List.of()),
-        _ -> healthyBrokers.stream().filter(broker -> health.canFence(broker, stream)).toList());
+        _ -> findCandidates(stream));
   }
 
   /**
@@ -136,6 +136,14 @@ final class AssignmentRound {
 
   Collection<AssignOwner> getAssignments() {
     return assignmentsByStreamId.values();
+  }
+
+  /** An unreachable broker is a candidate only if no other is: clients may still reach it. */
+  private List<NodeHealth> findCandidates(StreamMetadata stream) {
+    List<NodeHealth> brokers =
+        healthyBrokers.stream().filter(broker -> health.canFence(broker, stream)).toList();
+    List<NodeHealth> reachable = brokers.stream().filter(broker -> !broker.unreachable()).toList();
+    return reachable.isEmpty() ? brokers : reachable;
   }
 
   private Set<NodeInfo> getFollowers(StreamMetadata stream) {

@@ -4,8 +4,11 @@ import io.orderbus.protocol.message.PathStatus;
 import io.orderbus.protocol.message.UploadState;
 import java.time.Duration;
 
-/** Something that an owner must do well, and whose state its heartbeats report. */
+/** Something that an owner must do well, and whose state the heartbeats report. */
 enum BrokerDuty {
+  /** See {@link BrokerReachability}. */
+  RECEIVE("is unreachable for other brokers"),
+
   /** See journal/upload-handover.md. */
   UPLOAD("cannot upload"),
   /** See journal/peer-health.md. */
@@ -18,6 +21,9 @@ enum BrokerDuty {
   private static final Duration UPLOAD_GRACE_PERIOD = Duration.ofSeconds(8);
 
   private static final int SEND_GRACE_FAILURE_TIMEOUTS = 10;
+
+  /** After a heal, this covers a connection attempt that times out, and the next attempt. */
+  private static final int RECEIVE_GRACE_FAILURE_TIMEOUTS = 4;
 
   /**
    * A broker that sends less than this multiple of a congested one's rate may be near its own
@@ -37,6 +43,7 @@ enum BrokerDuty {
 
   Duration getGracePeriod(Duration failureTimeout) {
     return switch (this) {
+      case RECEIVE -> failureTimeout.multipliedBy(RECEIVE_GRACE_FAILURE_TIMEOUTS);
       case UPLOAD -> UPLOAD_GRACE_PERIOD;
       case SEND -> failureTimeout.multipliedBy(SEND_GRACE_FAILURE_TIMEOUTS);
     };
@@ -44,6 +51,7 @@ enum BrokerDuty {
 
   boolean isFailing(NodeHealth broker) {
     return switch (this) {
+      case RECEIVE -> broker.unreachable();
       case UPLOAD -> broker.getUploadState() == UploadState.FAILING;
       case SEND -> broker.getPathStatus().congested();
     };
@@ -52,6 +60,7 @@ enum BrokerDuty {
   /** An idle broker neither fails nor works at uploads. */
   boolean isWorking(NodeHealth broker) {
     return switch (this) {
+      case RECEIVE -> !broker.unreachable();
       case UPLOAD -> broker.getUploadState() == UploadState.WORKING;
       case SEND -> broker.getPathStatus().isWorking();
     };

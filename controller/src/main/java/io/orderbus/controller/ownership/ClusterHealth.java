@@ -64,6 +64,8 @@ public final class ClusterHealth {
         nodesById.put(run.nodeId(), candidate);
       }
     }
+    BrokerReachability.findUnreachableBrokers(getNodes())
+        .forEach(broker -> nodesById.put(broker.getNodeId(), broker.asUnreachable()));
   }
 
   /** Returns every node that is registered or should be, ordered by node id. */
@@ -169,6 +171,9 @@ public final class ClusterHealth {
       status = evidence.draining || isDrained(run) ? NodeStatus.DRAINING : NodeStatus.UP;
     }
     return new NodeHealth(
-        run, status, Optional.ofNullable(evidence.newest).map(Observation::heartbeat));
+        run,
+        status,
+        Optional.ofNullable(evidence.newest).map(Observation::heartbeat),
+        /* unreachable= */ false);
   }
 }

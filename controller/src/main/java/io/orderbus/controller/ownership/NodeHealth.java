@@ -11,8 +11,16 @@ import java.util.Optional;
  * The controllers' joint verdict on a node: what the metadata should say about it.
  *
  * @param heartbeat the run's newest heartbeat, if any controller hears it
+ * @param unreachable whether other brokers cannot forward appends to it; see {@link
+ *     BrokerReachability}
  */
-public record NodeHealth(NodeInfo info, NodeStatus status, Optional<Heartbeat> heartbeat) {
+public record NodeHealth(
+    NodeInfo info, NodeStatus status, Optional<Heartbeat> heartbeat, boolean unreachable) {
+
+  NodeHealth asUnreachable() {
+    return new NodeHealth(info, status, heartbeat, /* unreachable= */ true);
+  }
+
   String getNodeId() {
     return info.nodeId();
   }

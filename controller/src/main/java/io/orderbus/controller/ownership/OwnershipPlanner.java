@@ -47,7 +47,10 @@ public final class OwnershipPlanner {
     this.uploads = new BrokerComparison(BrokerDuty.UPLOAD, failureTimeout);
     this.stability =
         new BrokerStability(
-            List.of(uploads, new BrokerComparison(BrokerDuty.SEND, failureTimeout)));
+            List.of(
+                new BrokerComparison(BrokerDuty.RECEIVE, failureTimeout),
+                uploads,
+                new BrokerComparison(BrokerDuty.SEND, failureTimeout)));
     this.balancer = new Balancer(metadata, stability, rates);
     this.health = new ClusterHealth(metadata, List.of());
   }
@@ -150,7 +153,10 @@ public final class OwnershipPlanner {
   private void moveToBetterBroker(AssignmentRound round, StreamMetadata stream, BrokerDuty duty) {
     List<NodeHealth> candidates =
         round.getCandidates(stream).stream()
-            .filter(broker -> duty.isWorking(broker) && stability.findFailedDuty(broker).isEmpty())
+            .filter(duty::isWorking)
+            // A broker that fails at another duty still commits, unlike an unreachable one.
+            .filter(
+                broker -> duty == BrokerDuty.RECEIVE || stability.findFailedDuty(broker).isEmpty())
             .toList();
     replaceOwner(round, stream, candidates, stream.ownerId() + " " + duty.getFaultDescription());
   }

@@ -42,7 +42,7 @@ public final class Permissions {
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());
       case Command.ResetTimestamps reset -> new RightById(Action.ADMINISTER, reset.streamId());
       case Command.CompleteDeletion _, Command.ConfirmObjectDeletion _ -> Sender.BROKER;
-      case Command.GetCondition _ -> Sender.BROKER;
+      case Command.GetCondition _, Command.PingBroker _ -> Sender.BROKER;
       case Command.DescribeCluster _, Command.InspectCluster _ -> Right.MONITOR;
       case Command.LookupStream lookup -> new Right(Action.LOOK_UP, lookup.name());
       case Command.GetEndOffset get -> new RightById(Action.LOOK_UP, get.streamId());
@@ -100,7 +100,7 @@ public final class Permissions {
       case TargetMessage.StoreEntry _ -> Sender.BROKER_OR_TARGET;
       case TargetMessage.Synced _ -> Sender.TARGET;
       case TargetMessage.StoreRejected _, TargetMessage.SpaceLow _ -> Sender.TARGET;
-      case TargetMessage.WatchStream _ -> Sender.BROKER;
+      case TargetMessage.WatchStream _, TargetMessage.ResumeSegment _ -> Sender.BROKER;
     };
   }
 

@@ -53,7 +53,8 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
     PINNED_TO_REMOVED_BROKER(Verdict.HEALTHY),
     OBJECT_DELETION_PENDING(Verdict.HEALTHY),
     MIXED_RELEASES(Verdict.HEALTHY),
-    DUPLICATE_NODE(Verdict.DEGRADED);
+    DUPLICATE_NODE(Verdict.DEGRADED),
+    BROKER_UNREACHABLE(Verdict.DEGRADED);
 
     private final Verdict verdict;
 

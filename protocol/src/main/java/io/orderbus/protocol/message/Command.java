@@ -313,6 +313,14 @@ public sealed interface Command {
   record GetCondition() implements Command {}
 
   /**
+   * Broker to broker, on the connection that forwards appends. Result: {@link Result.Done}.
+   *
+   * @param padding ignored. It tests whether the path carries packets of the full size.
+   */
+  @TypeId(110)
+  record PingBroker(ByteBuf padding) implements Command {}
+
+  /**
    * Makes the running controllers take part in Raft without the log status of {@code controllerId}.
    * Result: {@link Result.Done}.
    *

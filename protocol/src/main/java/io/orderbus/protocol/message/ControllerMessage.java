@@ -28,6 +28,7 @@ public sealed interface ControllerMessage extends Message {
    *     last {@link ReportReachability}.
    * @param unavailableStreamIds the streams that this broker owns as of {@code metadataVersion} and
    *     cannot commit to: the takeover is incomplete, or the quorum is lost
+   * @param unreachableBrokerIds the running brokers to which this broker cannot forward appends
    */
   @TypeId(50)
   record Heartbeat(
@@ -38,6 +39,7 @@ public sealed interface ControllerMessage extends Message {
       boolean draining,
       List<String> reachableTargetIds,
       List<Integer> unavailableStreamIds,
+      List<String> unreachableBrokerIds,
       UploadState uploadState,
       PathStatus pathStatus)
       implements ControllerMessage {
@@ -56,6 +58,7 @@ public sealed interface ControllerMessage extends Message {
           draining,
           reachableTargetIds,
           unavailableStreamIds,
+          /* unreachableBrokerIds= */ List.of(),
           UploadState.IDLE,
           PathStatus.IDLE);
     }
@@ -69,6 +72,7 @@ public sealed interface ControllerMessage extends Message {
           draining,
           targetIds,
           unavailableStreamIds,
+          unreachableBrokerIds,
           uploadState,
           pathStatus);
     }

@@ -37,7 +37,10 @@ public sealed interface TargetMessage extends Message {
   @TypeId(41)
   record Synced(int streamId, long segmentId, long syncedIndex) implements TargetMessage {}
 
-  /** Target to owner: the entry was not stored. The owner stops writing the segment there. */
+  /**
+   * Target to owner: the entry was not stored, or the segment has just been fenced. The owner stops
+   * writing the segment there.
+   */
   @TypeId(42)
   record StoreRejected(int streamId, long segmentId, RejectReason reason)
       implements TargetMessage {}
@@ -52,6 +55,14 @@ public sealed interface TargetMessage extends Message {
   /** Follower to target: sets which of the stream's messages this connection gets a copy of. */
   @TypeId(44)
   record WatchStream(int streamId, WatchLevel level) implements TargetMessage {}
+
+  /**
+   * Owner to target, after a reconnection: this connection is the segment's writer again. The
+   * answer is {@link StoreRejected} if the segment is fenced, and otherwise its {@link Synced}, if
+   * any.
+   */
+  @TypeId(47)
+  record ResumeSegment(int streamId, long segmentId) implements TargetMessage {}
 
   /** The messages of a stream that a follower gets from a target. */
   enum WatchLevel {

@@ -168,9 +168,9 @@ final class FailoverTest {
     venue.appendWrites();
     owner.setPaused(true);
     venue.network.cutBothWays(owner::equals, hasRole(CONTROLLER));
-    venue.verifyWritesResume();
     AtomicInteger rejectionCount =
         venue.messages.countMessages(hasRole(STORAGE), StoreRejected.class::isInstance);
+    venue.verifyWritesResume();
     owner.setPaused(false);
     venue.runFor(ofSeconds(1));
     AtomicInteger headerCount =

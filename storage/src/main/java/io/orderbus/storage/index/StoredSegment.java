@@ -125,10 +125,17 @@ public final class StoredSegment {
 
   /** Notes that accepted entries were not synced, and tells the segment's writer once. */
   public void markWriteFailed() {
-    if (!writeFailed && connection != null) {
-      connection.send(new StoreRejected(streamId, segmentId, RejectReason.DISK_FAILED));
+    if (!writeFailed) {
+      reportRejection(RejectReason.DISK_FAILED);
     }
     writeFailed = true;
+  }
+
+  /** Tells the segment's writer that the segment accepts no more entries. */
+  void reportRejection(RejectReason reason) {
+    if (connection != null) {
+      connection.send(new StoreRejected(streamId, segmentId, reason));
+    }
   }
 
   /** Returns a live view, in log order. */

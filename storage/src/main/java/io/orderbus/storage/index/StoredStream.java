@@ -2,8 +2,10 @@ package io.orderbus.storage.index;
 
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
+import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
+import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
 import java.util.ArrayList;
@@ -47,8 +49,18 @@ public final class StoredStream {
         });
   }
 
+  /** Also tells the fenced owners: one that is idle and gets no metadata would keep its clients. */
   public void raiseFence(int epoch) {
-    fenceEpoch = Math.max(fenceEpoch, epoch);
+    if (epoch <= fenceEpoch) {
+      return;
+    }
+    for (StoredSegment segment : segments.values()) {
+      int segmentEpoch = Segment.getEpoch(segment.getSegmentId());
+      if (segmentEpoch >= fenceEpoch && segmentEpoch < epoch) {
+        segment.reportRejection(RejectReason.FENCED);
+      }
+    }
+    fenceEpoch = epoch;
   }
 
   /** Returns whether the metadata, however stale, proves that {@code segmentId} is not needed. */

@@ -8,6 +8,7 @@ import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.ResumeSegment;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
@@ -26,6 +27,9 @@ final class MemberWriter {
   private long nextIndex;
   private long syncedIndex;
   private boolean failed;
+
+  /** Whether the member has not answered since a reconnection, so a fence may have been missed. */
+  private boolean resuming;
 
   /** When the member last synced something, or had nothing to sync. */
   private long progressNanos;
@@ -71,6 +75,7 @@ final class MemberWriter {
   /** Returns whether the member can be expected to sync the next entry. */
   boolean isWorking() {
     return !failed
+        && !resuming
         && target.getLink().isConnected()
         && target.isReachableAs(member)
         && !clock.hasElapsed(timeouts.failedNanos(), progressNanos);
@@ -81,6 +86,8 @@ final class MemberWriter {
     if (connectionCount != target.getConnectionCount()) {
       connectionCount = target.getConnectionCount();
       nextIndex = syncedIndex + 1;
+      resuming = true;
+      target.getLink().send(new ResumeSegment(stream.getStreamId(), segment.segmentId()));
     }
     StreamLog log = stream.log();
     while (!failed && nextIndex <= log.getLastIndex() && target.getLink().isWritable()) {
@@ -110,6 +117,7 @@ final class MemberWriter {
       throw new MalformedDataException(
           "syncedIndex=%d was never sent: streamId=%d".formatted(index, stream.getStreamId()));
     }
+    resuming = false;
     if (index > syncedIndex) {
       syncedIndex = index;
       progressNanos = clock.getTimeNanos();

@@ -1,0 +1,149 @@
+package io.orderbus.simulation.scenario;
+
+import static io.orderbus.simulation.scenario.LoadedCluster.hasRole;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.Host;
+import io.orderbus.simulation.cluster.RecordingProducer;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.transport.Cancellable;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Faults on the path into an owner, whose own connections and heartbeats keep working. */
+final class UnreachableOwnerTest {
+  enum InboundFault {
+    LISTEN_PORT,
+    MTU,
+    ZONE_LISTEN_PORTS,
+    ZONE_MTU,
+    BANDWIDTH
+  }
+
+  private static final int LARGE_RECORD_BYTES = 2000;
+
+  private LoadedCluster venue;
+  private ServerHost owner;
+
+  @ParameterizedTest
+  @CsvSource({
+    "LISTEN_PORT, 1",
+    "LISTEN_PORT, 2",
+    "MTU, 1",
+    "MTU, 2",
+    "ZONE_LISTEN_PORTS, 2",
+    "ZONE_MTU, 1",
+    "ZONE_MTU, 2",
+    "BANDWIDTH, 1"
+  })
+  void resumesWritesOfLoadedStream(InboundFault kind, int brokersPerZone) {
+    startCluster(brokersPerZone);
+    long faultNanos = venue.getTimeNanos();
+    Cancellable fault = injectFault(kind);
+
+    waitForFailover();
+
+    // A client in a zone with a wrong MTU is on the minority side.
+    Predicate<Host> clients =
+        host -> kind != InboundFault.ZONE_MTU || !host.getZone().equals(owner.getZone());
+    venue.verifyWritesResume(venue.getProducers(clients), faultNanos);
+    fault.cancel();
+    venue.cluster.verifyHistories();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"LISTEN_PORT, 1", "LISTEN_PORT, 2", "MTU, 1", "MTU, 2"})
+  void replacesOwnerOfIdleStream(InboundFault kind, int brokersPerZone) {
+    startCluster(brokersPerZone);
+    venue.getProducers().forEach(RecordingProducer::close);
+    venue.runFor(ofSeconds(7));
+
+    injectFault(kind);
+
+    waitForFailover();
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"LISTEN_PORT", "MTU"})
+  void reportsBrokerAndReturnsNoStreamUntilFaultEnds(InboundFault kind) {
+    startCluster(1);
+    venue.setWriteInterval(ofSeconds(1));
+    Operator operator = new Operator(venue.cluster, venue.getFollowerZones().getFirst());
+    operator.execute(admin -> admin.moveStreamAsync("orders", owner.getName()));
+    Cancellable fault = injectFault(kind);
+    waitForFailover();
+    int epoch = venue.getMetadata().epoch();
+
+    venue.runFor(ofSeconds(70));
+
+    assertThat(venue.getMetadata().epoch()).isEqualTo(epoch);
+    assertThat(operator.waitForProblem("broker_unreachable").description())
+        .contains(owner.getName());
+    fault.cancel();
+    operator.waitUntilHealthy();
+    venue.cluster.waitUntil("the return", ofSeconds(130), () -> venue.getOwner().equals(owner));
+    venue.cluster.verifyHistories();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsOwnerWhenBrokersOfOneZoneCannotConnect(int brokersPerZone) {
+    startCluster(brokersPerZone);
+    String faultyZone = venue.getFollowerZones().getFirst();
+    int epoch = venue.getMetadata().epoch();
+
+    venue.network.blockListenPort(
+        hasRole(Role.BROKER).and(host -> host.getZone().equals(faultyZone)), hasRole(Role.BROKER));
+    venue.runFor(ofSeconds(8));
+
+    assertThat(venue.getMetadata().epoch()).isEqualTo(epoch);
+    venue.verifyWritesResume();
+  }
+
+  @Test
+  void keepsOwnerWhoseInboundLinksAreSaturated() {
+    startCluster(1);
+    int epoch = venue.getMetadata().epoch();
+
+    Cancellable limit = venue.network.limitListenPort(_ -> true, owner::equals, 500_000);
+    venue
+        .getProducers()
+        .forEach(producer -> producer.startLoad(ofMillis(10), 4, LARGE_RECORD_BYTES));
+    venue.runFor(ofSeconds(6));
+
+    assertThat(venue.getMetadata().epoch()).isEqualTo(epoch);
+    limit.cancel();
+    venue.cluster.verifyHistories();
+  }
+
+  private void startCluster(int brokersPerZone) {
+    venue = new LoadedCluster(LoadedCluster.FULL_SIZE_WAL.withNodesPerZone(brokersPerZone, 1));
+    venue
+        .getProducers()
+        .forEach(producer -> producer.startLoad(ofMillis(100), 1, LARGE_RECORD_BYTES));
+    venue.runFor(ofSeconds(1));
+    owner = venue.getOwner();
+  }
+
+  private void waitForFailover() {
+    venue.cluster.waitUntil("the failover", ofSeconds(3), () -> !venue.getOwner().equals(owner));
+  }
+
+  private Cancellable injectFault(InboundFault kind) {
+    Predicate<Host> zone = host -> host.getZone().equals(owner.getZone());
+    return switch (kind) {
+      case LISTEN_PORT -> venue.network.blockListenPort(_ -> true, owner::equals);
+      case MTU -> venue.network.dropLargePackets(_ -> true, owner::equals);
+      case ZONE_LISTEN_PORTS -> venue.network.blockListenPort(zone.negate(), zone);
+      case ZONE_MTU -> venue.network.dropLargePackets(zone.negate(), zone);
+      case BANDWIDTH -> venue.network.limitListenPort(_ -> true, owner::equals, 8000);
+    };
+  }
+}
