@@ -26,12 +26,15 @@ import java.util.stream.Stream;
 
 /** The committed state of the cluster. Each effective change increments the metadata version. */
 public final class ClusterState {
-  /** Keeps the whole metadata, and so a snapshot, well within one wire frame. */
+  /**
+   * With the {@link ChainBudget}, keeps the whole metadata and a snapshot within a server's frame.
+   */
   public static final int MAX_STREAMS = 4096;
 
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final List<Long> creationNonces = new ArrayList<>();
   private final VersionHistory history = new VersionHistory();
+  private final ChainBudget chainBudget = new ChainBudget();
   private final NodeTransitions nodeTransitions = new NodeTransitions(metadata);
   private final OperatorTransitions operatorTransitions =
       new OperatorTransitions(metadata, this::decideCreation);
@@ -48,14 +51,21 @@ public final class ClusterState {
     return metadata;
   }
 
-  /** Returns whether {@link #applyChange} would modify the metadata now. */
+  /**
+   * Returns whether {@link #applyChange} would modify the metadata now, within the {@link
+   * ChainBudget}.
+   */
   public boolean isEffective(Change change) {
-    return computeUpdate(change).isPresent();
+    return chainBudget.admitsChange(change) && computeUpdate(change).isPresent();
   }
 
   /** Returns whether {@link #applyChange} would modify a stream now. */
   public boolean changesStream(Change change) {
     return computeUpdate(change).filter(update -> !update.streams().isEmpty()).isPresent();
+  }
+
+  public ChainBudget getChainBudget() {
+    return chainBudget;
   }
 
   public VersionHistory getHistory() {
@@ -76,6 +86,7 @@ public final class ClusterState {
         .ifPresent(
             update -> {
               metadata.apply(update);
+              update.streams().forEach(chainBudget::putStream);
               recordSkip(change, update);
               if (change instanceof AddStream add) {
                 creationNonces.add(add.command().nonce());
@@ -134,6 +145,7 @@ public final class ClusterState {
   public void installSnapshot(StateSnapshot snapshot) {
     incarnation = snapshot.incarnation();
     metadata.apply(snapshot.metadata());
+    snapshot.metadata().streams().forEach(chainBudget::putStream);
     creationNonces.clear();
     creationNonces.addAll(snapshot.creationNonces());
     snapshot.skips().forEach(history::addSkip);

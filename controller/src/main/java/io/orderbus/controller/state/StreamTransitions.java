@@ -9,6 +9,7 @@ import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.message.StreamChange.AssessLoss;
 import io.orderbus.protocol.message.StreamChange.ClearGap;
 import io.orderbus.protocol.message.StreamChange.ClearGapIfUnchanged;
+import io.orderbus.protocol.message.StreamChange.MergeSegments;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
 import io.orderbus.protocol.message.StreamChange.RecordBucket;
 import io.orderbus.protocol.message.StreamChange.RecordGap;
@@ -46,6 +47,8 @@ final class StreamTransitions {
     return switch (proposal.change()) {
       case OpenSegment open ->
           openSegment(stream, open).map(chain -> updateLog(stream, chain, watermark, version));
+      case MergeSegments merge ->
+          mergeSegments(stream, merge).map(chain -> updateLog(stream, chain, watermark, version));
       case ReplaceSegment replace ->
           replaceSegment(stream, replace)
               .map(chain -> updateLog(stream, chain, watermark, version));
@@ -140,6 +143,20 @@ final class StreamTransitions {
       return Optional.empty();
     }
     chain.set(index, change.copy());
+    return Optional.of(chain);
+  }
+
+  private static Optional<List<Segment>> mergeSegments(
+      StreamMetadata stream, MergeSegments change) {
+    List<Segment> chain = new ArrayList<>(stream.chain());
+    List<Long> startIndexes = chain.stream().map(Segment::startIndex).toList();
+    int first = startIndexes.indexOf(change.copy().startIndex());
+    int end = startIndexes.indexOf(change.endIndex());
+    if (first < 0 || end < first + 2 || !hasValidId(stream, change.copy())) {
+      return Optional.empty();
+    }
+    chain.subList(first, end).clear();
+    chain.add(first, change.copy());
     return Optional.of(chain);
   }
 

@@ -30,6 +30,14 @@ public sealed interface StreamChange {
   record ReplaceSegment(long replacedSegmentId, Segment copy) implements StreamChange {}
 
   /**
+   * Replaces the closed segments from the start of {@code copy} to {@code endIndex}, exclusive.
+   * Requires that segments start at both, with another between them, and that the copy's id is as
+   * for {@link ReplaceSegment}.
+   */
+  @TypeId(4)
+  record MergeSegments(Segment copy, long endIndex) implements StreamChange {}
+
+  /**
    * States that the object store has all entries up to the checkpoint at {@code offloadedIndex}.
    * Requires that the index is higher than the stream's.
    */

@@ -69,6 +69,7 @@ final class RandomRun {
 
   private static final double RETENTION_PROBABILITY = 0.25;
   private static final double LONG_FAULT_PROBABILITY = 0.15;
+  private static final double CONTROLLER_ROLLBACK_PROBABILITY = 0.15;
 
   /** Exceeds each stall that {@link StatusCheck} permits. */
   private static final Duration LONG_FAULT_DURATION = Duration.ofSeconds(25);
@@ -123,10 +124,16 @@ final class RandomRun {
     faults.healAllFaults();
     waitForRecovery("after the heal");
     operator.ifPresent(OperatorDriver::finishOperations);
+    Runnable controllerBackup = ControllerRollback.backUpControllers(cluster);
     verifyRecovery();
     verifyPromisedFault();
     if (sampler.drawBoolean(LONG_FAULT_PROBABILITY)) {
       verifyLongFaults();
+    }
+    if (sampler.drawBoolean(CONTROLLER_ROLLBACK_PROBABILITY)) {
+      ControllerRollback.runWithBackup(
+          cluster, sampler, injector.getDiskDamage(), controllerBackup);
+      waitForRecovery("after the controllers' rollback");
     }
     statusCheck.stopPolling();
     workload.stopRequests();

@@ -3,6 +3,7 @@ package io.orderbus.transport.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.WireVersions;
 import java.util.function.Consumer;
@@ -27,6 +28,7 @@ final class FrameReader {
   private final Handler handler;
   private boolean preambleRead;
   private boolean helloRead;
+  private int maxFrameBytes = Limits.MAX_FRAME_BYTES;
 
   /** The start of an incomplete preamble or frame. */
   private @Nullable ByteBuf partial;
@@ -51,6 +53,11 @@ final class FrameReader {
         reading = accumulate(input);
       }
     }
+  }
+
+  /** Sets the limit of the frames after the {@code HELLO}. */
+  void setMaxFrameBytes(int byteCount) {
+    maxFrameBytes = byteCount;
   }
 
   void release() {
@@ -87,7 +94,9 @@ final class FrameReader {
     }
     return source.readableBytes() < Integer.BYTES
         ? Integer.BYTES
-        : WireFormat.checkFrameLength(source.getInt(source.readerIndex()), !helloRead);
+        : WireFormat.checkFrameLength(
+            source.getInt(source.readerIndex()),
+            helloRead ? maxFrameBytes : WireFormat.MAX_HELLO_FRAME_BYTES);
   }
 
   private boolean dispatch(ByteBuf source) {

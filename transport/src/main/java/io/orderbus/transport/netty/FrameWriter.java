@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Identity;
@@ -47,14 +46,14 @@ final class FrameWriter {
     finishFrame(output, start);
   }
 
-  /** Adds nothing and returns false if the frame would exceed {@link Limits#MAX_FRAME_BYTES}. */
-  boolean addMessage(Message message) {
+  /** Adds nothing and returns false if the frame would exceed {@code maxFrameBytes}. */
+  boolean addMessage(Message message, int maxFrameBytes) {
     ByteBuf output = getOutput();
     int start = beginFrame(output, WireFormat.MESSAGE);
     boolean added = false;
     try {
       Message.CODEC.encode(message, output);
-      added = output.writerIndex() - start <= Limits.MAX_FRAME_BYTES;
+      added = output.writerIndex() - start <= maxFrameBytes;
     } finally {
       if (added) {
         finishFrame(output, start);

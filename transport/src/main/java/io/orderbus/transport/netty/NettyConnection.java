@@ -5,7 +5,6 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.util.concurrent.Future;
-import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.message.Message;
@@ -129,10 +128,11 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
       tickTimer.setStandby(false);
     }
     if (!writer.addMessage(
-        wireVersion == 2 ? Version2Responses.convertMessage(message) : message)) {
+        wireVersion == 2 ? Version2Responses.convertMessage(message) : message,
+        identity.getMaxFrameBytes())) {
       closeOnViolation(
           "%s exceeds the frame limit of %d bytes"
-              .formatted(message.getClass().getSimpleName(), Limits.MAX_FRAME_BYTES));
+              .formatted(message.getClass().getSimpleName(), identity.getMaxFrameBytes()));
     } else if (getQueuedBytes() > MAX_QUEUED_BYTES) {
       reset("the send queue exceeds %d bytes".formatted(MAX_QUEUED_BYTES), /* timedOut= */ false);
     } else {
@@ -321,6 +321,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
                   WireVersions.MIN_SERVER_VERSION));
     }
     peer = peerIdentity;
+    reader.setMaxFrameBytes(peerIdentity.getMaxFrameBytes());
     if (!outbound && !getChannel().parent().isOpen()) {
       close("the listener has closed");
       return;

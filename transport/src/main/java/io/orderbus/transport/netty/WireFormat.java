@@ -2,7 +2,6 @@ package io.orderbus.transport.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.codec.Codec;
@@ -75,8 +74,7 @@ final class WireFormat {
   }
 
   /** Returns {@code length} if it is valid for a frame. */
-  static int checkFrameLength(int length, boolean hello) {
-    int maxLength = hello ? MAX_HELLO_FRAME_BYTES : Limits.MAX_FRAME_BYTES;
+  static int checkFrameLength(int length, int maxLength) {
     if (length < FRAME_HEADER_BYTES || length > maxLength) {
       throw new MalformedDataException(
           "frame length=%d is outside %d to %d".formatted(length, FRAME_HEADER_BYTES, maxLength));

@@ -39,13 +39,18 @@ final class RawPeer implements AutoCloseable {
 
   /** Skips the preamble and all frames before the CLOSE frame, and returns its reason. */
   String readCloseReason() throws IOException {
+    return new String(readFirstFrame(WireFormat.CLOSE), StandardCharsets.UTF_8);
+  }
+
+  /** Skips the preamble, and returns the body of the first frame of {@code expectedType}. */
+  byte[] readFirstFrame(int expectedType) throws IOException {
     input.skipNBytes(WireFormat.PREAMBLE_BYTES);
     while (true) {
       int bodyLength = input.readInt() - WireFormat.FRAME_HEADER_BYTES;
       int type = input.readUnsignedByte();
       byte[] body = input.readNBytes(bodyLength);
-      if (type == WireFormat.CLOSE) {
-        return new String(body, StandardCharsets.UTF_8);
+      if (type == expectedType) {
+        return body;
       }
     }
   }

@@ -3,7 +3,6 @@ package io.orderbus.transport.simulated;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Address;
-import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Connection;
@@ -90,7 +89,7 @@ final class SimulatedConnection implements Connection {
     getEventLoop().chargeTransfer(length);
     blocked |= network.exceedsMtu(local.host(), remoteHost, length);
     addQueuedBytes(length);
-    if (length > Limits.MAX_FRAME_BYTES || queuedBytes > MAX_QUEUED_BYTES) {
+    if (length > local.identity().getMaxFrameBytes() || queuedBytes > MAX_QUEUED_BYTES) {
       reset("the frame or the send queue exceeds its limit", /* timedOut= */ false);
       return;
     }
