@@ -58,6 +58,11 @@ final class MatchingEngine {
   /** Ignores a record that is malformed, or whose producer may not send it. */
   void applyRecord(long offset, long producerEpoch, ByteBuffer payload) {
     String producerName = openProducersByEpoch.get(producerEpoch);
+    if (producerName == null) {
+      throw new IllegalStateException(
+          "the record at offset=%d has producerEpoch=%d, which no applied event has opened"
+              .formatted(offset, producerEpoch));
+    }
     switch (MessageCodec.decodeMessage(payload).orElse(null)) {
       case Request request when Gateway.getProducerName(request.gatewayId()).equals(producerName) ->
           book.applyRequest(offset, request, this::addReport);

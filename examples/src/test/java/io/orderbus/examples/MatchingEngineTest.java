@@ -45,6 +45,12 @@ final class MatchingEngineTest {
   }
 
   @Test
+  void failsAtARecordWhoseEpochItNeverSawOpen() {
+    assertThatThrownBy(() -> applyOrders(new MatchingEngine(), 0, 1))
+        .hasMessageContaining("producerEpoch=1, which no applied event has opened");
+  }
+
+  @Test
   void rejectsASnapshotOfAnotherFormat() {
     assertThatThrownBy(() -> MatchingEngine.decodeSnapshot(new byte[64]))
         .hasRootCauseMessage("format version=0 is not 1");

@@ -51,7 +51,7 @@ public record Continuation(
         ProducerState closed =
             Objects.requireNonNull(producers.findByName(state.name()))
                 .createClosedState(CloseReason.RESTORE);
-        producers.put(closed);
+        producers.applyState(closed, result.end());
         result = result.appendEntry(EntryType.PRODUCER_CLOSED, ProducerState.CODEC.encode(closed));
       }
     }

@@ -19,10 +19,12 @@ public final class ProducerTable {
   private final LongObjectMap<Producer> openProducersByEpoch = new LongObjectHashMap<>();
   private final PageDirectory pages;
   private EpochShifts epochShifts;
+  private LogPosition lastEvent;
 
   public ProducerTable(Checkpoint checkpoint) {
     pages = new PageDirectory(checkpoint.pages());
     epochShifts = checkpoint.epochShifts();
+    lastEvent = checkpoint.lastEvent();
     checkpoint.producers().forEach(this::put);
   }
 
@@ -52,10 +54,11 @@ public final class ProducerTable {
     }
   }
 
-  /** Applies the entry at {@code index}, which opens or closes an epoch. */
-  public void applyState(ProducerState state, long index) {
+  /** Applies the entry at {@code position}, which opens or closes an epoch. */
+  public void applyState(ProducerState state, LogPosition position) {
+    lastEvent = position;
     if (state.open()) {
-      epochShifts = epochShifts.applyOpen(index, state.getNewestEpoch().producerEpoch());
+      epochShifts = epochShifts.applyOpen(position.index(), state.getNewestEpoch().producerEpoch());
     }
     put(state);
   }
@@ -90,6 +93,7 @@ public final class ProducerTable {
         producersByName.values().stream().map(Producer::toState).toList(),
         pages.getPages(),
         TimestampResets.NONE,
-        epochShifts);
+        epochShifts,
+        lastEvent);
   }
 }

@@ -225,7 +225,7 @@ public final class StreamLog {
           "cannot install a %s entry with index=%d at commitIndex=%d: streamId=%d"
               .formatted(checkpoint.getType(), checkpoint.getIndex(), commitIndex, streamId));
     }
-    Checkpoint body = Checkpoint.CODEC.decode(checkpoint.getBody());
+    Checkpoint body = Checkpoint.decodeEntry(checkpoint);
     producers = new ProducerTable(body);
     timestampResets = body.timestampResets();
     discardUncommitted();
@@ -273,7 +273,9 @@ public final class StreamLog {
     switch (entry.getType()) {
       case DATA -> applyBatches(entry);
       case PRODUCER_OPENED, PRODUCER_CLOSED -> {
-        producers.applyState(ProducerState.CODEC.decode(entry.getBody()), entry.getIndex());
+        producers.applyState(
+            ProducerState.CODEC.decode(entry.getBody()),
+            new LogPosition(entry.getIndex(), entry.getBaseOffset()));
         return true;
       }
       case CHECKPOINT -> {

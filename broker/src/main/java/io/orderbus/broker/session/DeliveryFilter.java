@@ -6,6 +6,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchFormat;
 import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
@@ -54,14 +55,39 @@ final class DeliveryFilter {
   /** Returns the position of the first entry to pass to {@link #handleEntry}. */
   LogPosition getStartPosition(LogPosition retainedStart) {
     long offset = subscribe.fromOffset();
+    if (requestsEventsBefore(retainedStart.index(), retainedStart.offset())) {
+      return retainedStart;
+    }
     if (!subscribe.producerEvents() || subscribe.fromIndex() != LogPosition.UNKNOWN_INDEX) {
       return new LogPosition(subscribe.fromIndex(), offset);
     }
     // The events at an offset lie between the previous record and the record at that offset.
-    return offset == retainedStart.offset() ? retainedStart : LogPosition.atOffset(offset - 1);
+    return LogPosition.atOffset(offset - 1);
+  }
+
+  /** Returns whether the reader needs an event before {@code first}, the entry at its start. */
+  boolean lacksEventBefore(Entry first) {
+    if (first.getType() != EntryType.CHECKPOINT
+        || !requestsEventsBefore(first.getIndex(), first.getBaseOffset())) {
+      return false;
+    }
+    LogPosition lastEvent = Checkpoint.decodeEntry(first).lastEvent();
+    return requestsEventsBefore(lastEvent.index() + 1, lastEvent.offset());
+  }
+
+  /**
+   * Sends an empty selection with index 0. A reader that had no index then has one below the
+   * retained start, and a reader from a time learns how late the expired events can be.
+   */
+  void reportExpiredEvents(Entry retainedStart) {
+    sendEmptySelection(0, sentOffset, retainedStart.getTimestampMicros());
   }
 
   void handleEntry(Entry entry) {
+    if (entry.getTimestampMicros() < omittedMicros) {
+      // A reader from a time must see the timestamp that the stream had before this reset.
+      sendProgress();
+    }
     EntryType type = entry.getType();
     if (type == EntryType.DATA && entry.getEndOffset() > sentOffset) {
       if (tags.isSelectingAll()) {
@@ -82,10 +108,21 @@ final class DeliveryFilter {
   /** Tells the reader of the entries that were omitted since the last one that it got. */
   void sendProgress() {
     if (hasProgress) {
-      ByteBuf selection = allocator.buffer(Entry.HEADER_BYTES).writerIndex(Entry.HEADER_BYTES);
-      sendSelection(selection, omittedIndex, omittedEndOffset, omittedMicros);
-      selection.release();
+      sendEmptySelection(omittedIndex, omittedEndOffset, omittedMicros);
     }
+  }
+
+  /** Returns whether the subscription requests the events at {@code offset} below {@code index}. */
+  private boolean requestsEventsBefore(long index, long offset) {
+    return subscribe.producerEvents()
+        && subscribe.fromOffset() == offset
+        && subscribe.fromIndex() < index;
+  }
+
+  private void sendEmptySelection(long index, long endOffset, long timestampMicros) {
+    ByteBuf selection = allocator.buffer(Entry.HEADER_BYTES).writerIndex(Entry.HEADER_BYTES);
+    sendSelection(selection, index, endOffset, timestampMicros);
+    selection.release();
   }
 
   /** The reader filters too, so an unchanged entry is always a valid substitute. */

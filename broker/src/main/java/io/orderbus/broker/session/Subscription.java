@@ -157,6 +157,11 @@ final class Subscription {
       cursor.cancel();
       return false;
     }
+    if (!hasRead && filter.lacksEventBefore(entry)) {
+      filter.reportExpiredEvents(entry);
+      handleExpiry();
+      return false;
+    }
     hasRead = true;
     lastTimestampMicros = entry.getTimestampMicros();
     fetchDeadlineNanos = clock.getTimeNanos() + FETCH_TIMEOUT_NANOS;

@@ -51,7 +51,8 @@ class PageDirectoryTest {
             directory.getPages(),
             new TimestampResets(
                 Collections.nCopies(TimestampResets.MAX_COUNT, new TimestampResets.Reset(0, 0))),
-            new EpochShifts(Collections.nCopies(100, new EpochShifts.Shift(0, 0))));
+            new EpochShifts(Collections.nCopies(100, new EpochShifts.Shift(0, 0))),
+            Checkpoint.NO_EVENT);
 
     assertThat(Checkpoint.CODEC.encode(checkpoint).readableBytes())
         .isLessThan(Limits.MAX_ENTRY_BYTES - Entry.HEADER_BYTES);

@@ -35,7 +35,6 @@ final class ReaderHandle implements StreamReader {
   private final EventLoop eventLoop;
   private final OperationRunner operations;
   private final TagFilter tags;
-  private final long minTimestampMicros;
   private final Runnable creditTask;
   private final Runnable closeTask;
   private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
@@ -53,6 +52,9 @@ final class ReaderHandle implements StreamReader {
   /** Stays 0 for a reader without events, which gets no control entries. */
   private volatile long knownEndIndex;
 
+  /** Entries below this index precede the reader's start time, and only advance its position. */
+  private volatile long startIndex = Long.MAX_VALUE;
+
   // Confined to the polling thread.
   private final RecordReader records = new RecordReader();
   private ByteBuffer payload = ByteBuffer.allocate(0);
@@ -67,7 +69,6 @@ final class ReaderHandle implements StreamReader {
       ClientContext context,
       LogPosition start,
       TagFilter tags,
-      long minTimestampMicros,
       Runnable creditTask,
       Runnable closeTask) {
     this.eventLoop = context.getEventLoop();
@@ -75,7 +76,6 @@ final class ReaderHandle implements StreamReader {
     this.nextOffset = start.offset();
     this.nextIndex = Math.max(1, start.index());
     this.tags = tags;
-    this.minTimestampMicros = minTimestampMicros;
     this.creditTask = creditTask;
     this.closeTask = closeTask;
   }
@@ -195,6 +195,15 @@ final class ReaderHandle implements StreamReader {
     knownEndOffset = Math.max(knownEndOffset, endOffset);
   }
 
+  /** Passes the entries from {@code index} on to the handler. For the event loop. */
+  void startDelivery(long index) {
+    startIndex = index;
+  }
+
+  boolean hasStartedDelivery() {
+    return startIndex != Long.MAX_VALUE;
+  }
+
   /** Takes ownership of a verified entry that continues the stream. */
   void addEntry(Entry entry) {
     knownEndOffset = Math.max(knownEndOffset, entry.getEndOffset());
@@ -220,7 +229,7 @@ final class ReaderHandle implements StreamReader {
   private @Nullable Entry takeEntry() {
     for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
       timestampMicros = entry.getTimestampMicros();
-      if (timestampMicros >= minTimestampMicros) {
+      if (entry.getIndex() >= startIndex) {
         records.reset(entry);
         ProducerEvents.decodeEvents(entry).forEach(events::add);
         if (!events.isEmpty() || moveToNextRecord()) {

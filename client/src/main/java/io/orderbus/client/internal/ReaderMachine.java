@@ -5,6 +5,7 @@ import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.RecordReader;
 import io.orderbus.protocol.log.TagFilter;
@@ -15,6 +16,7 @@ import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -37,6 +39,12 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     /** What was granted, minus what was received. */
     long creditBytes;
 
+    /** The retained start that the broker had reported before this subscription, if any. */
+    @Nullable LogPosition knownRetainedStart;
+
+    /** Whether the broker has reported expired events that all precede the reader's start time. */
+    boolean maySkipExpiredEvents;
+
     Subscription(int id, long creditBytes) {
       this.id = id;
       this.creditBytes = creditBytes;
@@ -50,6 +58,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private final BrokerSelector selector;
   private final ReaderHandle handle;
   private final ReaderOptions options;
+  private final long minTimestampMicros;
   private final RecordReader records = new RecordReader();
   private final Map<BrokerLink, Subscription> subscriptions = new LinkedHashMap<>();
 
@@ -76,17 +85,13 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     this.sessions = context.getSessions();
     this.route = route;
     this.options = options;
+    this.minTimestampMicros = minTimestampMicros;
     this.nextOffset = start.offset();
     this.nextIndex = start.index();
     this.selector = new BrokerSelector(context.getEventLoop(), route, this);
     this.handle =
         new ReaderHandle(
-            context,
-            start,
-            new TagFilter(options.getTags()),
-            minTimestampMicros,
-            this::grantCredits,
-            this::stop);
+            context, start, new TagFilter(options.getTags()), this::grantCredits, this::stop);
     sessions.addParticipant(this);
     selector.start();
   }
@@ -111,13 +116,20 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   }
 
   void handleExpired(BrokerLink broker, LogPosition retainedStart) {
+    Subscription subscription = getSubscription(broker);
+    if (subscription.maySkipExpiredEvents) {
+      nextIndex = Math.max(nextIndex, retainedStart.index());
+    }
     boolean lacksEvents =
         options.hasProducerEvents()
             && nextIndex != LogPosition.UNKNOWN_INDEX
             && nextIndex < retainedStart.index();
-    if (nextOffset >= retainedStart.offset() && !lacksEvents) {
+    boolean isConfirmed = retainedStart.equals(subscription.knownRetainedStart);
+    if (nextOffset >= retainedStart.offset() && !(lacksEvents && isConfirmed)) {
       // Another subscription has delivered the expired records, or only control entries expired.
+      // The broker refuses a new subscription only if one of those was an event.
       attach(broker);
+      getSubscription(broker).knownRetainedStart = retainedStart;
       return;
     }
     selector.stop();
@@ -159,9 +171,17 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
       nextIndex = entry.getIndex() + 1;
       nextOffset = entry.getEndOffset();
       receivedBytes += entry.getLength();
+      // The time selects only the start: timestamps decrease again at a reset.
+      if (!handle.hasStartedDelivery() && isStart(entry)) {
+        handle.startDelivery(entry.getIndex());
+      }
       handle.addEntry(entry.copy(eventLoop.getAllocator()));
     }
-    Subscription subscription = Objects.requireNonNull(subscriptions.get(broker));
+    Subscription subscription = getSubscription(broker);
+    subscription.maySkipExpiredEvents =
+        entry.getIndex() == 0
+            && !handle.hasStartedDelivery()
+            && entry.getTimestampMicros() < minTimestampMicros;
     subscription.creditBytes -= entry.getLength();
     grantCredit(broker, subscription);
   }
@@ -231,6 +251,16 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private void stop() {
     selector.stop();
     sessions.removeParticipant(this);
+  }
+
+  private Subscription getSubscription(BrokerLink broker) {
+    return Objects.requireNonNull(subscriptions.get(broker));
+  }
+
+  /** Returns whether {@code entry} covers a record or an event, and has reached the start time. */
+  private boolean isStart(Entry entry) {
+    return entry.getTimestampMicros() >= minTimestampMicros
+        && (entry.getType() != EntryType.SELECTION || entry.getRecordCount() > 0);
   }
 
   private void verifyEntry(Entry entry) {

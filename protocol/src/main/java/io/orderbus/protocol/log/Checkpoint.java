@@ -10,12 +10,20 @@ import java.util.Map;
  * entries.
  *
  * @param pages the locations of the evicted rows, oldest first
+ * @param lastEvent the last earlier entry that opened or closed a producer, or an upper bound of it
+ *     in a log of an earlier format. Index 0 and offset -1 mean that there is none.
  */
 public record Checkpoint(
     List<ProducerState> producers,
     List<ProducerPage> pages,
     TimestampResets timestampResets,
-    EpochShifts epochShifts) {
+    EpochShifts epochShifts,
+    LogPosition lastEvent) {
+  public static final LogPosition NO_EVENT = LogPosition.atIndex(0);
+
+  /** Stands for the field in formats that lack it, until {@link #decodeEntry} replaces it. */
+  private static final LogPosition UNKNOWN_EVENT = LogPosition.atIndex(LogPosition.UNKNOWN_INDEX);
+
   public static final BodyCodec<Checkpoint> CODEC =
       new BodyCodec<>(
           Checkpoint.class,
@@ -27,7 +35,7 @@ public record Checkpoint(
     private static final Codec<Version2> CODEC = Codec.of(Version2.class);
 
     private static Checkpoint decodeCheckpoint(ByteBuf input) {
-      return new Checkpoint(CODEC.decode(input).producers());
+      return new Checkpoint(CODEC.decode(input).producers()).withLastEvent(UNKNOWN_EVENT);
     }
   }
 
@@ -38,16 +46,41 @@ public record Checkpoint(
 
     private static Checkpoint decodeCheckpoint(ByteBuf input) {
       Version3 body = CODEC.decode(input);
-      return new Checkpoint(body.producers, body.pages, body.timestampResets, EpochShifts.NONE);
+      return new Checkpoint(
+          body.producers, body.pages, body.timestampResets, EpochShifts.NONE, UNKNOWN_EVENT);
     }
   }
 
   /** Creates the checkpoint of a table that has evicted no row, and shifted no epoch. */
   public Checkpoint(List<ProducerState> producers) {
-    this(producers, List.of(), TimestampResets.NONE, EpochShifts.NONE);
+    this(producers, List.of(), TimestampResets.NONE, EpochShifts.NONE, NO_EVENT);
+  }
+
+  /** Decodes the body of {@code entry}, and bounds {@code lastEvent} if its format lacks it. */
+  public static Checkpoint decodeEntry(Entry entry) {
+    Checkpoint body = CODEC.decode(entry.getBody());
+    if (!body.lastEvent.equals(UNKNOWN_EVENT)) {
+      return body;
+    }
+    // A row has the offset of its open, but not of its close. Evicted rows are closed.
+    long maxOffset =
+        body.pages.isEmpty() && body.producers.stream().allMatch(ProducerState::open)
+            ? body.producers.stream()
+                .mapToLong(row -> row.getNewestEpoch().openOffset())
+                .max()
+                .orElse(LogPosition.UNKNOWN_OFFSET)
+            : entry.getBaseOffset();
+    return body.withLastEvent(
+        maxOffset == LogPosition.UNKNOWN_OFFSET
+            ? NO_EVENT
+            : new LogPosition(entry.getIndex(), maxOffset));
   }
 
   public Checkpoint withTimestampResets(TimestampResets resets) {
-    return new Checkpoint(producers, pages, resets, epochShifts);
+    return new Checkpoint(producers, pages, resets, epochShifts, lastEvent);
+  }
+
+  public Checkpoint withLastEvent(LogPosition position) {
+    return new Checkpoint(producers, pages, timestampResets, epochShifts, position);
   }
 }

@@ -3,6 +3,8 @@ package io.orderbus.protocol.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Bytes;
 import io.orderbus.protocol.MalformedDataException;
 import java.util.List;
@@ -33,7 +35,25 @@ class BodyCodecTest {
     assertThat(
             Checkpoint.CODEC.decode(
                 Bytes.parseHex("fffffffe 00000001 " + ROW_HEX.formatted("01") + " 00000000 00")))
-        .isEqualTo(new Checkpoint(List.of(createRow(true, 0, CloseReason.NONE))));
+        .isEqualTo(
+            new Checkpoint(List.of(createRow(true, 0, CloseReason.NONE)))
+                .withLastEvent(LogPosition.atIndex(LogPosition.UNKNOWN_INDEX)));
+  }
+
+  @Test
+  void boundsTheLastEventOfACheckpointThatLacksIt() {
+    long openOffset = createRow(true, 0, CloseReason.NONE).getNewestEpoch().openOffset();
+
+    assertThat(decodeLastEvent(/* openHex= */ "01")).isEqualTo(new LogPosition(900, openOffset));
+    assertThat(decodeLastEvent(/* openHex= */ "00")).isEqualTo(new LogPosition(900, 800));
+  }
+
+  private static LogPosition decodeLastEvent(String openHex) {
+    ByteBuf body =
+        Bytes.parseHex("fffffffe 00000001 " + ROW_HEX.formatted(openHex) + " 00000000 00");
+    ByteBuf bytes = Unpooled.buffer().writeZero(Entry.HEADER_BYTES).writeBytes(body);
+    return Checkpoint.decodeEntry(Entry.fillHeader(bytes, EntryType.CHECKPOINT, 900, 800, 0, 0))
+        .lastEvent();
   }
 
   @Test

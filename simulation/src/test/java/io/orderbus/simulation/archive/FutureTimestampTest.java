@@ -16,6 +16,7 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.scenario.Operator;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -98,6 +99,40 @@ final class FutureTimestampTest {
   }
 
   @Test
+  void deliversTheRecordsAfterAResetToAReaderFromATime() {
+    appendObject();
+    setFutureTimestamp();
+    appendObject();
+    StreamReader reader = openReader(ReaderOptions.fromTime(getTime().plus(Duration.ofDays(1))));
+
+    resetTimestamps();
+    appendObject();
+
+    assertThat(venue.readRecords(reader)).isEqualTo(ArchiveCluster.listRecords("old", 10, 30));
+  }
+
+  @Test
+  void startsAReaderFromATimeAtARecordThatItsTagsOmit() {
+    StreamReader reader =
+        openReader(ReaderOptions.fromTime(getTime().plus(Duration.ofDays(1))).withTags(7));
+    venue.clientHost.setPaused(true);
+    cluster.getNetwork().closeSockets(venue.clientHost.getEventLoop());
+    Producer other =
+        venue.waitForResult(
+            cluster.startClient("a").getClient().openProducerAsync(STREAM, "other"));
+    setControllerClocks(Duration.ofDays(365));
+    venue.waitForResult(other.appendRecordAsync(8, ByteBuffer.wrap(new byte[] {'a'})));
+    setControllerClocks(Duration.ZERO);
+    resetTimestamps();
+    venue.waitForResult(other.appendRecordAsync(8, ByteBuffer.wrap(new byte[] {'b'})));
+    venue.waitForResult(other.appendRecordAsync(7, ByteBuffer.wrap(new byte[] {'c'})));
+
+    venue.clientHost.setPaused(false);
+
+    assertThat(venue.readRecords(reader)).containsExactly("c");
+  }
+
+  @Test
   void limitsOnlyTheResetsThatHaveAnEffect() {
     for (int count = 0; count < TimestampResets.MAX_COUNT; count++) {
       setFutureTimestamp();
@@ -108,6 +143,10 @@ final class FutureTimestampTest {
 
     operator.verifyRefused(
         admin -> admin.resetTimestampsAsync(STREAM), Code.LIMIT_EXCEEDED, "reset 16 times");
+  }
+
+  private StreamReader openReader(ReaderOptions options) {
+    return venue.waitForResult(venue.client.openReaderAsync(STREAM, options));
   }
 
   private void setFutureTimestamp() {

@@ -156,8 +156,7 @@ public final class Sequencer {
 
   /** Appends the entry that opens or closes a producer. */
   public void appendProducerState(ProducerState state) {
-    sealBatches();
-    producers.applyState(state, log.getLastIndex() + 1);
+    producers.applyState(state, getNextPosition());
     ProducerState.CODEC.encode(state, nextEntry);
     appendEntry(state.open() ? EntryType.PRODUCER_OPENED : EntryType.PRODUCER_CLOSED);
   }
