@@ -66,6 +66,7 @@ final class NodeChecks {
   private void checkZones(Role role, String subject, int minZoneCount) {
     List<String> zones =
         metadata.getNodes().stream()
+            .filter(node -> node.mode() == NodeMode.ACTIVE)
             .map(NodeMetadata::info)
             .filter(node -> node.role() == role)
             .map(NodeInfo::zone)
@@ -76,9 +77,9 @@ final class NodeChecks {
       findings.add(
           Kind.TOO_FEW_ZONES,
           subject,
-          "registered in the zones %s; surviving the loss of a zone takes %d."
+          "registered and not drained or lost in the zones %s; surviving the loss of a zone takes %d."
               .formatted(zones, minZoneCount),
-          "Start one in another zone. If it runs, check its log: it registers when it reaches a controller.");
+          "Start or undrain one in another zone. If it runs, check its log: it registers when it reaches a controller.");
     }
   }
 

@@ -75,6 +75,20 @@ final class NodeOperationsTest {
   }
 
   @Test
+  void reportsOneActiveBrokerBesideADrainedOne() {
+    operator.execute(admin -> admin.drainNodeAsync("broker-a1"));
+    operator.waitForState("broker-a1", State.DRAINED);
+    cluster.getServer("broker-b1").kill();
+    loaded.runFor(ofSeconds(5));
+    operator.execute(admin -> admin.removeNodeAsync("broker-b1"));
+
+    Problem problem = operator.waitForProblem("too_few_zones");
+
+    assertThat(problem.subjects()).containsExactly("brokers");
+    assertThat(problem.verdict()).isEqualTo(ClusterStatus.Verdict.DEGRADED);
+  }
+
+  @Test
   void reportsPinToRemovedBroker() {
     ServerHost owner = loaded.getOwner();
     operator.execute(admin -> admin.moveStreamAsync("orders", owner.getName()));

@@ -2,7 +2,9 @@ package io.orderbus.simulation.scenario;
 
 import static java.time.Duration.ofSeconds;
 
+import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Result;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
@@ -10,11 +12,13 @@ import io.orderbus.transport.Identity;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.simulated.SimulatedEventLoop;
+import java.util.function.Consumer;
 
-/** A connection on which a test sends messages of its own, and ignores all that arrive. */
+/** A connection on which a test sends messages of its own. */
 public final class RawConnection implements Link.Listener {
   private final Link link;
   private int disconnectCount;
+  private Consumer<Message> messageHandler = _ -> {};
 
   /** Connects from the address of {@code source}, in a process of its own, and waits. */
   public RawConnection(
@@ -33,6 +37,14 @@ public final class RawConnection implements Link.Listener {
     link.send(message);
   }
 
+  void callCommand(Command command, Consumer<Result> callback) {
+    link.call(command, ofSeconds(5).toNanos(), callback);
+  }
+
+  void setMessageHandler(Consumer<Message> messageHandler) {
+    this.messageHandler = messageHandler;
+  }
+
   int getDisconnectCount() {
     return disconnectCount;
   }
@@ -41,7 +53,9 @@ public final class RawConnection implements Link.Listener {
   public void handleConnect() {}
 
   @Override
-  public void handleMessage(Message message) {}
+  public void handleMessage(Message message) {
+    messageHandler.accept(message);
+  }
 
   @Override
   public void handleDisconnect(String reason) {
