@@ -9,7 +9,6 @@ import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
-import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import java.util.LinkedHashMap;
@@ -107,7 +106,7 @@ final class DuplicateNodes implements NodeProblems.Source {
       return true;
     }
     return run.diskId() != registered.diskId()
-        && node.mode() != NodeMode.LOST
+        && !node.mode().isLost()
         && (isConfirmed(run)
             || runsWithId.stream().anyMatch(other -> other.diskId() == registered.diskId()));
   }

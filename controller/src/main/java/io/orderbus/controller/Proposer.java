@@ -128,6 +128,7 @@ final class Proposer {
       // Its request repeats it until its timeout. A much later leadership must not apply it.
       pendingChanges.removeIf(Change.ApplyCommandInOrder.class::isInstance);
       planner.clearOutages();
+      planner.observeLeader();
       planDue = true;
       versionSkipDue = true;
       plannedChanges.clear();

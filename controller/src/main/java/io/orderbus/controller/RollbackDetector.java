@@ -4,7 +4,6 @@ import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.controller.ownership.HealthReport.Observation;
 import io.orderbus.controller.state.ClusterState;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
-import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.Segment;
 import java.util.Collection;
@@ -102,7 +101,7 @@ final class RollbackDetector {
   private boolean isConfirmedByZones(int zoneCount) {
     return confirmingZones.size() >= zoneCount
         || state.getMetadata().getNodes().stream()
-            .filter(node -> node.info().role() == Role.STORAGE && node.mode() != NodeMode.LOST)
+            .filter(node -> node.info().role() == Role.STORAGE && !node.mode().isLost())
             .allMatch(target -> confirmingZones.contains(target.info().zone()));
   }
 }

@@ -65,7 +65,7 @@ final class ClusterStatuses {
   }
 
   private static State getState(NodeMetadata node, int streamCount) {
-    if (node.mode() == NodeMode.LOST) {
+    if (node.mode().isLost()) {
       return State.LOST;
     }
     boolean drained =

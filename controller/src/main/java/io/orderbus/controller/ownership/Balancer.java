@@ -75,6 +75,18 @@ final class Balancer {
     failoverEndNanos = nowNanos + BrokerStability.MIN_HOLD_DOWN_NANOS;
   }
 
+  /** Starts the delays after a change of owner that may have been a failover or a move. */
+  void handleUnplannedChange(long nowNanos) {
+    handleFailover(nowNanos);
+    lastLoadedMoveNanos = nowNanos;
+  }
+
+  /** Restarts the periods for which an imbalance must last, which only a leader observes. */
+  void restartObservation(long nowNanos) {
+    lastBalancedNanos = nowNanos;
+    lastNonUrgentNanos = nowNanos;
+  }
+
   /** Adds moves to {@code round}, which is empty. No earlier move may still be in its takeover. */
   void planMoves(AssignmentRound round, ClusterHealth health, long nowNanos) {
     boolean isStarting = stability.isStarting();

@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -40,6 +41,9 @@ public final class OwnershipPlanner {
   private final Map<Integer, StreamOutage> outagesByStreamId = new HashMap<>();
   private ClusterHealth health;
   private long nowNanos;
+  private boolean wasFollower;
+  private long observedVersion;
+  private final Map<Integer, Integer> observedEpochsByStreamId = new HashMap<>();
 
   public OwnershipPlanner(ClusterMetadata metadata, Duration failureTimeout) {
     this.metadata = metadata;
@@ -83,8 +87,34 @@ public final class OwnershipPlanner {
     outagesByStreamId.clear();
   }
 
+  /**
+   * Gives balancing the delays that follow another leader's changes of owner. Call it after each
+   * change while this controller plans nothing.
+   */
+  public void observeLeader() {
+    wasFollower = true;
+    balancer.restartObservation(nowNanos);
+    if (observedVersion == metadata.getVersion()) {
+      return;
+    }
+    for (StreamMetadata stream : metadata.createUpdate(observedVersion).streams()) {
+      Integer previousEpoch = observedEpochsByStreamId.put(stream.streamId(), stream.epoch());
+      if (!stream.ownerId().isEmpty()
+          && stream.epoch() > 1
+          && !Objects.equals(previousEpoch, stream.epoch())) {
+        balancer.handleUnplannedChange(nowNanos);
+      }
+    }
+    observedVersion = metadata.getVersion();
+  }
+
   /** Returns the changes that the metadata needs. Those of the previous plan must be applied. */
   public List<Change> planChanges() {
+    if (wasFollower) {
+      // The previous leader's last entries are applied together with the election.
+      observeLeader();
+      wasFollower = false;
+    }
     List<Change> changes = new ArrayList<>(planNodeUpdates());
     AssignmentRound round = new AssignmentRound(metadata, health, rates);
     if (!isWaitingForBrokers(round)) {

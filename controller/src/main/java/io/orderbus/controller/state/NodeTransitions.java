@@ -75,6 +75,16 @@ final class NodeTransitions {
         new NodeMetadata(node.info(), status, command.mode(), version, version));
   }
 
+  /** Returns {@code command} with a mode that keeps the node's drain or declared loss. */
+  SetNodeMode combineModes(SetNodeMode command) {
+    NodeMode current =
+        metadata.findNode(command.nodeId()).map(NodeMetadata::mode).orElse(NodeMode.ACTIVE);
+    return (current.isDrained() && command.mode().isLost())
+            || (current.isLost() && command.mode().isDrained())
+        ? new SetNodeMode(command.baseVersion(), command.nodeId(), NodeMode.DRAINED_AND_LOST)
+        : command;
+  }
+
   /** Raises the {@code modeVersion} of the command's node, unless it is above the base version. */
   Optional<Decision> recordCommandVersion(SetNodeMode command, long version) {
     return metadata
@@ -90,6 +100,7 @@ final class NodeTransitions {
     return switch (known.mode()) {
       case ACTIVE, DRAINED -> known.mode();
       case LOST -> NodeMode.ACTIVE;
+      case DRAINED_AND_LOST -> NodeMode.DRAINED;
       case REMOVED -> known.info().equals(run) ? NodeMode.DRAINED : NodeMode.ACTIVE;
     };
   }
@@ -101,14 +112,16 @@ final class NodeTransitions {
   /** Returns why {@code node} cannot enter {@code mode}. */
   private Optional<String> findRefusalReason(NodeMetadata node, NodeMode mode) {
     String nodeId = node.info().nodeId();
-    if (mode == NodeMode.LOST && node.info().role() != Role.STORAGE) {
+    if (mode.isLost() && node.info().role() != Role.STORAGE) {
       return Optional.of(
           "%s is a broker, which holds no data: remove it instead".formatted(nodeId));
     }
-    if ((mode == NodeMode.LOST || mode == NodeMode.REMOVED) && node.status() != NodeStatus.DOWN) {
+    if ((mode.isLost() || mode == NodeMode.REMOVED) && node.status() != NodeStatus.DOWN) {
       return Optional.of("node %s is running: stop it first".formatted(nodeId));
     }
-    if (mode == NodeMode.DRAINED && countOtherActiveZones(node.info()) < Segment.QUORUM) {
+    if (mode.isDrained()
+        && !node.mode().isDrained()
+        && countOtherActiveZones(node.info()) < Segment.QUORUM) {
       return Optional.of(
           "without %s, fewer than %d zones would have an active %s node: add one first"
               .formatted(nodeId, Segment.QUORUM, node.info().role().formatName()));

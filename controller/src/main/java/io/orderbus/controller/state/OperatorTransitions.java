@@ -58,7 +58,12 @@ final class OperatorTransitions {
    * arrive and apply.
    */
   Decision decideCommandInOrder(OperatorCommand command, long version) {
-    Decision decision = decideCommand(command, version);
+    Decision decision =
+        decideCommand(
+            command instanceof SetNodeMode change
+                ? new NodeTransitions(metadata).combineModes(change)
+                : command,
+            version);
     return decision instanceof Decision.Answer
         ? recordCommandVersion(command, version).orElse(decision)
         : decision;

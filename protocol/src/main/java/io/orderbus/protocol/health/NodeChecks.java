@@ -97,7 +97,7 @@ final class NodeChecks {
   private void checkStatus(NodeMetadata node) {
     String nodeId = node.info().nodeId();
     boolean isBroker = node.info().role() == Role.BROKER;
-    if (node.mode() == NodeMode.LOST) {
+    if (node.mode().isLost()) {
       findings.add(
           Kind.TARGET_LOST,
           nodeId,

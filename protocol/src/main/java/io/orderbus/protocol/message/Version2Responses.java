@@ -9,6 +9,8 @@ import io.orderbus.protocol.message.Message.Response;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.ClusterInspected;
 import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.StreamAttribute;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.Set;
@@ -52,8 +54,15 @@ public final class Version2Responses {
     return new MetadataUpdate(
         update.baseVersion(),
         update.version(),
-        update.nodes(),
+        update.nodes().stream().map(Version2Responses::convertNode).toList(),
         update.streams().stream().map(Version2Responses::convertStream).toList());
+  }
+
+  private static NodeMetadata convertNode(NodeMetadata node) {
+    return node.mode().isLost()
+        ? new NodeMetadata(
+            node.info(), node.status(), NodeMode.LOST, node.modeVersion(), node.version())
+        : node;
   }
 
   private static StreamMetadata convertStream(StreamMetadata stream) {

@@ -188,7 +188,7 @@ public final class ClusterMetadata {
 
   /** Returns whether an operator has declared the target lost. */
   public boolean isLost(String targetId) {
-    return findNode(targetId).filter(target -> target.mode() == NodeMode.LOST).isPresent();
+    return findNode(targetId).filter(target -> target.mode().isLost()).isPresent();
   }
 
   /** Returns whether the target is lost, or has another disk than {@code member} names. */

@@ -8,5 +8,16 @@ public enum NodeMode {
   /** A target whose disk is gone, so that no takeover waits for it. Ends if the target returns. */
   LOST,
   /** The tombstone of a node that has left the cluster. A later run joins as a new node. */
-  REMOVED
+  REMOVED,
+
+  /** Like {@link #LOST}, but the target is {@link #DRAINED} if it returns. */
+  DRAINED_AND_LOST;
+
+  public boolean isDrained() {
+    return this == DRAINED || this == DRAINED_AND_LOST;
+  }
+
+  public boolean isLost() {
+    return this == LOST || this == DRAINED_AND_LOST;
+  }
 }

@@ -7,7 +7,11 @@ import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.ClusterStatus.Problem;
 import io.orderbus.client.ClusterStatus.State;
 import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.AnnounceIncarnation;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Version2Responses;
+import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.ServerHost;
@@ -16,6 +20,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Draining, removing, losing and replacing nodes under load. */
 final class NodeOperationsTest {
@@ -197,6 +203,29 @@ final class NodeOperationsTest {
     loaded.getTarget("c").start();
     assertThat(operator.waitUntilHealthy().problems()).isEmpty();
     cluster.verifyHistories();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void keepsBothDrainAndDeclaredLoss(boolean drainsFirst) {
+    loaded.getTarget("c").kill();
+    operator.waitForState("target-c1", State.DOWN);
+    for (boolean drains : new boolean[] {drainsFirst, !drainsFirst}) {
+      operator.execute(
+          admin ->
+              drains
+                  ? admin.drainNodeAsync("target-c1")
+                  : admin.declareTargetLostAsync("target-c1"));
+    }
+
+    assertThat(cluster.getMetadata().isLost("target-c1")).isTrue();
+    var described = new Result.ClusterDescribed("", cluster.getMetadata().createUpdate(0));
+    var converted =
+        (Message.Response) Version2Responses.convertMessage(new Message.Response(1, described));
+    assertThat(((Result.ClusterDescribed) converted.result()).update().nodes())
+        .anyMatch(node -> node.mode() == NodeMode.LOST);
+    loaded.getTarget("c").start();
+    operator.waitForState("target-c1", State.DRAINED);
   }
 
   @Test
