@@ -70,8 +70,36 @@ public final class SnapshotArchive {
       int streamId, Snapshot snapshot, Runnable onStored, Consumer<RuntimeException> onFailure) {
     store.put(
         SnapshotObjects.formatManifestKey(clusterId, streamId, snapshot.getId()),
-        () -> SnapshotObjects.encodeManifest(snapshot),
+        () -> SnapshotObjects.encodePendingManifest(snapshot),
         onStored,
+        onFailure);
+  }
+
+  /** Stores a marker, and confirms that it is in the cluster's bucket. */
+  public void storeMarker(
+      SnapshotObjects.Marker marker,
+      int streamId,
+      Snapshot snapshot,
+      Runnable onStored,
+      Consumer<RuntimeException> onFailure) {
+    String key = marker.formatKey(clusterId, streamId, snapshot.getId());
+    Consumer<ObjectStore.Page> checkPage =
+        page -> {
+          if (page.objects().stream().anyMatch(object -> object.key().equals(key))) {
+            onStored.run();
+          } else {
+            onFailure.accept(new ObjectStore.NoSuchObjectException(key));
+          }
+        };
+    store.put(
+        key,
+        () -> SnapshotObjects.encodeManifest(snapshot),
+        () ->
+            store.listProven(
+                SnapshotObjects.formatPrefix(clusterId, streamId),
+                marker.formatKey(clusterId, streamId, snapshot.getId() - 1),
+                checkPage,
+                onFailure),
         onFailure);
   }
 

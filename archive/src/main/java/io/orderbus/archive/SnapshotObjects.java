@@ -18,15 +18,40 @@ import java.util.regex.Pattern;
  * The keys of snapshots, and the format of their manifests. Under {@code
  * CLUSTER/snapshots/STREAM/}, a snapshot has the objects {@code part-ID-INDEX} and {@code
  * manifest-ID}. A manifest is stored after its parts and deleted before them. Only offline tools
- * read it.
+ * read it. It precedes the controllers' decision, which a {@link Marker} then records.
  */
 public final class SnapshotObjects {
+  /**
+   * An object with the content of a manifest. It is immutable, so a delayed put reverts nothing.
+   */
+  public enum Marker {
+    /** The snapshot was committed. */
+    COMMIT,
+    /** The snapshot was deleted, so no earlier one of its producer is current either. */
+    DELETION;
+
+    public String formatKeyPrefix(String clusterId, int streamId) {
+      return formatPrefix(clusterId, streamId) + name().toLowerCase(Locale.ROOT) + "-";
+    }
+
+    public String formatKey(String clusterId, int streamId, long snapshotId) {
+      return formatKeyPrefix(clusterId, streamId) + String.format(Locale.ROOT, "%019d", snapshotId);
+    }
+  }
+
   public static final int MAX_MANIFEST_BYTES = 4096;
 
+  /** Counts as committed by itself. */
   private static final ChecksummedFile<Snapshot> MANIFEST_FORMAT =
       new ChecksummedFile<>(Codec.of(Snapshot.class), 1);
+
+  /** Counts as committed only with a {@link Marker#COMMIT}. */
+  private static final ChecksummedFile<Snapshot> PENDING_MANIFEST_FORMAT =
+      new ChecksummedFile<>(MANIFEST_FORMAT.codec(), 2);
+
   private static final Pattern KEY_SYNTAX =
-      Pattern.compile("[^/]+/snapshots/[0-9]{10}/(?:manifest|part)-(0[0-9]{18})(?:-[0-9]{5})?");
+      Pattern.compile(
+          "[^/]+/snapshots/[0-9]{10}/(?:commit|deletion|manifest|part)-(0[0-9]{18})(?:-[0-9]{5})?");
 
   private SnapshotObjects() {}
 
@@ -74,10 +99,19 @@ public final class SnapshotObjects {
     return MANIFEST_FORMAT.encode(snapshot);
   }
 
+  public static ByteBuf encodePendingManifest(Snapshot snapshot) {
+    return PENDING_MANIFEST_FORMAT.encode(snapshot);
+  }
+
+  public static boolean needsCommitMarker(ByteBuf manifest) {
+    return PENDING_MANIFEST_FORMAT.hasVersion(manifest);
+  }
+
   /** Throws {@link MalformedDataException} unless {@code content} is a manifest. */
   public static Snapshot decodeManifest(ByteBuf content) {
     try {
-      return MANIFEST_FORMAT.decode(content, Path.of("the manifest"));
+      return (needsCommitMarker(content) ? PENDING_MANIFEST_FORMAT : MANIFEST_FORMAT)
+          .decode(content, Path.of("the manifest"));
     } catch (IOException e) {
       throw new UnsupportedFormatException(String.valueOf(e.getMessage()), e);
     }

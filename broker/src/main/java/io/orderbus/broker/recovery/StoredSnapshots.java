@@ -4,6 +4,7 @@ import io.orderbus.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.archive.SnapshotObjects;
+import io.orderbus.archive.SnapshotObjects.Marker;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.UnsupportedFormatException;
@@ -84,8 +85,8 @@ final class StoredSnapshots {
   List<Problem> confirmProblems() {
     return problemsByManifestKey.isEmpty()
         ? List.of()
-        : listManifests()
-            .flatMap(manifest -> Stream.ofNullable(problemsByManifestKey.get(manifest.key())))
+        : Stream.concat(listMarkerKeys(Marker.DELETION), listManifests().map(Summary::key))
+            .flatMap(key -> Stream.ofNullable(problemsByManifestKey.get(key)))
             .toList();
   }
 
@@ -94,20 +95,41 @@ final class StoredSnapshots {
     return bucket.listObjects(prefix, prefix);
   }
 
-  /** Returns the snapshots that have an intact manifest, newest first. */
+  /** Returns the snapshots that were committed and not deleted, newest first. */
   private List<Snapshot> readManifests() {
+    Set<String> commitKeys = listMarkerKeys(Marker.COMMIT).collect(Collectors.toSet());
+    Map<String, Long> deletedIdsByProducer =
+        listMarkerKeys(Marker.DELETION)
+            .flatMap(key -> readManifest(key, commitKeys).stream())
+            .collect(Collectors.toMap(Snapshot::getProducerName, Snapshot::getId, Math::max));
     return listManifests()
-        .flatMap(manifest -> readManifest(manifest.key()).stream())
+        .flatMap(manifest -> readManifest(manifest.key(), commitKeys).stream())
+        .filter(
+            snapshot ->
+                snapshot.getId()
+                    > deletedIdsByProducer.getOrDefault(snapshot.getProducerName(), 0L))
         .toList()
         .reversed();
   }
 
-  private Optional<Snapshot> readManifest(String key) {
+  private Stream<String> listMarkerKeys(Marker marker) {
+    String prefix = marker.formatKeyPrefix(stream.clusterId(), stream.streamId());
+    return bucket.listObjects(prefix, prefix).map(Summary::key);
+  }
+
+  /** Returns the snapshot of a manifest or marker, unless it is damaged or was never committed. */
+  private Optional<Snapshot> readManifest(String key, Set<String> commitKeys) {
     try {
-      return Optional.of(
-          bucket.readObject(
-              new Summary(key, SnapshotObjects.MAX_MANIFEST_BYTES),
-              SnapshotObjects::decodeManifest));
+      return bucket.readObject(
+          new Summary(key, SnapshotObjects.MAX_MANIFEST_BYTES),
+          content -> {
+            Snapshot snapshot = SnapshotObjects.decodeManifest(content);
+            String commitKey =
+                Marker.COMMIT.formatKey(stream.clusterId(), stream.streamId(), snapshot.getId());
+            return SnapshotObjects.needsCommitMarker(content) && !commitKeys.contains(commitKey)
+                ? Optional.<Snapshot>empty()
+                : Optional.of(snapshot);
+          });
     } catch (UnsupportedFormatException e) {
       throw e;
     } catch (MalformedDataException | ArchiveTierException | NoSuchObjectException e) {

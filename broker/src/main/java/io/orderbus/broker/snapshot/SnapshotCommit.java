@@ -1,6 +1,7 @@
 package io.orderbus.broker.snapshot;
 
 import io.orderbus.archive.SnapshotArchive;
+import io.orderbus.archive.SnapshotObjects.Marker;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.log.LogPosition;
@@ -17,7 +18,7 @@ import java.util.Optional;
 /**
  * One attempt to commit an upload: checks the producer, the watermark and the parts, stores the
  * manifest, confirms the bucket, and then records the snapshot in the controllers, which is the
- * commit point.
+ * commit point. The answer follows the commit marker.
  */
 final class SnapshotCommit {
   private final BrokerContext broker;
@@ -34,9 +35,15 @@ final class SnapshotCommit {
 
   /** Starts the attempt. {@code stream} is at least as recent as the request. */
   void start(StreamMetadata stream) {
-    Optional<Snapshot> committed = stream.getSnapshots().findCommitted(command.snapshotId());
+    Optional<Snapshot> committed = stream.findKnownSnapshot(command.snapshotId());
     if (committed.isPresent()) {
-      request.complete(new SnapshotCommitted(committed.get()));
+      completeCommit(committed.get());
+    } else if (command.snapshotId() <= stream.getRemovedSnapshots().forgottenSnapshotId()
+        && stream.getSnapshots().isObsolete(command.snapshotId())) {
+      request.fail(
+          ErrorCode.UNAVAILABLE,
+          "snapshotId=%d is not current, and it is no longer known whether it was committed"
+              .formatted(command.snapshotId()));
     } else if (command.sizeBytes() < 0 || command.sizeBytes() > Limits.MAX_SNAPSHOT_BYTES) {
       request.fail(
           ErrorCode.LIMIT_EXCEEDED,
@@ -93,6 +100,10 @@ final class SnapshotCommit {
   private void recordSnapshot(Snapshot snapshot) {
     request.applyChange(
         new RecordSnapshot(broker.metadata().getVersion(), command.streamId(), snapshot),
-        () -> request.complete(new SnapshotCommitted(snapshot)));
+        () -> completeCommit(snapshot));
+  }
+
+  private void completeCommit(Snapshot snapshot) {
+    request.completeAfterMarker(Marker.COMMIT, snapshot, new SnapshotCommitted(snapshot));
   }
 }

@@ -1,5 +1,6 @@
 package io.orderbus.broker.snapshot;
 
+import io.orderbus.archive.SnapshotObjects.Marker;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.DescribeProducer;
@@ -10,6 +11,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.ProducerInfo;
+import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.Optional;
 import java.util.function.BiConsumer;
@@ -45,6 +47,16 @@ final class SnapshotRequest {
 
   void handleStoreFailure(RuntimeException failure) {
     fail(ErrorCode.UNAVAILABLE, "object store request failed: " + failure.getMessage());
+  }
+
+  /**
+   * Answers with {@code result} once a restore would also find that outcome of {@code snapshot}.
+   */
+  void completeAfterMarker(Marker marker, Snapshot snapshot, Result result) {
+    broker
+        .archive()
+        .getSnapshots()
+        .storeMarker(marker, streamId, snapshot, () -> complete(result), this::handleStoreFailure);
   }
 
   /** Passes on the stream's metadata after a linearizable read. */

@@ -1,6 +1,7 @@
 package io.orderbus.broker.snapshot;
 
 import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.SnapshotObjects.Marker;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.log.SnapshotPart;
@@ -61,18 +62,22 @@ public final class SnapshotService {
           request.useCachedMetadata(
               read.snapshotId(), stream -> readPart(connection, request, stream, read));
       case DeleteSnapshot delete ->
-          request.readMetadata(
-              stream ->
-                  broker
-                      .controllers()
-                      .call(
-                          new RemoveSnapshot(
-                              stream.version(),
-                              stream.streamId(),
-                              delete.snapshotId(),
-                              /* committed= */ true),
-                          callback));
+          request.readMetadata(stream -> deleteSnapshot(request, stream, delete.snapshotId()));
     }
+  }
+
+  private static void deleteSnapshot(
+      SnapshotRequest request, StreamMetadata stream, long snapshotId) {
+    stream
+        .findKnownSnapshot(snapshotId)
+        .ifPresentOrElse(
+            snapshot ->
+                request.applyChange(
+                    new RemoveSnapshot(
+                        stream.version(), stream.streamId(), snapshotId, /* committed= */ true),
+                    () ->
+                        request.completeAfterMarker(Marker.DELETION, snapshot, new Result.Done())),
+            () -> request.complete(new Result.Done()));
   }
 
   private void beginUpload(SnapshotRequest request, BeginSnapshot begin) {
@@ -172,8 +177,7 @@ public final class SnapshotService {
       ReadSnapshotPart read) {
     String clusterId =
         stream
-            .getSnapshots()
-            .findCommitted(read.snapshotId())
+            .findKnownSnapshot(read.snapshotId())
             .map(Snapshot::clusterId)
             .orElse(broker.config().clusterId());
     transfers.readPart(

@@ -22,10 +22,13 @@ public final class SnapshotSweeper {
   public static final Duration UPLOAD_TIMEOUT = Duration.ofHours(1);
 
   private final BrokerContext broker;
+  private final MarkerWriter markers;
   private final Map<Integer, StreamSweeper> sweepersByStreamId = new HashMap<>();
 
   private SnapshotSweeper(BrokerContext broker) {
     this.broker = broker;
+    this.markers = new MarkerWriter(broker);
+    markers.startTimer();
   }
 
   public static void startSweeps(BrokerContext broker) {
@@ -60,7 +63,10 @@ public final class SnapshotSweeper {
 
     void handleTick(StreamMetadata stream) {
       boolean isOwned = stream.isOwnedBy(broker.self());
-      if (isOwned && previous != null && !isSweeping) {
+      if (isOwned
+          && previous != null
+          && !isSweeping
+          && markers.hasCommitMarkers(stream.streamId(), previous)) {
         sweepIfDue(stream.streamId(), previous);
       }
       previous = stream.getSnapshots();

@@ -9,6 +9,7 @@ import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.SnapshotUpload;
+import io.orderbus.protocol.metadata.StreamAttribute.RemovedSnapshots;
 import io.orderbus.protocol.metadata.StreamAttribute.Snapshots;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
@@ -25,6 +26,8 @@ final class SnapshotTransitions {
   private static final Comparator<SnapshotUpload> UPLOAD_ORDER =
       Comparator.comparingLong(SnapshotUpload::instanceEpoch)
           .thenComparingLong(SnapshotUpload::uploadNumber);
+
+  private static final int MAX_REMOVED_COUNT = Limits.MAX_SNAPSHOTS_PER_STREAM;
 
   private SnapshotTransitions() {}
 
@@ -124,6 +127,30 @@ final class SnapshotTransitions {
   }
 
   private static Decision putSnapshots(StreamMetadata stream, Snapshots snapshots, long version) {
-    return new Decision.PutStream(stream.withAttribute(snapshots, version));
+    StreamMetadata changed = stream.withAttribute(snapshots, version);
+    for (Snapshot snapshot : stream.getSnapshots().committed()) {
+      if (!snapshots.committed().contains(snapshot)) {
+        changed =
+            changed.withAttribute(addRemoved(changed.getRemovedSnapshots(), snapshot), version);
+      }
+    }
+    return new Decision.PutStream(changed);
+  }
+
+  /**
+   * The limit is per key prefix. So the restored snapshots, whose prefix a load in progress needs,
+   * are never dropped.
+   */
+  private static RemovedSnapshots addRemoved(RemovedSnapshots old, Snapshot snapshot) {
+    List<Snapshot> recent = new ArrayList<>(old.recent());
+    recent.add(snapshot);
+    List<Snapshot> samePrefix =
+        recent.stream().filter(other -> other.clusterId().equals(snapshot.clusterId())).toList();
+    long forgottenId = old.forgottenSnapshotId();
+    if (samePrefix.size() > MAX_REMOVED_COUNT) {
+      recent.remove(samePrefix.getFirst());
+      forgottenId = Math.max(forgottenId, samePrefix.getFirst().getId());
+    }
+    return new RemovedSnapshots(forgottenId, List.copyOf(recent));
   }
 }

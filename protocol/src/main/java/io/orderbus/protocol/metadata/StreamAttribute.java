@@ -113,6 +113,18 @@ public sealed interface StreamAttribute {
   record RecordedBucket(String location, long offloadVersion) implements StreamAttribute {}
 
   /**
+   * The committed snapshots that were replaced or deleted last.
+   *
+   * @param forgottenSnapshotId the highest id that was dropped from {@code recent}, or 0. Whether
+   *     an obsolete id up to it was ever committed is unknown.
+   */
+  @TypeId(81)
+  record RemovedSnapshots(long forgottenSnapshotId, List<Snapshot> recent)
+      implements StreamAttribute {
+    static final RemovedSnapshots NONE = new RemovedSnapshots(0, List.of());
+  }
+
+  /**
    * The applications' snapshots. A producer name has at most one entry in each list. An id up to
    * {@code lastSnapshotId} that is in neither list never returns, so its objects may be deleted.
    */

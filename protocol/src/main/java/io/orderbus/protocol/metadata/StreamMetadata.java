@@ -121,6 +121,19 @@ public record StreamMetadata(
     return findAttribute(StreamAttribute.Snapshots.class).orElse(StreamAttribute.Snapshots.NONE);
   }
 
+  public StreamAttribute.RemovedSnapshots getRemovedSnapshots() {
+    return findAttribute(StreamAttribute.RemovedSnapshots.class)
+        .orElse(StreamAttribute.RemovedSnapshots.NONE);
+  }
+
+  /** Returns a snapshot that is committed, or that was until its recent removal. */
+  public Optional<Snapshot> findKnownSnapshot(long snapshotId) {
+    return Stream.concat(
+            getSnapshots().committed().stream(), getRemovedSnapshots().recent().stream())
+        .filter(snapshot -> snapshot.getId() == snapshotId)
+        .findFirst();
+  }
+
   public List<Origin> getOrigins() {
     return findAttribute(StreamAttribute.Origins.class)
         .map(StreamAttribute.Origins::origins)

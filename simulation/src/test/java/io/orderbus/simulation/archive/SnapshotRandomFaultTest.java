@@ -67,7 +67,7 @@ final class SnapshotRandomFaultTest {
   private long storeCount;
 
   static LongStream getSeeds() {
-    return LongStream.rangeClosed(1, Long.getLong("seedCount", 2));
+    return LongStream.rangeClosed(1, Long.getLong("seedCount", 5));
   }
 
   @ParameterizedTest
@@ -87,7 +87,7 @@ final class SnapshotRandomFaultTest {
     hosts.forEach(Host::kill);
     cluster.verifyHistories();
 
-    assertThat(loadedVersions).hasSizeGreaterThan(1);
+    assertThat(loadedVersions).hasSizeGreaterThan(1).noneMatch(refusedVersions::contains);
     cluster.runFor(SWEEP_TIMEOUT);
     Snapshots snapshots = cluster.getMetadata(stream).getSnapshots();
     assertThat(cluster.getObjectStore().getObjects().keySet())
@@ -165,7 +165,6 @@ final class SnapshotRandomFaultTest {
 
     CompletableFuture<?> loadSnapshot() {
       Version minVersion = newestObserved;
-      Set<Version> excludedVersions = Set.copyOf(refusedVersions);
       return host.getClient()
           .getSnapshotStore()
           .openSnapshotAsync(STREAM, MATCHER)
@@ -180,7 +179,6 @@ final class SnapshotRandomFaultTest {
                 ByteBuffer header = ByteBuffer.wrap(content);
                 var version = new Version(header.getLong(), header.getLong());
                 assertThat(version).isGreaterThanOrEqualTo(minVersion);
-                assertThat(excludedVersions).doesNotContain(version);
                 assertThat(content).isEqualTo(version.createVersionContent());
                 loadedVersions.add(version);
                 observeVersion(version);

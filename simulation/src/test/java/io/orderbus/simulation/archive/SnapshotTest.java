@@ -135,14 +135,14 @@ final class SnapshotTest {
   @Test
   void loadAndVerifyReportADamagedPart() {
     snapshots.storeSnapshot(producer, 0, FIRST);
-    String key = snapshots.listKeys().get(1);
+    String key = snapshots.listKeys().get(2);
     assertThat(listProblemKinds()).isEmpty();
 
     venue.getObjects().get(key)[100] ^= 1;
     assertFailure(Code.UNREADABLE, "checksum mismatch", snapshots::loadContent);
     assertThat(listProblemKinds()).containsExactly(Problem.Kind.CORRUPT);
 
-    venue.getObjects().put(key, venue.getObjects().get(snapshots.listKeys().get(2)));
+    venue.getObjects().put(key, venue.getObjects().get(snapshots.listKeys().get(3)));
     assertFailure(Code.UNREADABLE, "checksum mismatch", snapshots::loadContent);
 
     venue.getObjects().remove(key);
@@ -153,7 +153,7 @@ final class SnapshotTest {
   @Test
   void loadRejectsOtherContentWithValidPartChecksums() {
     SnapshotInfo stored = snapshots.storeSnapshot(producer, 0, FIRST);
-    byte[] part = venue.getObjects().get(snapshots.listKeys().get(1));
+    byte[] part = venue.getObjects().get(snapshots.listKeys().get(2));
 
     part[100] ^= 1;
     new SnapshotPart(producer.getStreamId(), stored.snapshotId(), 0)

@@ -8,17 +8,14 @@ import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.AbortSnapshot;
 import io.orderbus.protocol.message.Command.BeginSnapshot;
 import io.orderbus.protocol.message.Command.CommitSnapshot;
-import io.orderbus.protocol.message.Command.ListSnapshots;
 import io.orderbus.protocol.message.Command.StoreSnapshotPart;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.SnapshotBegun;
 import io.orderbus.protocol.message.Result.SnapshotCommitted;
 import io.orderbus.protocol.message.Result.SnapshotPartStored;
-import io.orderbus.protocol.message.Result.SnapshotsListed;
 import io.orderbus.protocol.metadata.Snapshot;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -119,7 +116,7 @@ final class Upload {
                         this::mayBeReopening,
                         SnapshotCommitted.class,
                         timeouts.getTransferNanos())
-                    .exceptionallyCompose(this::confirmRefusal))
+                    .exceptionallyCompose(failure -> confirmRefusal(commands.get(), failure)))
         .thenApply(
             committed -> {
               channel.close();
@@ -142,9 +139,9 @@ final class Upload {
 
   /**
    * An earlier attempt of a refused commit can still be running on another broker. After an abort
-   * it cannot take effect, so a listing then gives the final outcome.
+   * it cannot take effect, so another attempt then gives the final outcome.
    */
-  private CompletableFuture<SnapshotCommitted> confirmRefusal(Throwable failure) {
+  private CompletableFuture<SnapshotCommitted> confirmRefusal(Command commit, Throwable failure) {
     if (failure instanceof OrderbusException cause && cause.getCode() == Code.UNAVAILABLE) {
       return CompletableFuture.failedFuture(failure);
     }
@@ -153,17 +150,23 @@ final class Upload {
             new AbortSnapshot(streamId, producerName, snapshotId),
             Result.Done.class,
             timeouts.requestNanos())
-        .thenCompose(
-            done ->
-                channel.call(
-                    new ListSnapshots(streamId), SnapshotsListed.class, timeouts.requestNanos()))
-        .thenApply(
-            listed ->
-                listed.snapshots().stream()
-                    .filter(snapshot -> snapshot.getId() == snapshotId)
-                    .findFirst()
-                    .map(SnapshotCommitted::new)
-                    .orElseThrow(() -> new CompletionException(failure)));
+        .thenCompose(done -> channel.call(commit, SnapshotCommitted.class, timeouts.requestNanos()))
+        .exceptionallyCompose(
+            error -> CompletableFuture.failedFuture(selectFailure(failure, error)));
+  }
+
+  /** Returns {@code refusal} only if {@code error}, which ended its confirmation, confirms it. */
+  private static Throwable selectFailure(Throwable refusal, Throwable error) {
+    if (!(error.getCause() instanceof OrderbusException cause)) {
+      return error;
+    }
+    return switch (cause.getCode()) {
+      case PRECONDITION_FAILED -> refusal;
+      case UNAVAILABLE, CLOSED, STREAM_NOT_FOUND, LIMIT_EXCEEDED -> cause;
+      default ->
+          new OrderbusException(
+              Code.UNAVAILABLE, "the snapshot may have been committed: " + cause.getMessage());
+    };
   }
 
   private long getProducerEpoch() {

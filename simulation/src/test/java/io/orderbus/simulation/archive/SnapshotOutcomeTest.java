@@ -1,0 +1,138 @@
+package io.orderbus.simulation.archive;
+
+import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
+import static io.orderbus.simulation.archive.SnapshotCluster.MATCHER;
+import static io.orderbus.simulation.archive.SnapshotCluster.assertFailure;
+import static io.orderbus.simulation.archive.SnapshotCluster.createContent;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.client.Producer;
+import io.orderbus.client.SnapshotInfo;
+import io.orderbus.client.SnapshotReader;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.CommandSender;
+import io.orderbus.simulation.cluster.Host;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** The result of a store or a deletion is true, and also holds after a restore. */
+final class SnapshotOutcomeTest {
+  private static final byte[] FIRST = createContent(1, 100);
+  private static final byte[] SECOND = createContent(2, 100);
+
+  private final ArchiveCluster venue = new ArchiveCluster();
+  private final SimulatedCluster cluster = venue.cluster;
+  private final SnapshotCluster snapshots = new SnapshotCluster(venue);
+  private final Producer producer = venue.openProducer(MATCHER);
+
+  @Test
+  void confirmsStoreThatCommittedBeforeItsReplacement() {
+    CompletableFuture<SnapshotInfo> upload = commitWithoutAnswer(FIRST);
+    snapshots.storeAsSuccessor("a", SECOND);
+    venue.clientHost.setPaused(false);
+
+    assertThat(venue.waitForResult(upload).snapshotId()).isEqualTo(1);
+  }
+
+  @Test
+  void reportsForgottenOutcomeAsUnknown() {
+    var sender = new CommandSender(venue.clientHost, cluster.getServer("broker-a1"));
+    SnapshotInfo stored = snapshots.storeSnapshot(producer, 0, FIRST);
+    for (int count = 0; count <= Limits.MAX_SNAPSHOTS_PER_STREAM; count++) {
+      snapshots.storeAsSuccessor("a", SECOND);
+    }
+    var retry =
+        new Command.CommitSnapshot(
+            producer.getStreamId(),
+            MATCHER,
+            producer.getInitialPosition().producerEpoch(),
+            stored.snapshotId(),
+            FIRST.length,
+            stored.checksum());
+
+    assertThat(venue.waitForResult(sender.sendCommand(retry)))
+        .isInstanceOfSatisfying(
+            Result.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+  }
+
+  @Test
+  void restoreOmitsRefusedSnapshot() {
+    snapshots.storeSnapshot(producer, 0, FIRST);
+    CompletableFuture<SnapshotInfo> upload = snapshots.startStore(producer, 0, SECOND);
+    snapshots.waitForNewKey("manifest");
+    venue.clientHost.setPaused(true);
+    venue.restartBrokers();
+    venue.waitForResult(cluster.startClient("a").getClient().openProducerAsync(STREAM, MATCHER));
+    venue.clientHost.setPaused(false);
+    assertFailure(Code.PRECONDITION_FAILED, "is fenced", () -> venue.waitForResult(upload));
+
+    assertThat(restoreCluster().loadContent()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void restoreOmitsDeletedSnapshotAndItsPredecessor() {
+    snapshots.storeSnapshot(producer, 0, FIRST);
+    snapshots.storeSnapshot(producer, 0, SECOND);
+    venue.waitForResult(snapshots.getStore().deleteSnapshotAsync(STREAM, MATCHER));
+
+    assertThat(restoreCluster().listSnapshots()).isEmpty();
+  }
+
+  @Test
+  void restoreKeepsSnapshotWhoseBrokerFailedAfterTheCommit() {
+    snapshots.startStore(producer, 0, FIRST);
+    waitForCommit();
+    venue.clientHost.kill();
+    cluster.getServers(Role.BROKER).forEach(Host::kill);
+    cluster.runFor(ofSeconds(1));
+    venue.getObjects().keySet().removeIf(key -> key.contains("/commit-"));
+    venue.restartBrokers();
+    cluster.runFor(ofSeconds(11));
+
+    assertThat(restoreCluster().loadContent()).isEqualTo(FIRST);
+  }
+
+  @Test
+  void restoredSnapshotStaysReadableAfterReplacements() {
+    snapshots.storeSnapshot(producer, 0, FIRST);
+    SnapshotCluster restored = restoreCluster();
+    SnapshotReader reader = restored.openSnapshot();
+    for (int count = 0; count < 2 * Limits.MAX_SNAPSHOTS_PER_STREAM; count++) {
+      restored.storeAsSuccessor("a", SECOND);
+    }
+
+    assertThat(restored.venue().waitForResult(reader.readAllBytesAsync())).isEqualTo(FIRST);
+  }
+
+  /** Leaves the client paused. */
+  private CompletableFuture<SnapshotInfo> commitWithoutAnswer(byte[] content) {
+    CompletableFuture<SnapshotInfo> upload = snapshots.startStore(producer, 0, content);
+    snapshots.waitForNewKey("manifest");
+    venue.clientHost.setPaused(true);
+    var cut = cluster.getNetworkFaults().isolateHosts(venue.clientHost::equals);
+    waitForCommit();
+    venue.restartBrokers();
+    cut.cancel();
+    return upload;
+  }
+
+  private void waitForCommit() {
+    cluster.waitUntil(
+        "the commit",
+        ArchiveCluster.TIMEOUT,
+        () -> !venue.getMetadata().getSnapshots().committed().isEmpty());
+  }
+
+  private SnapshotCluster restoreCluster() {
+    return new SnapshotCluster(venue.restoreAs("new", GapPolicy.FAIL));
+  }
+}
