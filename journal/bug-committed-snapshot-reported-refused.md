@@ -11,6 +11,3 @@ snapshot, and is `UNAVAILABLE` for an id that may be forgotten. A confirmation t
 **Cost.** Up to 4 more records in the metadata of a stream with snapshots, and 8 after a restore.
 
 **Test.** `SnapshotOutcomeTest`. `SnapshotRandomFaultTest` has its strict assertion again.
-
-**A related limit.** A broker does not recompute the checksum of the whole content. A client of the wire protocol that declares a wrong one replaces its own snapshot with one whose load fails with
-`CORRUPT_DATA`. The Java client computes both checksums from the same buffer. A check would read every part's header, up to 16,384 requests within the commit's timeout.

@@ -22,6 +22,7 @@ import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The result of a store or a deletion is true, and also holds after a restore. */
 final class SnapshotOutcomeTest {
@@ -111,6 +112,29 @@ final class SnapshotOutcomeTest {
     }
 
     assertThat(restored.venue().waitForResult(reader.readAllBytesAsync())).isEqualTo(FIRST);
+  }
+
+  @Test
+  @ExpectedToFail("A broker does not recompute the checksum of the whole content")
+  void keepsSnapshotIfCommitDeclaresWrongChecksum() {
+    var sender = new CommandSender(cluster.startClient("a"), cluster.getServer("broker-a1"));
+    SnapshotInfo stored = snapshots.storeSnapshot(producer, 0, FIRST);
+    snapshots.startStore(producer, 0, SECOND);
+    snapshots.waitForNewKey("part");
+    venue.clientHost.setPaused(true);
+    cluster.runFor(ofSeconds(10)); // A commit waits for the offload.
+    var commit =
+        new Command.CommitSnapshot(
+            producer.getStreamId(),
+            MATCHER,
+            producer.getInitialPosition().producerEpoch(),
+            stored.snapshotId() + 1,
+            SECOND.length,
+            stored.checksum());
+    venue.waitForResult(sender.sendCommand(commit));
+
+    assertThat(venue.getMetadata().getSnapshots().committed().getFirst().getId())
+        .isEqualTo(stored.snapshotId());
   }
 
   /** Leaves the client paused. */
