@@ -51,6 +51,9 @@ public final class RangeCheck {
   private final Consumer<Outcome> callback;
   private final Map<ObjectKey, String> causesByKey = new HashMap<>();
 
+  /** Whether a gap still needs a proven listing. A cluster can prove only its own prefix. */
+  private boolean needsProof;
+
   RangeCheck(
       ObjectStore store,
       String clusterId,
@@ -63,6 +66,7 @@ public final class RangeCheck {
     this.keyRange = KeyRange.findRange(clusterId, stream.getOrigins(), position);
     this.start = keyRange.clampToStart(position);
     this.watermark = new LogPosition(stream.offloadedIndex() + 1, stream.offloadedOffset());
+    this.needsProof = keyRange.clusterId().equals(clusterId);
     this.depth = depth;
     this.callback = callback;
   }
@@ -88,7 +92,15 @@ public final class RangeCheck {
             .filter(object -> object.key().covers(start) && !causesByKey.containsKey(object.key()))
             .findFirst();
 
-    if (holder.isEmpty()) {
+    if (holder.isEmpty() && needsProof && causesByKey.isEmpty()) {
+      needsProof = false;
+      String prefix = ObjectKey.formatPrefix(keyRange.clusterId(), streamId);
+      store.listProven(
+          prefix,
+          ObjectKey.formatStartAfter(prefix, start),
+          this::handlePage,
+          _ -> callback.accept(new Inconclusive()));
+    } else if (holder.isEmpty()) {
       callback.accept(describeGap(objects.stream().map(Listed::key).toList()));
     } else if (depth == Depth.KEYS && !holder.get().summary().isArchived()) {
       callback.accept(new Passed(findContiguousEnd(objects)));
@@ -115,7 +127,10 @@ public final class RangeCheck {
         content -> ArchivedObject.decodeEntries(key, content).readableBytes(),
         _ -> callback.accept(new Passed(key.end())),
         failure -> {
-          if (ObjectStore.isObjectFailure(failure)) {
+          // Only a listing can show that the cluster's bucket lacks the object, so the next check
+          // does.
+          if (ObjectStore.isObjectFailure(failure)
+              && !(failure instanceof ObjectStore.NoSuchObjectException)) {
             causesByKey.put(
                 key,
                 failure instanceof MalformedDataException

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.transport.EventLoop;
+import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
@@ -13,6 +14,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -76,6 +78,20 @@ public final class InMemoryObjectStore {
   /** Returns the view of the process that runs {@code loop}. */
   public Client connect(EventLoop loop) {
     return new Client(loop);
+  }
+
+  /**
+   * Returns a view that sends a request to this bucket if {@code isSelected}, or else {@code
+   * first}.
+   */
+  public ObjectStore shareEndpoint(ObjectStore first, EventLoop loop, BooleanSupplier isSelected) {
+    Client second = connect(loop);
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) ->
+                method.invoke(isSelected.getAsBoolean() ? second : first, arguments));
   }
 
   /** Gives the bucket an endpoint of its own. By default, all buckets are behind the same one. */

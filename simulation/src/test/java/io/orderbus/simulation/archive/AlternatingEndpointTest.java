@@ -6,13 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.ObjectKey;
-import io.orderbus.archive.ObjectStore;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
-import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -89,7 +87,9 @@ final class AlternatingEndpointTest {
   private void appendWhileAlternating(boolean hasRetention) {
     for (ServerHost broker : cluster.getServers(Role.BROKER)) {
       broker.setObjectStoreRouter(
-          store -> createEndpoint(store, other.connect(broker.getEventLoop())));
+          store ->
+              other.shareEndpoint(
+                  store, broker.getEventLoop(), () -> isAlternating && random.nextBoolean()));
     }
     archive.restartBrokers();
     isAlternating = true;
@@ -119,14 +119,5 @@ final class AlternatingEndpointTest {
                       .offloadedOffset()
                   == 70);
     }
-  }
-
-  private ObjectStore createEndpoint(ObjectStore first, ObjectStore second) {
-    return (ObjectStore)
-        Proxy.newProxyInstance(
-            ObjectStore.class.getClassLoader(),
-            new Class<?>[] {ObjectStore.class},
-            (_, method, arguments) ->
-                method.invoke(isAlternating && random.nextBoolean() ? second : first, arguments));
   }
 }

@@ -45,6 +45,13 @@ final class BucketFaults {
    * since the election needs it.
    */
   Cancellable misconfigureBroker(ServerHost broker) {
+    if (sampler.drawBoolean(0.3)
+        && cluster.getStreams().stream()
+            .anyMatch(
+                stream ->
+                    cluster.getMetadata(stream).findAttribute(RecordedBucket.class).isPresent())) {
+      return alternateEndpoint(broker);
+    }
     boolean hasOtherLocation = sampler.drawBoolean(0.5);
     LOG.info("Restarting {} with another bucket: hasOtherLocation={}", broker, hasOtherLocation);
     InMemoryObjectStore otherStore = cluster.createObjectStore();
@@ -73,6 +80,18 @@ final class BucketFaults {
               () -> "%s stored %s in a wrong bucket".formatted(broker, keys));
       restartBroker(broker, UnaryOperator.identity());
     };
+  }
+
+  /** Restarts {@code broker} with an endpoint that sends some requests to an empty server. */
+  private Cancellable alternateEndpoint(ServerHost broker) {
+    LOG.info("Restarting {} with an endpoint that alternates between two servers", broker);
+    InMemoryObjectStore otherStore = cluster.createObjectStore();
+    restartBroker(
+        broker,
+        store ->
+            otherStore.shareEndpoint(
+                store, broker.getEventLoop(), () -> cluster.getRandom().nextInt(3) == 0));
+    return () -> restartBroker(broker, UnaryOperator.identity());
   }
 
   /** Deletes the objects that identify the bucket, as a lifecycle rule does. */
