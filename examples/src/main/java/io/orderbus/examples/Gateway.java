@@ -108,7 +108,8 @@ public final class Gateway implements AutoCloseable {
 
   /**
    * Passes this gateway's new reports to {@code handler}, without blocking. Any producer can use a
-   * tag, so it drops the records that the matcher did not write.
+   * tag, so it drops the records that the matcher did not write. If {@code handler} throws, the
+   * next poll starts with the same report.
    */
   public void pollReports(Consumer<ExecutionReport> handler) {
     if (received.isEmpty()) {
@@ -116,7 +117,8 @@ public final class Gateway implements AutoCloseable {
     }
     while (!received.isEmpty()) {
       if (received.element().producerEpoch() == matcherEpoch) {
-        handler.accept(received.remove().report());
+        handler.accept(received.element().report());
+        received.remove();
       } else if (!pollEpochCheck(received.element().producerEpoch())) {
         return;
       }
@@ -154,12 +156,14 @@ public final class Gateway implements AutoCloseable {
     if (!epochCheck.isDone() || Matcher.isUnavailable(epochCheck)) {
       return false;
     }
-    if (epochCheck.join()) {
+    // A check that has failed is reported once, and the next poll repeats it.
+    CompletableFuture<Boolean> completedCheck = epochCheck;
+    epochCheck = null;
+    if (completedCheck.join()) {
       matcherEpoch = producerEpoch;
     } else {
       received.removeIf(forged -> forged.producerEpoch() == producerEpoch);
     }
-    epochCheck = null;
     return true;
   }
 }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** The mutable form of a {@link ProducerState}: one row of a {@link ProducerTable}. */
 public final class Producer {
   /** How many epochs a row lists. Older ones are found in the log. */
-  private static final int MAX_EPOCH_COUNT = 4;
+  public static final int MAX_EPOCH_COUNT = 4;
 
   private final ProducerState initialState;
   private final long producerEpoch;
@@ -85,6 +85,16 @@ public final class Producer {
   /** Returns whether {@code epoch} is the newest epoch, and accepts batches. */
   public boolean isOpen(long epoch) {
     return epoch == producerEpoch && initialState.open();
+  }
+
+  String getName() {
+    return initialState.name();
+  }
+
+  boolean listsEpoch(long epoch) {
+    return epoch <= producerEpoch
+        && epoch >= initialState.epochs().getLast().producerEpoch()
+        && initialState.epochs().stream().anyMatch(listed -> listed.producerEpoch() == epoch);
   }
 
   public long getNonce() {

@@ -10,6 +10,7 @@ import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.TimestampResets;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,17 @@ public final class ProducerTable {
   /** Returns the producer whose open epoch is {@code producerEpoch}. */
   public @Nullable Producer findOpen(long producerEpoch) {
     return openProducersByEpoch.get(producerEpoch);
+  }
+
+  /** Returns the name of the resident row that lists {@code producerEpoch}, open or not. */
+  public Optional<String> findNameOfEpoch(long producerEpoch) {
+    return Optional.ofNullable(findOpen(producerEpoch))
+        .or(
+            () ->
+                producersByName.values().stream()
+                    .filter(row -> row.listsEpoch(producerEpoch))
+                    .findFirst())
+        .map(Producer::getName);
   }
 
   public int getProducerCount() {

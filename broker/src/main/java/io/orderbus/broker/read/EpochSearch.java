@@ -59,7 +59,8 @@ public final class EpochSearch implements Cancellable {
   }
 
   private void search(List<EpochSummary> epochs) {
-    if (epochs.isEmpty() || epochs.getLast().producerEpoch() <= producerEpoch) {
+    boolean isWholeHistory = epochs.size() < Producer.MAX_EPOCH_COUNT;
+    if (isWholeHistory || epochs.getLast().producerEpoch() <= producerEpoch) {
       callback.accept(
           epochs.stream().filter(epoch -> epoch.producerEpoch() == producerEpoch).findFirst());
       return;
@@ -84,7 +85,7 @@ public final class EpochSearch implements Cancellable {
   private boolean visit(Entry openEntry) {
     List<EpochSummary> epochs = ProducerState.CODEC.decode(openEntry.getBody()).epochs();
     cursor.cancel();
-    search(epochs.subList(1, epochs.size()));
+    search(epochs);
     return false;
   }
 }
