@@ -19,6 +19,8 @@ import io.orderbus.examples.Message.ExecutionReport;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -46,9 +48,16 @@ public final class Matcher implements Runnable {
    *
    * @param snapshotIntervalRecordCount the least number of records between two snapshots
    * @param nanoClock monotonic time
+   * @param snapshotExecutor allocates and decodes a loaded snapshot, which must not delay the
+   *     client's thread
    */
-  public record Options(long snapshotIntervalRecordCount, LongSupplier nanoClock) {
+  public record Options(
+      long snapshotIntervalRecordCount, LongSupplier nanoClock, Executor snapshotExecutor) {
     public static final Options DEFAULT = new Options(1_000_000, System::nanoTime);
+
+    public Options(long snapshotIntervalRecordCount, LongSupplier nanoClock) {
+      this(snapshotIntervalRecordCount, nanoClock, ForkJoinPool.commonPool());
+    }
   }
 
   public static final String PRODUCER_NAME = "matcher";
@@ -72,6 +81,7 @@ public final class Matcher implements Runnable {
 
   private @Nullable CompletableFuture<Producer> takeover;
   private long takeoverEpoch;
+  private long lastEvictedEpoch;
   private long nextReportNumber;
   private CompletableFuture<?> snapshotUpload = CompletableFuture.completedFuture(null);
   private long snapshotOffset;
@@ -112,18 +122,20 @@ public final class Matcher implements Runnable {
         snapshot ->
             snapshot
                 .readAllBytesAsync()
-                .thenCompose(
+                .thenComposeAsync(
                     content ->
                         openAtOffset.apply(
-                            MatchingEngine.decodeSnapshot(content), snapshot.getInfo().offset()));
+                            MatchingEngine.decodeSnapshot(content), snapshot.getInfo().offset()),
+                    options.snapshotExecutor());
     return client
         .getSnapshotStore()
         .openSnapshotAsync(streamName, PRODUCER_NAME)
-        .thenCompose(
+        .thenComposeAsync(
             snapshot ->
                 snapshot
                     .map(openFromSnapshot)
-                    .orElseGet(() -> openAtOffset.apply(new MatchingEngine(), 0L)));
+                    .orElseGet(() -> openAtOffset.apply(new MatchingEngine(), 0L)),
+            options.snapshotExecutor());
   }
 
   /** Polls until {@link #requestStop}, and then closes the producer, so a standby takes over. */
@@ -159,7 +171,8 @@ public final class Matcher implements Runnable {
     int polledCount = reader.pollRecords(handler, MAX_BATCH_RECORD_COUNT);
     if (producer == null) {
       pollTakeover();
-    } else if (producer.getState() == Producer.State.FENCED) {
+    } else if (producer.getState() == Producer.State.FENCED || lastEvictedEpoch >= takeoverEpoch) {
+      // A standby takes over after an eviction, and an evicted producer finds that only by a write.
       producer.closeAsync();
       producer = null;
     } else {
@@ -272,6 +285,10 @@ public final class Matcher implements Runnable {
     @Override
     public void handleProducerEvent(ProducerEvent event) {
       engine.applyEvent(event);
+      if (event.type() == ProducerEvent.Type.EVICTED
+          && event.producerName().equals(PRODUCER_NAME)) {
+        lastEvictedEpoch = event.producerEpoch();
+      }
     }
 
     @Override

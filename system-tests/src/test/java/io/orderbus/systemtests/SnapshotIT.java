@@ -6,13 +6,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
+import io.orderbus.client.ProducerEvent;
+import io.orderbus.client.ReaderOptions;
+import io.orderbus.client.RecordHandler;
 import io.orderbus.client.SnapshotInfo;
 import io.orderbus.client.SnapshotReader;
 import io.orderbus.client.SnapshotStore;
+import io.orderbus.client.StreamReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -134,6 +140,49 @@ class SnapshotIT {
 
     assertThat(producer.appendRecordAsync(new byte[1]).join())
         .isEqualTo(new AppendResult.Committed(0));
+  }
+
+  @Test
+  void killedStoreCommandLeavesNoEpochOpen() {
+    client.getAdmin().createStream("interrupted");
+    try (StreamReader reader =
+        client.openReader("interrupted", ReaderOptions.fromEnd().withProducerEvents())) {
+      Process store =
+          cluster
+              .startCommand(
+                  "snapshot",
+                  "store",
+                  "interrupted",
+                  "/dev/stdin",
+                  "--offset=0",
+                  "--producer=" + MATCHER)
+              .process();
+      try {
+        assertThat(pollEventTypes(reader)).containsExactly(ProducerEvent.Type.OPENED);
+      } finally {
+        // Process.destroyForcibly also closes the input, which could complete the store.
+        store.toHandle().destroyForcibly();
+      }
+
+      assertThat(pollEventTypes(reader)).containsExactly(ProducerEvent.Type.SESSION_TIMEOUT);
+    }
+  }
+
+  /** Returns the next event's type, or nothing after a timeout. */
+  private static List<ProducerEvent.Type> pollEventTypes(StreamReader reader) {
+    List<ProducerEvent.Type> types = new ArrayList<>();
+    RecordHandler handler =
+        new RecordHandler() {
+          @Override
+          public void handleRecord(long offset, long timestampMicros, ByteBuffer payload) {}
+
+          @Override
+          public void handleProducerEvent(ProducerEvent event) {
+            types.add(event.type());
+          }
+        };
+    reader.pollRecords(handler, 1, Duration.ofSeconds(60));
+    return types;
   }
 
   private static Producer openProducer(String streamName) {

@@ -4,6 +4,7 @@ import io.orderbus.cli.console.ForceOption;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
+import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.SnapshotInfo;
 import io.orderbus.client.SnapshotReader;
 import io.orderbus.client.SnapshotStore;
@@ -15,6 +16,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -39,6 +41,9 @@ public final class SnapshotCommand {
   }
 
   record Deleted(String name, String producer) {}
+
+  /** Standbys take an open epoch for a live instance, so it must end if this process is killed. */
+  private static final Duration SESSION_TIMEOUT = Duration.ofSeconds(5);
 
   @Command(
       name = "store",
@@ -86,7 +91,11 @@ public final class SnapshotCommand {
             "--offset %d must be from 0 to the stream's end_offset=%d"
                 .formatted(offset, endOffset));
       }
-      Producer producer = client.openProducer(streamName, producerName);
+      Producer producer =
+          client.openProducer(
+              streamName,
+              producerName,
+              ProducerOptions.DEFAULT.withSessionTimeout(SESSION_TIMEOUT));
       output.printFields(
           Row.of(client.getSnapshotStore().storeSnapshot(producer, offset, content::transferTo)));
     }

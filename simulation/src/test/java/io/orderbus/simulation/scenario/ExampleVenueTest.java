@@ -4,12 +4,15 @@ import static io.orderbus.simulation.scenario.LoadedCluster.RESUME_LIMIT;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.client.AppendListener;
 import io.orderbus.client.AppendResult;
+import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerEvent;
+import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.RecordHandler;
 import io.orderbus.client.RejectReason;
@@ -202,6 +205,82 @@ final class ExampleVenueTest {
     assertThat(traders.getFirst().reports).noneMatch(report -> report.orderId() == -1);
   }
 
+  @Test
+  void repeatsTheReportForWhichTheHandlerHasThrown() {
+    startVenue(1);
+    Gateway gateway =
+        waitFor(
+            Gateway.openAsync(
+                cluster.startClient("a").getClient(),
+                STREAM,
+                9,
+                ReaderOptions.fromEnd(),
+                traders.getFirst()));
+    gateway.trySubmitRequest(new NewOrder(9, 1, Side.BUY, 1, 5), 0);
+    List<ExecutionReport> reports = new ArrayList<>();
+    cluster.waitUntil(
+        "a report",
+        RESUME_LIMIT,
+        () ->
+            catchThrowable(
+                    () ->
+                        gateway.pollReports(
+                            _ -> {
+                              throw new ArithmeticException();
+                            }))
+                instanceof ArithmeticException);
+
+    gateway.pollReports(reports::add);
+
+    assertThat(reports).extracting(ExecutionReport::orderId).containsExactly(1L);
+  }
+
+  @Test
+  void evictedMatcherBecomesAStandby() {
+    config = config.withTuning(config.tuning().withMaxProducerCount(10));
+    startVenue(1);
+    cluster.runFor(ofSeconds(1));
+    traders.forEach(trader -> trader.isSending = false);
+    cluster.runFor(ofSeconds(1));
+    long matcherEpoch = replayStream().matcherEpoch;
+    OrderbusClient client = cluster.startClient("a").getClient();
+
+    for (int index = 0; index < 20; index++) {
+      waitFor(
+          client.openProducerAsync(
+              STREAM,
+              "session-" + index,
+              ProducerOptions.DEFAULT.withSessionTimeout(ofSeconds(30))));
+    }
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(replayStream().matcherEpoch).isGreaterThan(matcherEpoch);
+    assertThat(getActiveHosts()).hasSize(1);
+    traders.forEach(trader -> trader.isSending = true);
+    verifyReports();
+  }
+
+  @Test
+  void decodesASnapshotOnItsExecutor() {
+    cluster = new SimulatedCluster(1, config);
+    OrderbusClient client = cluster.startClient("a").getClient();
+    waitFor(client.getAdmin().createStreamAsync(STREAM));
+    Producer producer = waitFor(client.openProducerAsync(STREAM, Matcher.PRODUCER_NAME));
+    waitFor(client.getSnapshotStore().storeSnapshotAsync(producer, 0, ByteBuffer.allocate(64)));
+    List<Runnable> tasks = new ArrayList<>();
+
+    CompletableFuture<Matcher> matcher =
+        Matcher.openAsync(
+            client, STREAM, new Matcher.Options(1, cluster::getTimeNanos, tasks::add));
+    while (!matcher.isDone()) {
+      cluster.runFor(ofSeconds(2));
+      assertThat(matcher).as("the open, outside the executor").isNotDone();
+      tasks.removeFirst().run();
+    }
+
+    assertThat(matcher.exceptionNow()).hasMessage("the snapshot is not that of this matcher");
+  }
+
   @ParameterizedTest
   @MethodSource("getSeeds")
   void appendsEachReportOnceWithSnapshotsUnderRandomFaults(long seed) {
@@ -262,7 +341,8 @@ final class ExampleVenueTest {
   }
 
   private void startMatcher(ClientHost host) {
-    var options = new Matcher.Options(snapshotIntervalRecordCount, cluster::getTimeNanos);
+    var options =
+        new Matcher.Options(snapshotIntervalRecordCount, cluster::getTimeNanos, Runnable::run);
     Matcher matcher = waitFor(Matcher.openAsync(host.getClient(), STREAM, options));
     matchers.put(host, matcher);
     host.getEventLoop().scheduleRepeating(ofMillis(2).toNanos(), matcher::pollStream);
