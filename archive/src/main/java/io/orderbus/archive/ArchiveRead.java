@@ -55,7 +55,7 @@ final class ArchiveRead implements Cancellable, ObjectCache.Request {
 
   void startAttempt() {
     if (!isCancelled && !tryRequestObject()) {
-      searchPage(catalog.formatStartAfter(streamId, position), 1);
+      searchPage(catalog.formatStartAfter(streamId, position), 1, 0);
     }
   }
 
@@ -102,17 +102,21 @@ final class ArchiveRead implements Cancellable, ObjectCache.Request {
     return object.isPresent();
   }
 
-  private void searchPage(String startAfter, int pageNumber) {
+  private void searchPage(String startAfter, int pageNumber, int earlierKeyCount) {
     catalog.loadPage(
-        streamId, startAfter, page -> handlePage(page, pageNumber), this::handleFailure);
+        streamId,
+        startAfter,
+        page -> handlePage(page, pageNumber, earlierKeyCount + page.objects().size()),
+        this::handleFailure);
   }
 
-  private void handlePage(ObjectStore.Page page, int pageNumber) {
+  private void handlePage(ObjectStore.Page page, int pageNumber, int keyCount) {
     if (isCancelled || tryRequestObject()) {
       return;
     }
-    if (page.isTruncated() && pageNumber < MAX_PAGE_COUNT) {
-      searchPage(page.objects().getLast().key(), pageNumber + 1);
+    if (page.isTruncated()
+        && (pageNumber < MAX_PAGE_COUNT || keyCount < RangeCheck.PAGE_KEY_COUNT)) {
+      searchPage(page.objects().getLast().key(), pageNumber + 1, keyCount);
       return;
     }
     invalidKeys.clear();

@@ -27,7 +27,10 @@ final class OffloadConfirmation {
 
   private final Consumer<RuntimeException> onFailure;
   private @Nullable List<ObjectKey> keys;
-  private boolean isTruncated;
+
+  /** The last key of the page, if more keys follow. */
+  private @Nullable String truncationKey;
+
   private boolean isAccepted;
   private boolean isListedAfterCheck;
   private boolean hasFailed;
@@ -48,16 +51,20 @@ final class OffloadConfirmation {
   }
 
   void listObjects() {
+    listObjectsAfter(ObjectKey.formatEndPrefix(range.clusterId(), range.streamId(), range.start()));
+  }
+
+  private void listObjectsAfter(String startAfter) {
     isListedAfterCheck = isAccepted;
     store.listProven(
         ObjectKey.formatPrefix(range.clusterId(), range.streamId()),
-        ObjectKey.formatEndPrefix(range.clusterId(), range.streamId(), range.start()),
+        startAfter,
         page -> {
           keys =
               page.objects().stream()
                   .flatMap(object -> ObjectKey.parse(object.key()).stream())
                   .toList();
-          isTruncated = page.isTruncated();
+          truncationKey = page.isTruncated() ? page.objects().getLast().key() : null;
           completeIfReady();
         },
         this::handleFailure);
@@ -94,7 +101,16 @@ final class OffloadConfirmation {
         end = key.end();
       }
     }
-    boolean hasNextPage = isTruncated && !end.equals(range.start()) && !end.equals(range.end());
+    String prefix = ObjectKey.formatPrefix(range.clusterId(), range.streamId());
+    if (truncationKey != null
+        && end.equals(range.start())
+        && truncationKey.compareTo(ObjectKey.formatStartAfter(prefix, range.end())) < 0) {
+      // A short page has ended before the range's first object.
+      listObjectsAfter(truncationKey);
+      return;
+    }
+    boolean hasNextPage =
+        truncationKey != null && !end.equals(range.start()) && !end.equals(range.end());
     (hasNextPage ? onPageEnd : onConfirmed).accept(end);
   }
 }

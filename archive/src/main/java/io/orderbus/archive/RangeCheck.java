@@ -1,6 +1,7 @@
 package io.orderbus.archive;
 
 import io.orderbus.archive.ObjectCatalog.Listed;
+import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
@@ -72,18 +73,26 @@ public final class RangeCheck {
   }
 
   void listObjects() {
-    String prefix = ObjectKey.formatPrefix(keyRange.clusterId(), streamId);
-    store.list(
-        prefix,
-        ObjectKey.formatStartAfter(prefix, start),
-        PAGE_KEY_COUNT,
-        this::handlePage,
-        _ -> callback.accept(new Inconclusive()));
+    listObjectsAfter(List.of(), /* isProven= */ false);
   }
 
-  private void handlePage(ObjectStore.Page page) {
+  private void listObjectsAfter(List<Summary> earlier, boolean isProven) {
+    String prefix = ObjectKey.formatPrefix(keyRange.clusterId(), streamId);
+    String startAfter =
+        earlier.isEmpty() ? ObjectKey.formatStartAfter(prefix, start) : earlier.getLast().key();
+    Consumer<ObjectStore.Page> onPage = page -> handlePage(page, earlier, isProven);
+    Consumer<RuntimeException> onFailure = _ -> callback.accept(new Inconclusive());
+    if (isProven) {
+      store.listProven(prefix, startAfter, onPage, onFailure);
+    } else {
+      store.list(prefix, startAfter, PAGE_KEY_COUNT, onPage, onFailure);
+    }
+  }
+
+  private void handlePage(ObjectStore.Page page, List<Summary> earlier, boolean isProven) {
+    List<Summary> summaries = Stream.concat(earlier.stream(), page.objects().stream()).toList();
     List<Listed> objects =
-        page.objects().stream()
+        summaries.stream()
             .flatMap(summary -> Listed.parse(summary).stream())
             .filter(object -> keyRange.contains(object.key()))
             .toList();
@@ -92,14 +101,12 @@ public final class RangeCheck {
             .filter(object -> object.key().covers(start) && !causesByKey.containsKey(object.key()))
             .findFirst();
 
-    if (holder.isEmpty() && needsProof && causesByKey.isEmpty()) {
+    if (holder.isEmpty() && page.isTruncated() && summaries.size() < PAGE_KEY_COUNT) {
+      // A server may return fewer keys than were requested.
+      listObjectsAfter(summaries, isProven);
+    } else if (holder.isEmpty() && needsProof && causesByKey.isEmpty()) {
       needsProof = false;
-      String prefix = ObjectKey.formatPrefix(keyRange.clusterId(), streamId);
-      store.listProven(
-          prefix,
-          ObjectKey.formatStartAfter(prefix, start),
-          this::handlePage,
-          _ -> callback.accept(new Inconclusive()));
+      listObjectsAfter(List.of(), /* isProven= */ true);
     } else if (holder.isEmpty()) {
       callback.accept(describeGap(objects.stream().map(Listed::key).toList()));
     } else if (depth == Depth.KEYS && !holder.get().summary().isArchived()) {

@@ -62,6 +62,7 @@ public final class InMemoryObjectStore {
   private Consumer<String> putObserver = _ -> {};
   private double faultProbability;
   private Optional<GeneratedObjects> generatedObjects = Optional.empty();
+  private int maxEntryPageKeyCount = Integer.MAX_VALUE;
   private int faultCount;
   private int getCount;
   private int listCount;
@@ -103,6 +104,11 @@ public final class InMemoryObjectStore {
   public void setFault(Fault fault, double probability) {
     this.fault = fault;
     this.faultProbability = probability;
+  }
+
+  /** Limits the pages that list a stream's entries, whatever size a request names. */
+  public void setMaxEntryPageKeyCount(int keyCount) {
+    maxEntryPageKeyCount = keyCount;
   }
 
   public void setGeneratedObjects(GeneratedObjects generated) {
@@ -188,7 +194,11 @@ public final class InMemoryObjectStore {
     return Arrays.copyOf(content, (int) Math.min(content.length, object.sizeBytes()));
   }
 
-  private ObjectStore.Page listObjects(String prefix, String startAfter, int maxKeyCount) {
+  private ObjectStore.Page listObjects(String prefix, String startAfter, int requestedKeyCount) {
+    int maxKeyCount =
+        prefix.matches("[^/]+/[0-9]{10}/?")
+            ? Math.min(requestedKeyCount, maxEntryPageKeyCount)
+            : requestedKeyCount;
     List<ObjectStore.Summary> matches =
         Stream.concat(
                 generatedObjects

@@ -6,10 +6,12 @@ import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.transport.EventLoop;
+import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -32,6 +34,7 @@ import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
 import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
+import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
@@ -40,6 +43,7 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
+import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 
 /**
@@ -58,6 +62,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /** A transfer extends the request's timeout by the time that it takes at this rate. */
   private static final long MIN_TRANSFER_BYTES_PER_MILLISECOND = 2_000;
 
+  private static final int STATUS_RANGE_NOT_SATISFIABLE = 416;
   private static final int PAGE_BYTES = 8 << 10;
 
   /** The base-2 logarithm of the pages in a chunk, which holds about three objects. */
@@ -261,18 +266,37 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
               .build(),
           (response, body) -> {
             requireField("GetObject", "ETag", response.eTag());
-            return content.writerIndex(
+            int receivedBytes =
                 new YieldingInputStream(body)
-                    .readNBytes(content.array(), content.arrayOffset(), maxBytes));
+                    .readNBytes(content.array(), content.arrayOffset(), maxBytes);
+            if (receivedBytes < maxBytes && !isWholeBody(response, receivedBytes)) {
+              throw new EOFException(
+                  "the response for key=%s ended after %d of %d bytes"
+                      .formatted(object.key(), receivedBytes, maxBytes));
+            }
+            return content.writerIndex(receivedBytes);
           });
       return decoder.apply(content);
     } catch (NoSuchKeyException _) {
       throw new NoSuchObjectException(object.key());
     } catch (InvalidObjectStateException _) {
       throw new ArchiveTierException(object.key());
+    } catch (S3Exception e) {
+      if (e.statusCode() != STATUS_RANGE_NOT_SATISFIABLE) {
+        throw e;
+      }
+      // The range starts at 0, so the object is empty.
+      return decoder.apply(content);
     } finally {
       content.release();
     }
+  }
+
+  /** The HTTP client cannot detect the truncation of a body that ends with its connection. */
+  private static boolean isWholeBody(GetObjectResponse response, long receivedBytes) {
+    return response.contentRange() != null
+        ? response.contentRange().startsWith("bytes 0-" + (receivedBytes - 1) + "/")
+        : Objects.equals(response.contentLength(), receivedBytes);
   }
 
   private Page listObjects(String prefix, String startAfter, int maxKeyCount) {

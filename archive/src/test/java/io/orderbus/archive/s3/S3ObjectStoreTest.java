@@ -12,6 +12,7 @@ import java.net.URI;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
@@ -98,7 +99,59 @@ class S3ObjectStoreTest {
     }
   }
 
+  @Test
+  void failsARequestWhoseBodyIsShorterThanItsRange() throws IOException {
+    assertThat(getFourBytes(206, "ab", "bytes 0-3/4"))
+        .isInstanceOfSatisfying(
+            RuntimeException.class,
+            failure ->
+                assertThat(failure)
+                    .hasMessageContaining("ended after 2 of 4 bytes")
+                    .matches(_ -> !ObjectStore.isObjectFailure(failure)));
+  }
+
+  @Test
+  void decodesAnObjectThatIsShorterThanRequested() throws IOException {
+    assertThat(getFourBytes(206, "ab", "bytes 0-1/2")).isEqualTo("ab");
+  }
+
+  @Test
+  void decodesAnEmptyObject() throws IOException {
+    assertThat(getFourBytes(416, "<Error><Code>InvalidRange</Code></Error>", "bytes */0"))
+        .isEqualTo("");
+  }
+
+  /** Returns the content or the failure of a get that has this response. */
+  private static Object getFourBytes(int status, String body, String contentRange)
+      throws IOException {
+    HttpServer server =
+        startServer(
+            status,
+            body.getBytes(StandardCharsets.UTF_8),
+            Map.of("ETag", "\"1\"", "Content-Range", contentRange));
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    var get = new CompletableFuture<Object>();
+    Executor directExecutor = Runnable::run;
+    try (var store =
+        new S3ObjectStore(
+            new S3Config("bucket", "us-east-1", endpoint, "test", "test"), directExecutor)) {
+      store.get(
+          new ObjectStore.Summary("key", 4),
+          content -> content.toString(StandardCharsets.UTF_8),
+          get::complete,
+          get::complete);
+      return get.join();
+    } finally {
+      server.stop(0);
+    }
+  }
+
   private static HttpServer startServer(int status, byte[] body) throws IOException {
+    return startServer(status, body, Map.of());
+  }
+
+  private static HttpServer startServer(int status, byte[] body, Map<String, String> headers)
+      throws IOException {
     HttpServer server =
         HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext(
@@ -106,6 +159,7 @@ class S3ObjectStoreTest {
         exchange -> {
           try (exchange) {
             exchange.getRequestBody().readAllBytes();
+            headers.forEach(exchange.getResponseHeaders()::set);
             exchange.sendResponseHeaders(status, body.length == 0 ? -1 : body.length);
             exchange.getResponseBody().write(body);
           }
