@@ -115,7 +115,7 @@ public final class UnreadableHistory {
         position,
         depth,
         outcome -> {
-          if (outcome instanceof Unreadable found) {
+          if (outcome instanceof Unreadable found && !found.range().isInverted()) {
             controllers.call(
                 new DescribeCluster(metadata.getVersion()),
                 result ->
@@ -200,7 +200,10 @@ public final class UnreadableHistory {
             recheckNextRange(streamId, findings);
             return;
           }
-          if (outcome instanceof Unreadable found
+          if (outcome instanceof Unreadable found && found.range().isInverted()) {
+            // A client's wrong start was in a real gap. The scan finds what remains of that gap.
+            findings.byEndIndex.remove(known.range().end().index());
+          } else if (outcome instanceof Unreadable found
               && !found.range().end().equals(known.range().end())) {
             keepRemainder(findings, known, found.range().end());
           }

@@ -115,6 +115,14 @@ public final class StreamLog {
     return firstIndex > commitIndex ? commitOffset : entries.get(firstIndex).getBaseOffset();
   }
 
+  /** Returns a timestamp that no entry before the cached ones exceeds, except across a reset. */
+  public long getFirstCachedTimestampMicros() {
+    long firstIndex = entries.getFirstIndex();
+    return firstIndex > commitIndex
+        ? commitTimestampMicros
+        : entries.get(firstIndex).getTimestampMicros();
+  }
+
   /** Returns the producer table as of the commit index. */
   public ProducerTable getProducers() {
     return producers;

@@ -86,6 +86,12 @@ final class ProducerSession {
 
   /** Passes the current, verified batch of {@code batch} on to the owner. */
   void append(BatchReader batch, long arrivalNanos) {
+    if (batch.getBaseSequence() <= request.ackedSequence() && isUncommitted(batch)) {
+      reject(
+          "the client appends sequence=%d, which is not committed"
+              .formatted(batch.getBaseSequence()));
+      return;
+    }
     if (batch.getBaseSequence() > ackedSequence) {
       arrivals.addBatch(batch.getBaseSequence(), batch.getLastSequence(), arrivalNanos);
     }
@@ -109,6 +115,10 @@ final class ProducerSession {
       if (!arrivals.isEmpty()) {
         recordLatency(batch.getRecordCount());
       }
+    } else if (search == null
+        && batch.getBaseSequence() <= ackedSequence
+        && ackedSequence < batch.getLastSequence()) {
+      reject("the sequence is not the last of a batch");
     }
   }
 
@@ -151,6 +161,11 @@ final class ProducerSession {
   void close() {
     Stream.of(throttleTimer, search).filter(Objects::nonNull).forEach(Cancellable::cancel);
     stream.getClients().removeSession(this);
+  }
+
+  private boolean isUncommitted(BatchReader batch) {
+    Producer producer = log.getProducers().findOpen(producerEpoch);
+    return producer != null && batch.getBaseSequence() > producer.getLastSequence();
   }
 
   /** Records the latency of the batch that ends at {@code ackedSequence}. */

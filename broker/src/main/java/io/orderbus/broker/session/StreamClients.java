@@ -10,12 +10,14 @@ import io.orderbus.protocol.statistics.StreamStatistics.Acknowledgements;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Passes one stream's commits and availability to its producer sessions and subscriptions. */
 public final class StreamClients implements StreamLog.Listener, StreamRole.Listener {
   // The lists are copied on write, since a session can end while it handles an event.
   private final LongObjectMap<List<ProducerSession>> sessionsByEpoch = new LongObjectHashMap<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
+  private final TimestampBound uncachedBound = new TimestampBound();
   private Availability availability = Availability.UNAVAILABLE;
   private boolean gapRecorded;
   private long ackedRecordCount;
@@ -64,6 +66,11 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   /** Reports to each reader whether this broker can deliver to it. */
   public void updateSubscriptions() {
     subscriptions.forEach(Subscription::updateStatus);
+    Subscription slowest = findSlowestSubscription();
+    if (slowest != null) {
+      // This sets the bound when a stall begins, whether or not statistics are collected then.
+      slowest.estimateNextTimestampMicros(uncachedBound);
+    }
   }
 
   @Override
@@ -86,12 +93,22 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
 
   /** Returns the lag of the reader that is the most records behind. */
   public Lag computeReaderLag(StreamLog log, long nowMicros) {
-    Lag maxLag = Lag.NONE;
+    Subscription slowest = findSlowestSubscription();
+    return slowest == null
+        ? Lag.NONE
+        : new Lag(
+            slowest.getLagRecordCount(),
+            Math.max(0, nowMicros - slowest.estimateNextTimestampMicros(uncachedBound)));
+  }
+
+  private @Nullable Subscription findSlowestSubscription() {
+    Subscription slowest = null;
     for (Subscription subscription : subscriptions) {
-      Lag lag = subscription.computeLag(log, nowMicros);
-      maxLag = lag.recordCount() > maxLag.recordCount() ? lag : maxLag;
+      if (subscription.getLagRecordCount() > (slowest == null ? 0 : slowest.getLagRecordCount())) {
+        slowest = subscription;
+      }
     }
-    return maxLag;
+    return slowest;
   }
 
   void recordAcknowledgements(long latencyMicros, int recordCount) {

@@ -16,7 +16,6 @@ import io.orderbus.protocol.message.ClientMessage.SubscriptionExpired;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionStatus;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionUnreadable;
-import io.orderbus.protocol.statistics.StreamStatistics.Lag;
 import io.orderbus.transport.Connection;
 import java.util.concurrent.TimeUnit;
 
@@ -110,18 +109,19 @@ final class Subscription {
     }
   }
 
-  /** Returns the records that are not sent yet. The last one sent dates those outside the cache. */
-  Lag computeLag(StreamLog log, long nowMicros) {
+  /** Returns the number of committed records that are not sent yet. */
+  long getLagRecordCount() {
+    return Math.max(0, log.getCommitOffset() - cursor.getPosition().offset());
+  }
+
+  /** Dates the first of those records. The last one sent dates those outside the cache. */
+  long estimateNextTimestampMicros(TimestampBound uncachedBound) {
     long offset = cursor.getPosition().offset();
-    if (offset >= log.getCommitOffset()) {
-      return Lag.NONE;
-    }
     Entry next = log.findEntry(LogPosition.atOffset(offset));
-    long timestampMicros =
-        next != null
-            ? next.getTimestampMicros()
-            : hasRead ? lastTimestampMicros : log.getCommitTimestampMicros();
-    return new Lag(log.getCommitOffset() - offset, Math.max(0, nowMicros - timestampMicros));
+    if (next != null) {
+      return next.getTimestampMicros();
+    }
+    return hasRead ? lastTimestampMicros : uncachedBound.extendTo(offset, log);
   }
 
   void close() {
@@ -151,10 +151,7 @@ final class Subscription {
       return false;
     }
     if (!hasRead && !reader.skipUnusedIndexes(start).isAt(entry)) {
-      connection.close(
-          "cannot subscribe at %s: that entry has baseOffset=%d"
-              .formatted(start, entry.getBaseOffset()));
-      cursor.cancel();
+      rejectStart("that entry has baseOffset=" + entry.getBaseOffset());
       return false;
     }
     if (!hasRead && filter.lacksEventBefore(entry)) {
@@ -179,7 +176,16 @@ final class Subscription {
   }
 
   private void handleUnreadable(UnreadableRange range) {
-    endDelivery(new SubscriptionUnreadable(subscriptionId, range));
+    if (range.isInverted()) {
+      rejectStart("that entry has another baseOffset");
+    } else {
+      endDelivery(new SubscriptionUnreadable(subscriptionId, range));
+    }
+  }
+
+  private void rejectStart(String cause) {
+    connection.close("cannot subscribe at %s: %s".formatted(start, cause));
+    cursor.cancel();
   }
 
   private void endDelivery(ClientMessage cause) {

@@ -8,6 +8,14 @@ package io.orderbus.protocol.log;
  * @param cause a clause for a user, such as "their objects are missing"
  */
 public record UnreadableRange(LogPosition start, LogPosition end, String cause) {
+  /**
+   * Returns whether {@code end} does not follow {@code start}. Then the index and offset of {@code
+   * start} belong to different entries, and no entry is known to be unreadable.
+   */
+  public boolean isInverted() {
+    return end.offset() < start.offset() || end.index() <= start.index();
+  }
+
   /** Returns a clause that names the offsets and the cause. */
   public String describe() {
     String entries =

@@ -45,7 +45,7 @@ public final class RawConnection implements Link.Listener {
     this.messageHandler = messageHandler;
   }
 
-  int getDisconnectCount() {
+  public int getDisconnectCount() {
     return disconnectCount;
   }
 

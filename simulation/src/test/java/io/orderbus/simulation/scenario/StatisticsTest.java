@@ -116,6 +116,23 @@ final class StatisticsTest {
   }
 
   @Test
+  void reportsTheLagOfAReaderThatWaitsForItsFirstRecord() {
+    LoadedCluster venue =
+        new LoadedCluster(
+            ClusterConfig.DEFAULT
+                .withCacheBytes(1)
+                .withTuning(ClusterConfig.DEFAULT.tuning().withoutTrimmedReads()));
+    venue.waitForOffload();
+    venue.setObjectStoreDown(true);
+
+    venue.getClient("a").openReader(venue.stream, 0);
+    venue.runFor(ofSeconds(10));
+
+    assertThat(getStatistics(venue, venue.cluster.getServer("broker-a1")).readerLag().ageMicros())
+        .isBetween(9_000_000L, 30_000_000L);
+  }
+
+  @Test
   void fullTargetHasNoFreeSpillAndIsNotReady() {
     LoadedCluster venue = new LoadedCluster(ClusterConfig.DEFAULT.withStorage(256 << 10, 4 << 20));
     StorageNode target = (StorageNode) venue.getTarget("a").getNode();
