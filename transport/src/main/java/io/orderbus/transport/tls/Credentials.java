@@ -4,6 +4,7 @@ import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.orderbus.protocol.health.AccessDigests;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Identity;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -76,6 +77,9 @@ public final class Credentials {
                 .endpointIdentificationAlgorithm(null));
     serverContext =
         buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
+    if (identity.role() != Role.CLIENT) {
+      HandshakeCheck.checkHandshake(clientContext, serverContext);
+    }
   }
 
   /**
