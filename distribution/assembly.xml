@@ -61,6 +61,7 @@
       <includes>
         <include>find-jdk.sh</include>
         <include>jvm-flags.sh</include>
+        <include>reserve-descriptors.sh</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -83,7 +83,17 @@ public final class Main {
 
   public static void main(String[] arguments) {
     Logging.configure();
-    int exitCode = createCommandLine(selectSubcommands(arguments)).execute(arguments);
+    CommandLine command = createCommandLine(selectSubcommands(arguments));
+    int exitCode = command.execute(arguments);
+    command.getOut().flush();
+    if (System.out.checkError()) {
+      command
+          .getErr()
+          .println(
+              "orderbus: cannot write standard output; the command itself ran, with exit code "
+                  + exitCode);
+      exitCode = Math.max(exitCode, ExitCode.FAILURE.getValue());
+    }
     Logging.flush();
     System.exit(exitCode);
   }

@@ -188,6 +188,38 @@ class StreamCommandsIT {
   }
 
   @Test
+  void commitsNothingFromAClosedInput() throws Exception {
+    assertThat(runRedirected("produce %s --producer=p --format=length16 <&-")).isEqualTo(2);
+    assertThat(client.getEndOffset(stream)).isZero();
+  }
+
+  @Test
+  void failsIfTheResultCannotBeWritten() throws Exception {
+    assertThat(runRedirected("stream describe %s >/dev/full")).isEqualTo(1);
+    assertThat(runRedirected("stream describe %s >&-")).isEqualTo(1);
+  }
+
+  @Test
+  void refusesAnOutcomeRangeThatStartsBeforeItsEpoch() throws IOException {
+    produceLines("a\n").assertSuccess();
+    try (Producer producer = client.openProducer(stream, "p")) {
+      producer.appendRecordAsync(new byte[1]).join();
+
+      Result result =
+          cluster.runCommand(
+              "outcome",
+              stream,
+              "--producer=p",
+              "--epoch=" + producer.getInitialPosition().producerEpoch(),
+              "--sequence=1",
+              "--count=2",
+              "--stream-id=" + producer.getStreamId());
+
+      assertThat(result.exitCode()).as(result.stdout()).isEqualTo(2);
+    }
+  }
+
+  @Test
   void transfersALargeInputInOrder() throws IOException {
     String input =
         IntStream.range(0, 500_000)
@@ -379,5 +411,17 @@ class StreamCommandsIT {
     producer.writeInput("first\n");
     await().atMost(TIMEOUT).until(() -> client.getEndOffset(stream) == 1);
     return producer;
+  }
+
+  /**
+   * Runs {@code arguments} in a shell, with the stream for its {@code %s}. Returns the exit code.
+   */
+  private int runRedirected(String arguments) throws IOException, InterruptedException {
+    String script = "\"$0/orderbus\" " + arguments.replace("%s", stream) + " --local=\"$1\"";
+    return new ProcessBuilder(
+            "bash", "-c", script, System.getProperty("orderbus.home"), directory.toString())
+        .redirectError(ProcessBuilder.Redirect.DISCARD)
+        .start()
+        .waitFor();
   }
 }

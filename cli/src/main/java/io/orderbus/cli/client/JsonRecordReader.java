@@ -7,6 +7,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.Base64;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import tools.jackson.core.JacksonException;
 import tools.jackson.databind.DeserializationFeature;
@@ -28,8 +29,19 @@ final class JsonRecordReader implements RecordSource {
               DeserializationFeature.FAIL_ON_READING_DUP_TREE_KEY)
           .build();
 
+  private static final Set<String> EVENT_KEYS =
+      Set.of(
+          "offset",
+          "timestamp_us",
+          "event",
+          "event_id",
+          "producer",
+          "producer_epoch",
+          "last_sequence");
+
   private final LineReader lines;
   private long tag;
+  private long skippedCount;
 
   JsonRecordReader(InputStream input) {
     this.lines = new LineReader(input, MAX_LINE_BYTES);
@@ -39,10 +51,11 @@ final class JsonRecordReader implements RecordSource {
   public @Nullable ByteBuffer pollRecord() {
     for (ByteBuffer line; (line = lines.pollRecord()) != null; ) {
       JsonNode object = parseLine(line);
-      if (object.has("payload_base64") || !(object.isMissingNode() || object.has("event_id"))) {
+      if (object.has("payload_base64") || !(object.isMissingNode() || isProducerEvent(object))) {
         tag = parseTag(object.path("tag"));
         return parsePayload(object.path("payload_base64"));
       }
+      skippedCount++;
     }
     return null;
   }
@@ -55,6 +68,23 @@ final class JsonRecordReader implements RecordSource {
   @Override
   public long getTag() {
     return tag;
+  }
+
+  @Override
+  public long getSkippedCount() {
+    return skippedCount;
+  }
+
+  @Override
+  public String getUnitName() {
+    return lines.getUnitName();
+  }
+
+  /** An application's own object can have an {@code event_id} too. */
+  private static boolean isProducerEvent(JsonNode object) {
+    return object.path("event").isString()
+        && object.path("event_id").isIntegralNumber()
+        && EVENT_KEYS.containsAll(object.propertyNames());
   }
 
   private JsonNode parseLine(ByteBuffer line) {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * would corrupt binary data, so a control byte that text does not use is an error.
  */
 final class LineReader implements RecordSource {
-  private static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
+  static final byte[] BYTE_ORDER_MARK = {(byte) 0xEF, (byte) 0xBB, (byte) 0xBF};
   private static final int MAX_OVERHEAD_BYTES = BYTE_ORDER_MARK.length + "\r\n".length();
 
   /**

@@ -97,6 +97,10 @@ public final class OutcomeCommand implements Callable<Integer> {
   private ExitCode queryRange(OrderbusClient client, long totalCount) {
     CommittedPrefix prefix =
         CommittedPrefix.search(totalCount, index -> client.getAppendOutcome(createWriteId(index)));
+    if (prefix.recordCount() > 1) {
+      // Fails if the range starts before the epoch, which the search need not have noticed.
+      client.getAppendOutcome(createWriteId(0));
+    }
     long nextRecord = firstRecord + prefix.recordCount();
     boolean hasCommitted = prefix.recordCount() > 0;
     boolean hasRejected = prefix.recordCount() < totalCount;

@@ -18,6 +18,7 @@ final class ReaderMonitor {
   private final @Nullable Duration idleTimeout;
   private final @Nullable Duration disconnectTimeout;
   private final Supplier<Optional<String>> authenticationProbe;
+  private long previousOffset = -1;
   private long probeNanos;
   private long deliveryNanos;
   private long connectedNanos;
@@ -45,7 +46,12 @@ final class ReaderMonitor {
    * @throws CommandException if a limit is reached, or authentication fails
    */
   void handlePoll(int polledCount, StreamReader.State state, long nextOffset, long nowNanos) {
-    boolean isConnected = state != StreamReader.State.DISCONNECTED;
+    // A reader that stays behind at one offset has no broker that can deliver.
+    boolean isConnected =
+        state == StreamReader.State.CAUGHT_UP
+            || (state == StreamReader.State.BEHIND
+                && (polledCount > 0 || nextOffset != previousOffset));
+    previousOffset = nextOffset;
     deliveryNanos = polledCount > 0 ? nowNanos : deliveryNanos;
     connectedNanos = polledCount > 0 || isConnected ? nowNanos : connectedNanos;
     if (isConnected && isDisconnectReported) {

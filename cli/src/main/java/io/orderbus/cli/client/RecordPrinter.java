@@ -11,6 +11,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.Locale;
 
@@ -87,6 +88,14 @@ final class RecordPrinter implements RecordHandler {
       if (value == '\n') {
         rejectRecord(offset, "contains a line feed");
       }
+    }
+    // A reader of lines drops both.
+    if (payload.length > 0 && payload[payload.length - 1] == '\r') {
+      rejectRecord(offset, "ends with a carriage return");
+    }
+    byte[] mark = LineReader.BYTE_ORDER_MARK;
+    if (recordCount == 0 && Arrays.equals(Arrays.copyOf(payload, mark.length), mark)) {
+      rejectRecord(offset, "starts with a byte order mark");
     }
     printLine(payload);
   }

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +84,9 @@ final class RecordPublisher {
   private final Deque<PendingBatch> pendingBatches = new ArrayDeque<>();
   private final List<UnknownRange> unknownRanges = new ArrayList<>();
   private int pendingBytes;
+  private long skippedCount;
+
+  // Both counts include the skipped lines.
   private long sentRecordCount;
   private long committedRecordCount;
   private @Nullable Long firstOffset;
@@ -116,9 +120,10 @@ final class RecordPublisher {
   }
 
   private void sendRecords() throws IOException {
-    while (!isStoppedEarly && source.fillBuffer()) {
+    while (!isStoppedEarly && waitForInput()) {
       try {
         for (ByteBuffer payload; !isStoppedEarly && (payload = source.pollRecord()) != null; ) {
+          countSkippedLines();
           batch.addRecord(tag == null ? source.getTag() : tag, payload);
           if (batch.getByteCount() >= TARGET_BATCH_BYTES) {
             sendBatch();
@@ -133,11 +138,51 @@ final class RecordPublisher {
     }
   }
 
+  /** Returns false at the end of the input, or once a batch fails. The read then stays blocked. */
+  private boolean waitForInput() throws IOException {
+    var read = new CompletableFuture<Boolean>();
+    Thread.startVirtualThread(
+        () -> {
+          try {
+            read.complete(source.fillBuffer());
+          } catch (Throwable e) {
+            read.completeExceptionally(e);
+          }
+        });
+    try {
+      while (!read.isDone() && !pendingBatches.isEmpty() && !isStoppedEarly) {
+        CompletableFuture.anyOf(read, pendingBatches.getFirst().result()).join();
+        collectResults(MAX_PENDING_BATCH_COUNT);
+      }
+      return !isStoppedEarly && read.join();
+    } catch (CompletionException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  /**
+   * Commits all records before a skipped line. So the unknown records are always consecutive lines,
+   * which is how one outcome query numbers them.
+   */
+  private void countSkippedLines() {
+    long lineCount = source.getSkippedCount() - skippedCount;
+    if (lineCount == 0) {
+      return;
+    }
+    sendBatch();
+    collectResults(1);
+    if (!isStoppedEarly) {
+      skippedCount += lineCount;
+      sentRecordCount += lineCount;
+      committedRecordCount += lineCount;
+    }
+  }
+
   private void sendBatch() {
     if (batch.getRecordCount() == 0) {
       return;
     }
-    collectResults();
+    collectResults(MAX_PENDING_BATCH_COUNT);
     if (isStoppedEarly) {
       return;
     }
@@ -153,11 +198,11 @@ final class RecordPublisher {
   }
 
   /** Removes the committed batches, and waits until there is capacity for another. */
-  private void collectResults() {
+  private void collectResults(int maxBatchCount) {
     while (!pendingBatches.isEmpty()
         && (pendingBatches.getFirst().result().isDone()
             || pendingBytes >= MAX_PENDING_BYTES
-            || pendingBatches.size() >= MAX_PENDING_BATCH_COUNT)) {
+            || pendingBatches.size() >= maxBatchCount)) {
       if (!(pendingBatches.getFirst().result().join() instanceof AppendResult.Committed)) {
         isStoppedEarly = true;
         return;
@@ -174,7 +219,8 @@ final class RecordPublisher {
         // Batches commit in send order, so this also resolves every earlier one.
         unknownRanges.clear();
         committedRecordCount = lastRecord;
-        firstOffset = pending.firstRecord() == 1 ? Long.valueOf(offset) : firstOffset;
+        firstOffset =
+            pending.firstRecord() == skippedCount + 1 ? Long.valueOf(offset) : firstOffset;
         lastOffset = offset + pending.recordCount() - 1;
       }
       case AppendResult.Unknown(WriteId id, _) ->

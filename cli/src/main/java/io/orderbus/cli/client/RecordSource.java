@@ -25,6 +25,11 @@ interface RecordSource {
     return Producer.NO_TAG;
   }
 
+  /** Returns how many units of the input before the last polled record were no records. */
+  default long getSkippedCount() {
+    return 0;
+  }
+
   /** Returns the noun with which messages count this source's records. */
   default String getUnitName() {
     return "record";

@@ -8,6 +8,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 
@@ -62,7 +64,10 @@ public record LocalNode(String name, Kind kind, String zone, Address address, Pa
     try {
       long startTimeMillis = readNumber(getStartTimeFile());
       return ProcessHandle.of(readNumber(getPidFile()))
-          .filter(process -> isRunningSince(process.info(), startTimeMillis));
+          .filter(
+              process ->
+                  isRunningSince(process.info(), startTimeMillis)
+                      || hasConfigArgument(process.info()));
     } catch (NoSuchFileException | NumberFormatException _) {
       return Optional.empty();
     }
@@ -92,6 +97,17 @@ public record LocalNode(String name, Kind kind, String zone, Address address, Pa
                 time ->
                     Math.abs(time.toEpochMilli() - startTimeMillis) <= START_TIME_TOLERANCE_MILLIS)
             .isPresent();
+  }
+
+  /** Identifies the process after a step of the wall clock, which changes its start time. */
+  private boolean hasConfigArgument(ProcessHandle.Info process) {
+    List<String> arguments = process.arguments().map(Arrays::asList).orElse(List.of());
+    try {
+      return !arguments.isEmpty()
+          && Files.isSameFile(Path.of(arguments.getLast()), getConfigFile());
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private static long readNumber(Path file) throws IOException {

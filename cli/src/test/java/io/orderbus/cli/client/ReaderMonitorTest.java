@@ -9,6 +9,7 @@ import io.orderbus.server.process.ExitCode;
 import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -55,6 +56,15 @@ class ReaderMonitorTest {
     ReaderMonitor monitor = createMonitor(TIMEOUT, TIMEOUT);
     pollNothing(monitor, State.BEHIND, 60);
     assertExit(monitor, State.CAUGHT_UP, 61, ExitCode.IDLE);
+  }
+
+  @Test
+  void appliesBothTimeoutsToAReaderThatIsBehindWithoutProgress() {
+    for (ReaderMonitor monitor :
+        List.of(createMonitor(TIMEOUT, null), createMonitor(null, TIMEOUT))) {
+      pollNothing(monitor, State.BEHIND, 1);
+      assertExit(monitor, State.BEHIND, 7, ExitCode.UNAVAILABLE);
+    }
   }
 
   @Test

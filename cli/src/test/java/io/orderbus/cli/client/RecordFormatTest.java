@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orderbus.client.Producer;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -81,6 +82,7 @@ class RecordFormatTest {
           {"payload_base64":""}{"payload_base64":""}    | invalid JSON
           {"payload_base64":"","payload_base64":"YQ=="} | invalid JSON
           {"payload":"a"}                               | expected an object
+          {"event_id":"A7","payload":"a"}               | expected an object
           [1]                                           | expected an object
           {"payload_base64":"a b"}                      | "payload_base64" is invalid
           {"payload_base64":"","tag":1.5}               | "tag" must be
@@ -88,6 +90,15 @@ class RecordFormatTest {
   void namesTheLineOfInvalidJson(String line, String expectedCause) {
     assertThatThrownBy(() -> readRecords(RecordFormat.JSON, "\n" + line, 100))
         .hasMessageStartingWith("line 2: " + expectedCause);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"order\r", "\357\273\277order"})
+  void refusesToPrintALineThatWouldBeReadDifferently(String payload) {
+    var printer = new RecordPrinter(OutputStream.nullOutputStream(), RecordFormat.LINES, null, 8);
+
+    assertThatThrownBy(() -> printer.handleRecord(7, 0, ISO_8859_1.encode(payload)))
+        .hasMessageStartingWith("the record at offset 7");
   }
 
   private static String formatJson(String payload) {

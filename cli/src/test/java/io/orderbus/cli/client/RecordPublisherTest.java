@@ -16,6 +16,9 @@ import io.orderbus.client.RecordBatch;
 import io.orderbus.client.RejectReason;
 import io.orderbus.client.WriteId;
 import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
 import java.io.SequenceInputStream;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
@@ -26,6 +29,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 
 /** Each test publishes three batches of two lines. */
 class RecordPublisherTest {
@@ -78,6 +82,40 @@ class RecordPublisherTest {
         .isEqualTo(new Report(6, 10L, 31L, List.of(), null, 0));
   }
 
+  @Test
+  void countsTheSkippedLinesOfJson() {
+    String record = "{\"payload_base64\":\"\"}\n";
+    String input = "\n" + record + "{\"event\":\"closed\",\"event_id\":4}\n" + record + record;
+    var producer = new ScriptedProducer(List.of(new Committed(10), createUnknown(2, null)));
+    producer.answersAtOnce = true;
+
+    Report report =
+        new RecordPublisher(
+                producer,
+                new JsonRecordReader(
+                    new ByteArrayInputStream(input.getBytes(StandardCharsets.US_ASCII))),
+                null)
+            .publishRecords();
+
+    assertThat(report.committedRecordCount()).isEqualTo(3);
+    assertThat(report.firstOffset()).isEqualTo(10);
+    assertThat(report.unknown()).containsExactly(new UnknownRange(4, 5, 1, 9, 2));
+  }
+
+  @Test
+  @Timeout(30)
+  void reportsAFailureWhileTheInputStaysOpen() throws IOException {
+    var producer = new ScriptedProducer(List.of(new Rejected(RejectReason.FENCED)));
+    producer.answersAtOnce = true;
+    try (var pipe = new PipedOutputStream()) {
+      var source = new LineReader(new PipedInputStream(pipe), 100);
+      pipe.write('\n');
+
+      assertThat(new RecordPublisher(producer, source, null).publishRecords().error())
+          .isEqualTo("line 1 was rejected: FENCED");
+    }
+  }
+
   private static Unknown createUnknown(long sequence, Outcome outcome) {
     return new Unknown(
         new WriteId("orders", 1, "p", 9, sequence),
@@ -96,11 +134,15 @@ class RecordPublisherTest {
         .publishRecords();
   }
 
-  /** Gives its results only when it is closed, so a publisher that does not pipeline hangs. */
+  /**
+   * By default, gives its results only when it is closed, so a publisher that does not pipeline
+   * hangs.
+   */
   private static final class ScriptedProducer implements Producer {
     private final List<AppendResult> results;
     private final List<CompletableFuture<AppendResult>> futures = new ArrayList<>();
     private boolean isHaltingEnabled;
+    private boolean answersAtOnce;
 
     ScriptedProducer(List<AppendResult> results) {
       this.results = results;
@@ -115,12 +157,15 @@ class RecordPublisherTest {
     public CompletableFuture<AppendResult> appendBatchAsync(RecordBatch batch) {
       assertThat(isHaltingEnabled).isTrue();
       futures.add(new CompletableFuture<>());
+      if (answersAtOnce) {
+        futures.getLast().complete(results.get(futures.size() - 1));
+      }
       return futures.getLast();
     }
 
     @Override
     public void close() {
-      for (int i = 0; i < results.size(); i++) {
+      for (int i = 0; i < futures.size(); i++) {
         futures.get(i).complete(results.get(i));
       }
     }

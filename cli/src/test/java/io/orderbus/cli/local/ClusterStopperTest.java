@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -43,5 +44,17 @@ class ClusterStopperTest {
     ClusterStopper.stopNodes(List.of(node));
 
     assertThat(process.destroyForcibly().waitFor()).as("128 + SIGKILL").isEqualTo(137);
+  }
+
+  @Test
+  void terminatesItsOwnProcessAfterAClockStep() throws Exception {
+    process.destroyForcibly();
+    process = new ProcessBuilder("tail", "-F", node.getConfigFile().toString()).start();
+    node.recordProcess(process.pid());
+    Files.writeString(node.directory().resolve("start_time"), "0");
+
+    ClusterStopper.stopNodes(List.of(node));
+
+    assertThat(process.waitFor(Duration.ofSeconds(30))).as("has exited").isTrue();
   }
 }
