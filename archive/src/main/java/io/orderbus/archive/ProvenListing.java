@@ -39,13 +39,15 @@ final class ProvenListing {
   void start() {
     String copyKey = BucketMarkers.formatDirectoryClaimKey(directory);
     listObjects(
+        directory.substring(0, directory.length() - 1),
         copyKey,
         onPage,
         page -> {
           if (page.isTruncated()) {
             listWithPageClaim();
           } else {
-            copyAndList(copyKey, onPage);
+            // SeaweedFS omits copyKey if the prefix is the name of a directory.
+            copyAndList(directory.substring(0, directory.length() - 2), copyKey, onPage);
           }
         });
   }
@@ -54,6 +56,7 @@ final class ProvenListing {
   private void listWithPageClaim() {
     String copyKey = startAfter + PAGE_CLAIM_SUFFIX;
     copyAndList(
+        directory,
         copyKey,
         page -> {
           store.delete(copyKey, () -> {}, _ -> {});
@@ -61,26 +64,35 @@ final class ProvenListing {
         });
   }
 
-  private void copyAndList(String copyKey, Consumer<Page> onProven) {
+  private void copyAndList(String prefix, String copyKey, Consumer<Page> onProven) {
     Consumer<Page> onUnproven =
         _ ->
             onFailure.accept(
                 new IllegalStateException(
                     "a listing lacks the stored key=%s, so it may be from another server"
                         .formatted(copyKey)));
-    store.copy(claimKey, copyKey, () -> listObjects(copyKey, onProven, onUnproven), onFailure);
+    store.copy(
+        claimKey, copyKey, () -> listObjects(prefix, copyKey, onProven, onUnproven), onFailure);
   }
 
-  private void listObjects(String copyKey, Consumer<Page> onProven, Consumer<Page> onUnproven) {
+  private void listObjects(
+      String prefix, String copyKey, Consumer<Page> onProven, Consumer<Page> onUnproven) {
     store.list(
-        directory.substring(0, directory.length() - 1),
+        prefix,
         startAfter,
         OffloadConfirmation.MAX_KEY_COUNT,
         page -> {
-          List<Summary> others =
-              page.objects().stream().filter(object -> !object.key().equals(copyKey)).toList();
-          (others.size() < page.objects().size() ? onProven : onUnproven)
-              .accept(new Page(others, page.isTruncated() && !others.isEmpty()));
+          List<Summary> objects =
+              page.objects().stream()
+                  .filter(
+                      object -> object.key().startsWith(directory) && !object.key().equals(copyKey))
+                  .toList();
+          boolean isTruncated =
+              page.isTruncated() && page.objects().getLast().key().startsWith(directory);
+          boolean isProven =
+              page.objects().stream().anyMatch(object -> object.key().equals(copyKey))
+                  && !(isTruncated && objects.isEmpty());
+          (isProven ? onProven : onUnproven).accept(new Page(objects, isTruncated));
         },
         onFailure);
   }
