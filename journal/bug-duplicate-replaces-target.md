@@ -8,7 +8,9 @@ A second target would have replaced it too, and any duplicate's condition could 
 **Fix.** `DuplicateNodes` removes duplicates from the health reports and the status, and reports them. A run of another role is always one. A target with another disk stays one once it has
 run beside the registered target. A second broker still registers when the first is down, since a broker holds no data.
 
+A second model tester broke the first version twice: it forgot a duplicate that was briefly silent, and let a broker or target use a controller's id. Both are fixed.
+
 **Cost.** A replacement target that started before the old one stopped needs a restart. The controllers remember a duplicate only in memory, so one that starts while the
-registered target is down counts as that target with a new disk.
+registered target is down counts as that target with a new disk. So does one under a leader that has restarted since then.
 
 **Test.** `DuplicateProcessTest`, and the random fault `DUPLICATE_PROCESS`.

@@ -15,6 +15,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 
@@ -30,13 +31,21 @@ final class DuplicateNodes implements NodeProblems.Source {
   /** Exceeds the time for which the controllers hear a run after it has ended. */
   private static final int RESTART_OVERLAP_TIMEOUTS = 10;
 
+  private static final int MAX_CONFIRMED_RUN_COUNT = 256;
+
   private final ClusterMetadata metadata;
+  private final Set<String> controllerIds;
   private final long maxOverlapNanos;
+
+  /** Includes silent runs, which can return. The one that was heard last is at the end. */
+  private final SequencedSet<NodeInfo> confirmedRuns = new LinkedHashSet<>();
+
   private Map<NodeInfo, Long> detectionNanosByRun = Map.of();
   private long nowNanos;
 
   DuplicateNodes(NodeConfig config, ClusterMetadata metadata) {
     this.metadata = metadata;
+    this.controllerIds = config.controllers().keySet();
     this.maxOverlapNanos = getMaxRestartOverlapNanos(config);
   }
 
@@ -60,8 +69,16 @@ final class DuplicateNodes implements NodeProblems.Source {
       for (NodeInfo run : runs) {
         if (conflictsWithRegistration(run, runs)) {
           found.put(run, detectionNanosByRun.getOrDefault(run, nowNanos));
+          if (isConfirmed(run)) {
+            confirmedRuns.addLast(run);
+          }
+        } else {
+          confirmedRuns.remove(run);
         }
       }
+    }
+    while (confirmedRuns.size() > MAX_CONFIRMED_RUN_COUNT) {
+      confirmedRuns.removeFirst();
     }
     detectionNanosByRun = found;
     return found.isEmpty() ? reports : reports.stream().map(this::filterReport).toList();
@@ -88,6 +105,9 @@ final class DuplicateNodes implements NodeProblems.Source {
   private boolean conflictsWithRegistration(NodeInfo run, Set<NodeInfo> runsWithId) {
     NodeMetadata node = metadata.findNode(run.nodeId()).orElse(null);
     if (node == null) {
+      if (controllerIds.contains(run.nodeId())) {
+        return true;
+      }
       // A delayed proposal can still add a removed target to a chain.
       return run.role() != Role.STORAGE
           && metadata
@@ -112,7 +132,8 @@ final class DuplicateNodes implements NodeProblems.Source {
   }
 
   private boolean isConfirmed(NodeInfo run) {
-    return nowNanos - detectionNanosByRun.getOrDefault(run, nowNanos) > maxOverlapNanos;
+    return confirmedRuns.contains(run)
+        || nowNanos - detectionNanosByRun.getOrDefault(run, nowNanos) > maxOverlapNanos;
   }
 
   private HealthReport filterReport(HealthReport report) {

@@ -25,6 +25,8 @@ final class DuplicateProcessTest {
   @ParameterizedTest
   @CsvSource({
     "controller-a, CONTROLLER",
+    "controller-a, STORAGE",
+    "controller-a, BROKER",
     "broker-a1, BROKER",
     "target-a1, STORAGE",
     "target-a1, BROKER",
@@ -57,6 +59,21 @@ final class DuplicateProcessTest {
     NodeMetadata node = cluster.getMetadata().findNode(target.getName()).orElseThrow();
     assertThat(node.info().address()).isEqualTo(target.getAddress());
     assertThat(node.status()).isEqualTo(NodeStatus.UP);
+  }
+
+  @Test
+  void remembersDuplicateTargetWhileItIsSilent() {
+    ServerHost target = venue.getTarget("a");
+    ServerHost duplicate = cluster.startDuplicate(target, Role.STORAGE);
+    venue.runFor(ofSeconds(3));
+    target.setPaused(true);
+    duplicate.setPaused(true);
+    venue.runFor(ofSeconds(2));
+    duplicate.setPaused(false);
+    venue.runFor(ofSeconds(2));
+
+    NodeMetadata node = cluster.getMetadata().findNode(target.getName()).orElseThrow();
+    assertThat(node.info().address()).isEqualTo(target.getAddress());
   }
 
   @Test
