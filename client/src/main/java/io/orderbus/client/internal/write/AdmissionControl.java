@@ -13,7 +13,8 @@ package io.orderbus.client.internal.write;
  * </ul>
  *
  * <p>Overload is measured from one tick with acknowledgements to another, over an interval as long
- * as their latency. So no interval contains a stall, and in a catch-up the backlog shrinks.
+ * as their latency. So no interval contains a long stall, and in a catch-up the backlog shrinks. An
+ * interval can contain a short one, so its rate alone never starts an overload limit.
  */
 public final class AdmissionControl {
   public static final long NO_LIMIT = Long.MAX_VALUE;
@@ -48,6 +49,7 @@ public final class AdmissionControl {
   private long overloadLimitBytes = NO_LIMIT;
   private long lastAckNanos;
   private long lastLateAckNanos;
+  private long lastBacklogNanos;
   private boolean hadReadyBroker = true;
   private boolean failingOver;
   private boolean overloadSuspected;
@@ -77,6 +79,7 @@ public final class AdmissionControl {
     this.maxIntervalNanos = writeTimeoutNanos * 4 / 10;
     this.lastAckNanos = nowNanos;
     this.lastLateAckNanos = nowNanos;
+    this.lastBacklogNanos = nowNanos;
   }
 
   /** Returns the backlog at which no write is accepted, or {@link #NO_LIMIT}. */
@@ -106,6 +109,13 @@ public final class AdmissionControl {
     }
     backlogBytes = newBacklogBytes;
     ageNanos = newAgeNanos;
+    if (backlogBytes > 0) {
+      lastBacklogNanos = nowNanos;
+    } else if (nowNanos - lastBacklogNanos >= 2 * lateLatencyNanos) {
+      // An idle producer gets no acknowledgement that would end its overload.
+      overloadLimitBytes = NO_LIMIT;
+      overloadSuspected = false;
+    }
   }
 
   /** Takes the sender's state at a tick. A mere change of session takes less than two ticks. */
@@ -171,12 +181,15 @@ public final class AdmissionControl {
           failingOver
               ? acceptedBytes - startAcceptedBytes > ackedBytes - startAckedBytes
               : backlogBytes > Math.min(startBacklogBytes, getStallLimit() / 4 * 3);
+      // After a pause of a process, the first acknowledgement can be small, and the rest follow at
+      // once. An interval that ends between them has a fraction of the stream's rate.
+      double sustainedRate = Math.max(rate, recentRate);
       isOverloaded =
           hasGrown
               && ageNanos >= minOverloadAgeNanos
-              && backlogBytes > Math.max(rate * overloadLatencyNanos, MIN_OVERLOAD_BYTES);
+              && backlogBytes > Math.max(sustainedRate * overloadLatencyNanos, MIN_OVERLOAD_BYTES);
       // One slow group commit lowers the rate of an interval, so a mild overload must show in two.
-      boolean isSevere = !failingOver && backlogBytes > rate * writeTimeoutNanos * 6 / 10;
+      boolean isSevere = !failingOver && backlogBytes > sustainedRate * writeTimeoutNanos * 6 / 10;
       boolean wasSuspected = overloadSuspected;
       overloadSuspected = isOverloaded;
       isOverloaded &= wasSuspected || isSevere;

@@ -24,6 +24,53 @@ class AdmissionControlTest {
     assertThat(isLimitReachedDuringSlowdown(700)).isTrue();
   }
 
+  /** The sequence of a real run on shared cores, in which no write waited for more than 280 ms. */
+  @Test
+  void refusesNothingWhenASmallAcknowledgementEndsAShortPause() {
+    while (nowMillis < 2000) {
+      runTick(BYTES_PER_MILLI * TICK_MILLIS);
+    }
+
+    assertThat(isLimitReachedAfterPause(120, 40_000)).isFalse();
+    assertThat(isLimitReachedAfterPause(180, 7_000)).isFalse();
+    assertThat(isLimitReachedAfterPause(40, 90_000)).isFalse();
+  }
+
+  @Test
+  void endsOverloadLimitWhileIdle() {
+    assertThat(isLimitReachedDuringSlowdown(1000)).isTrue();
+
+    runIdleTicks(200);
+
+    assertThat(admission.getLimitBytes()).isEqualTo(AdmissionControl.NO_LIMIT);
+  }
+
+  @Test
+  void endsLimitOfMissedDeadlineWhileIdle() {
+    admission.handleExpiry(1 << 20);
+    assertThat(admission.getLimitBytes()).isLessThan(1 << 20);
+
+    runIdleTicks(200);
+
+    assertThat(admission.getLimitBytes()).isEqualTo(AdmissionControl.NO_LIMIT);
+  }
+
+  /** Acknowledges the whole backlog, and appends nothing more. */
+  private void runIdleTicks(long durationMillis) {
+    ackedBytes = nowMillis * BYTES_PER_MILLI;
+    for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
+      nowMillis += TICK_MILLIS;
+      admission.update(TimeUnit.MILLISECONDS.toNanos(nowMillis), 0, 0, ackedBytes);
+    }
+  }
+
+  private boolean isLimitReachedAfterPause(long pauseMillis, long newlyAckedBytes) {
+    for (long millis = TICK_MILLIS; millis < pauseMillis; millis += TICK_MILLIS) {
+      runTick(0);
+    }
+    return runTick(newlyAckedBytes);
+  }
+
   /** Appends at a constant rate, of which only a tenth is acknowledged after the first 2 s. */
   private boolean isLimitReachedDuringSlowdown(long durationMillis) {
     while (nowMillis < 2000) {
