@@ -47,7 +47,7 @@ public final class RecordBatch {
     if (newByteCount > records.capacity()) {
       records = ByteBuffer.allocate(2 * newByteCount).put(0, records, 0, byteCount);
     }
-    BatchFormat.putRecord(records, byteCount, tag, payload);
+    BatchFormat.putRecord(records, byteCount, tag, payload, length);
     byteCount = newByteCount;
     recordCount++;
     return this;
@@ -95,6 +95,11 @@ public final class RecordBatch {
 
   /** Writes the records in their wire format at {@code index} of {@code target}. */
   public void copyRecordsTo(ByteBuffer target, int index) {
-    target.put(index, records, 0, byteCount);
+    copyRecordsTo(target, index, byteCount);
+  }
+
+  /** The same, for {@code length} bytes: an earlier result of {@link #getByteCount}. */
+  public void copyRecordsTo(ByteBuffer target, int index, int length) {
+    target.put(index, records, 0, length);
   }
 }

@@ -157,7 +157,7 @@ final class ScriptedBroker implements ConnectionHandler {
 
   private Result executeCommand(Command command) {
     if (command instanceof Command.LookupStream lookup) {
-      return lookup.name().equals(ScriptedStream.NAME)
+      return lookup.name().startsWith(ScriptedStream.NAME)
           ? new Result.StreamRoute(
               ScriptedStream.STREAM_ID,
               0,
@@ -222,7 +222,7 @@ final class ScriptedBroker implements ConnectionHandler {
                   : new ClientMessage.ProducerSuspended(
                       ScriptedStream.STREAM_ID, key.id(), suspendReason));
     }
-    return true;
+    return suspendReason != SuspendReason.PERMISSION_DENIED;
   }
 
   static Message createAck(

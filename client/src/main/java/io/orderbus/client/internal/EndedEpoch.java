@@ -18,6 +18,7 @@ final class EndedEpoch
   private final String producerName;
   private final TransmittedWrites writes;
   private final BrokerSelector selector;
+  private final DeniedSessions deniedSessions;
 
   /** Starts sessions for {@code writes}, which is not empty, and takes ownership of it. */
   EndedEpoch(
@@ -31,6 +32,7 @@ final class EndedEpoch
     this.producerName = producerName;
     this.writes = writes;
     this.selector = new BrokerSelector(eventLoop, route, this);
+    this.deniedSessions = new DeniedSessions(selector, this, eventLoop.getTimeNanos());
     sessions.addParticipant(this);
     sessions.addEpoch(route.getStreamId(), writes.getProducerEpoch(), this);
     selector.start();
@@ -63,6 +65,8 @@ final class EndedEpoch
   public void handleSuspended(BrokerLink broker, SuspendReason reason) {
     if (reason == SuspendReason.SEARCHING) {
       selector.setReading(broker);
+    } else if (reason == SuspendReason.PERMISSION_DENIED) {
+      deniedSessions.addSession(broker);
     }
   }
 
@@ -86,6 +90,7 @@ final class EndedEpoch
   @Override
   public void handleTick(long nowNanos) {
     selector.updateSessions();
+    deniedSessions.restartIfDue(nowNanos, DeniedSessions.IDLE_INTERVAL_NANOS);
   }
 
   @Override

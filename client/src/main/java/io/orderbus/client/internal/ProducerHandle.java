@@ -16,6 +16,7 @@ import io.orderbus.protocol.health.ControllerReport.State;
 import io.orderbus.protocol.log.BatchFormat;
 import io.orderbus.transport.EventLoop;
 import java.nio.ByteBuffer;
+import java.util.ConcurrentModificationException;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -24,6 +25,12 @@ import java.util.function.LongFunction;
 
 /** The {@link Producer} that an application holds: copies writes into the ring. Thread-safe. */
 final class ProducerHandle implements Producer {
+  /** Copies exactly {@code recordBytes} of records into the write at {@code index}. */
+  private interface RecordEncoder<T> {
+    void putRecords(
+        ByteBuffer target, int index, T source, long tag, int recordBytes, int recordCount);
+  }
+
   private static final long BACKPRESSURE_PARK_NANOS = TimeUnit.MICROSECONDS.toNanos(200);
 
   private final EventLoop eventLoop;
@@ -143,7 +150,7 @@ final class ProducerHandle implements Producer {
                 Code.BACKPRESSURE, reporter + " has a full queue, or its stream is overloaded");
         case CLOSED -> throw new OrderbusException(Code.CLOSED, reporter + " is closed");
       };
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | Error e) {
       reporter.removeFuture(futureId);
       throw e;
     }
@@ -162,56 +169,99 @@ final class ProducerHandle implements Producer {
           "record length=%d exceeds the limit of %d bytes"
               .formatted(payloadLength, MAX_RECORD_BYTES));
     }
-    int length = WriteFormat.HEADER_BYTES + BatchFormat.getRecordBytes(tag, payloadLength);
-    int index = claimWrite(length);
-    if (index == WriteRing.FULL) {
-      return getRefusal();
-    }
-    BatchFormat.putRecord(ring.getBuffer(), index + WriteFormat.HEADER_BYTES, tag, payload);
-    return publishWrite(index, length, correlationId, flags, 1);
+    int recordBytes = BatchFormat.getRecordBytes(tag, payloadLength);
+    return offerWrite(
+        ProducerHandle::putRecord, payload, tag, recordBytes, 1, correlationId, flags);
   }
 
   private AppendStatus offerBatch(RecordBatch batch, long correlationId, int flags) {
-    if (batch.getRecordCount() == 0) {
+    int recordCount = batch.getRecordCount();
+    if (recordCount == 0) {
       throw new IllegalArgumentException("batch has no record");
     }
-    int length = WriteFormat.HEADER_BYTES + batch.getByteCount();
-    int index = claimWrite(length);
-    if (index == WriteRing.FULL) {
-      return getRefusal();
-    }
-    batch.copyRecordsTo(ring.getBuffer(), index + WriteFormat.HEADER_BYTES);
-    ring.getBuffer().putLong(index + WriteFormat.CURSOR, batch.getCursor());
     int cursorFlag = batch.hasCursor() ? WriteFormat.CURSOR_FLAG : 0;
-    return publishWrite(index, length, correlationId, flags | cursorFlag, batch.getRecordCount());
+    return offerWrite(
+        ProducerHandle::putBatch,
+        batch,
+        NO_TAG,
+        batch.getByteCount(),
+        recordCount,
+        correlationId,
+        flags | cursorFlag);
   }
 
-  private int claimWrite(int length) {
+  /** If the copy of {@code source} throws, the write leaves nothing reserved. */
+  private <T> AppendStatus offerWrite(
+      RecordEncoder<T> encoder,
+      T source,
+      long tag,
+      int recordBytes,
+      int recordCount,
+      long correlationId,
+      int flags) {
+    int length = WriteFormat.HEADER_BYTES + recordBytes;
     if (!gate.tryReserve(length)) {
-      return WriteRing.FULL;
+      return gate.isClosed() ? AppendStatus.CLOSED : AppendStatus.BACKPRESSURE;
     }
     int index = ring.tryClaim(length);
-    if (index == WriteRing.FULL) {
+    try {
+      if (index == WriteRing.FULL) {
+        ring.addToOverflow(
+            length,
+            target -> {
+              encoder.putRecords(target, 0, source, tag, recordBytes, recordCount);
+              putHeader(target, 0, correlationId, flags, recordCount);
+            });
+        return AppendStatus.ACCEPTED;
+      }
+      encoder.putRecords(ring.getBuffer(), index, source, tag, recordBytes, recordCount);
+      putHeader(ring.getBuffer(), index, correlationId, flags, recordCount);
+    } catch (RuntimeException | Error e) {
+      if (index != WriteRing.FULL) {
+        ring.discardRange(index, length);
+      }
       gate.releaseBytes(length);
+      throw e;
     }
-    return index;
+    ring.publish(index, length);
+    return AppendStatus.ACCEPTED;
   }
 
-  private AppendStatus getRefusal() {
-    return gate.isClosed() ? AppendStatus.CLOSED : AppendStatus.BACKPRESSURE;
+  private static void putRecord(
+      ByteBuffer target,
+      int index,
+      ByteBuffer payload,
+      long tag,
+      int recordBytes,
+      int unusedRecordCount) {
+    int payloadLength = recordBytes - BatchFormat.getRecordBytes(tag, 0);
+    BatchFormat.putRecord(target, index + WriteFormat.HEADER_BYTES, tag, payload, payloadLength);
   }
 
-  private AppendStatus publishWrite(
-      int index, int length, long correlationId, int flags, int recordCount) {
+  private static void putBatch(
+      ByteBuffer target,
+      int index,
+      RecordBatch batch,
+      long unusedTag,
+      int recordBytes,
+      int recordCount) {
+    batch.copyRecordsTo(target, index + WriteFormat.HEADER_BYTES, recordBytes);
+    target.putLong(index + WriteFormat.CURSOR, batch.getCursor());
+    if (batch.getByteCount() != recordBytes || batch.getRecordCount() != recordCount) {
+      throw new ConcurrentModificationException(
+          "another thread changed the batch during its append");
+    }
+  }
+
+  private void putHeader(
+      ByteBuffer target, int index, long correlationId, int flags, int recordCount) {
     int generation = gate.getGeneration((flags & WriteFormat.CURSOR_FLAG) != 0);
-    ring.getBuffer()
+    target
         .putInt(index + WriteFormat.PRODUCER_ID, producerId)
         .putLong(index + WriteFormat.CORRELATION_ID, correlationId)
         .putLong(index + WriteFormat.DEADLINE, eventLoop.getTimeNanos() + writeTimeoutNanos)
         .putInt(index + WriteFormat.GENERATION, generation)
         .putShort(index + WriteFormat.FLAGS, (short) flags)
         .putShort(index + WriteFormat.RECORD_COUNT, (short) recordCount);
-    ring.publish(index, length);
-    return AppendStatus.ACCEPTED;
   }
 }

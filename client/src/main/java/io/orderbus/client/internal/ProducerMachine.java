@@ -120,7 +120,13 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     Consumer<RejectReason> onResume = cause -> rejectBacklogIfDue(writeTimeoutNanos / 4, cause);
     this.sender =
         new ProducerSender(
-            eventLoop, route, producerName, sessionTimeoutMillis, pipeline, onResume);
+            eventLoop,
+            route,
+            producerName,
+            writeTimeoutNanos,
+            sessionTimeoutMillis,
+            pipeline,
+            onResume);
     this.handle =
         new ProducerHandle(context, producerId, position, gate, reporter, this::beginClose);
     sessions.addProducer(producerId, this);

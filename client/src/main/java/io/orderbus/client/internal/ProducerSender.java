@@ -21,19 +21,21 @@ final class ProducerSender implements BrokerSelector.Sessions {
   /** A selected session that gives no acknowledgement for this long is replaced. */
   private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
-  private static final long MAX_STALL_TIMEOUT_NANOS = 16 * MIN_STALL_TIMEOUT_NANOS;
+  private static final int MAX_STALL_TIMEOUT_FACTOR = 16;
 
   private static final int HEARTBEATS_PER_SESSION_TIMEOUT = 8;
 
   private final EventLoop eventLoop;
   private final Route route;
   private final String producerName;
+  private final long writeTimeoutNanos;
 
   /** 0 for a producer without a session timeout. */
   private final long heartbeatIntervalNanos;
 
   private final WritePipeline pipeline;
   private final BrokerSelector selector;
+  private final DeniedSessions deniedSessions;
   private final DeferredTask transmitTask;
 
   /** Gets the cause of the wait, before the first transmission through a newly ready session. */
@@ -50,13 +52,15 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private RejectReason resumeCause = RejectReason.UNAVAILABLE;
   private long heartbeatNanos;
   private long waitingSinceNanos;
-  private long stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+  private long lastAckNanos;
+  private int stallTimeoutFactor = 1;
   private boolean ackedSinceTick;
 
   ProducerSender(
       EventLoop eventLoop,
       Route route,
       String producerName,
+      long writeTimeoutNanos,
       int sessionTimeoutMillis,
       WritePipeline pipeline,
       Consumer<RejectReason> onResume) {
@@ -64,17 +68,20 @@ final class ProducerSender implements BrokerSelector.Sessions {
     this.eventLoop = eventLoop;
     this.route = route;
     this.producerName = producerName;
+    this.writeTimeoutNanos = writeTimeoutNanos;
+    this.lastAckNanos = eventLoop.getTimeNanos() - writeTimeoutNanos;
     this.heartbeatIntervalNanos =
         TimeUnit.MILLISECONDS.toNanos(sessionTimeoutMillis) / HEARTBEATS_PER_SESSION_TIMEOUT;
     this.pipeline = pipeline;
     this.selector = new BrokerSelector(eventLoop, route, this);
+    this.deniedSessions = new DeniedSessions(selector, this, eventLoop.getTimeNanos());
     this.transmitTask = new DeferredTask(eventLoop, this::transmitBatches);
   }
 
   /** Starts sessions for the pipeline's epoch. */
   void start() {
     transmissionEnabled = true;
-    stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+    stallTimeoutFactor = 1;
     selector.start();
   }
 
@@ -107,7 +114,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
     if (broker == null) {
       return findSuspensionCause().orElse(RejectReason.UNAVAILABLE);
     }
-    boolean progressing = transmissionEnabled && stallTimeoutNanos == MIN_STALL_TIMEOUT_NANOS;
+    boolean progressing =
+        transmissionEnabled
+            && stallTimeoutFactor == 1
+            && eventLoop.getTimeNanos() - lastAckNanos < writeTimeoutNanos / 4 * 3;
     return progressing || overloadedBrokers.contains(broker)
         ? RejectReason.OVERLOADED
         : RejectReason.UNAVAILABLE;
@@ -116,6 +126,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   void handleReady(BrokerLink broker) {
     resumeCause = findSuspensionCause().orElse(resumeCause);
     suspensionCauses.clear();
+    deniedSessions.removeSession(broker);
     overloadedBrokers.remove(broker);
     selector.setAvailable(broker, true);
     if (selector.isSelected(broker)) {
@@ -135,7 +146,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
     }
     switch (reason) {
       case NO_SPACE -> suspensionCauses.put(broker, RejectReason.NO_SPACE);
-      case PERMISSION_DENIED -> suspensionCauses.put(broker, RejectReason.PERMISSION_DENIED);
+      case PERMISSION_DENIED -> {
+        suspensionCauses.put(broker, RejectReason.PERMISSION_DENIED);
+        deniedSessions.addSession(broker);
+      }
       default -> suspensionCauses.remove(broker);
     }
     selector.setAvailable(broker, overloaded);
@@ -143,7 +157,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   void handleAck() {
     ackedSinceTick = true;
-    stallTimeoutNanos = MIN_STALL_TIMEOUT_NANOS;
+    stallTimeoutFactor = 1;
     if (pipeline.canTransmit()) {
       requestTransmission();
     }
@@ -160,16 +174,19 @@ final class ProducerSender implements BrokerSelector.Sessions {
   void handleTick(long nowNanos, long latencyNanos) {
     BrokerLink broker = selector.getSelected();
     boolean idle = transmissionEnabled && pipeline.isEmpty();
+    if (ackedSinceTick) {
+      lastAckNanos = nowNanos;
+    }
     if (broker == null || idle || ackedSinceTick) {
       waitingSinceNanos = nowNanos;
       ackedSinceTick = false;
-    } else if (nowNanos - waitingSinceNanos
-        >= latencyNanos + route.getDelayFactor() * stallTimeoutNanos) {
+    } else if (nowNanos - waitingSinceNanos >= latencyNanos + getStallTimeoutNanos()) {
       // The timeout grows, so that a session whose broker searches a long log can finish.
-      stallTimeoutNanos = Math.min(2 * stallTimeoutNanos, MAX_STALL_TIMEOUT_NANOS);
+      stallTimeoutFactor = Math.min(2 * stallTimeoutFactor, MAX_STALL_TIMEOUT_FACTOR);
       selector.demoteBroker(broker);
     }
     selector.updateSessions();
+    retryDeniedSessions(nowNanos);
     if (nowNanos - heartbeatNanos >= heartbeatIntervalNanos) {
       sendHeartbeat(nowNanos);
     }
@@ -199,6 +216,29 @@ final class ProducerSender implements BrokerSelector.Sessions {
     }
     pipeline.getWindow().rewind();
     requestTransmission();
+  }
+
+  /** The first timeout leaves half of the write timeout to the next session. */
+  private long getStallTimeoutNanos() {
+    return stallTimeoutFactor
+        * Math.min(route.getDelayFactor() * MIN_STALL_TIMEOUT_NANOS, writeTimeoutNanos / 2);
+  }
+
+  /** Asks often enough that a right which has returned fails no write and no heartbeat. */
+  private void retryDeniedSessions(long nowNanos) {
+    long intervalNanos = DeniedSessions.IDLE_INTERVAL_NANOS;
+    if (heartbeatIntervalNanos > 0) {
+      intervalNanos = Math.min(intervalNanos, heartbeatIntervalNanos);
+    }
+    if (!pipeline.isEmpty()) {
+      intervalNanos = Math.min(intervalNanos, writeTimeoutNanos / 8);
+    }
+    deniedSessions.restartIfDue(nowNanos, intervalNanos);
+    // A broker without a quorum admits a session without an answer.
+    if (!suspensionCauses.isEmpty()
+        && deniedSessions.hasNoDenialWithin(nowNanos, MIN_STALL_TIMEOUT_NANOS)) {
+      suspensionCauses.values().removeIf(cause -> cause == RejectReason.PERMISSION_DENIED);
+    }
   }
 
   private void transmitBatches() {

@@ -57,7 +57,12 @@ public final class BatchFormat {
 
   /** Encodes the remaining bytes of {@code payload} at {@code index}. Moves no position. */
   public static void putRecord(ByteBuffer target, int index, long tag, ByteBuffer payload) {
-    int length = payload.remaining();
+    putRecord(target, index, tag, payload, payload.remaining());
+  }
+
+  /** The same, for the next {@code length} bytes of {@code payload}. */
+  public static void putRecord(
+      ByteBuffer target, int index, long tag, ByteBuffer payload, int length) {
     if (tag == NO_TAG) {
       target.putInt(index, length);
     } else {

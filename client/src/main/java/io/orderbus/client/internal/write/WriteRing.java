@@ -12,18 +12,19 @@ import java.util.function.Consumer;
 /**
  * Carries writes from any number of application threads to the event loop, off-heap and without a
  * lock. The loop moves each write to its producer's queue at once, so a producer that cannot
- * transmit occupies no space here.
+ * transmit occupies no space here. A burst that outruns the loop continues in an {@link
+ * OverflowQueue}.
  *
  * <p>A thread claims a range by advancing {@code tail}, fills it, and publishes it by storing its
- * length, which is 0 until then. A negative length marks padding up to the end of the buffer. The
- * loop zeroes what it has consumed before it advances {@code head}.
+ * length, which is 0 until then. A negative length marks a range to skip. The loop zeroes what it
+ * has consumed before it advances {@code head}.
  */
 public final class WriteRing {
-  /** Returned by {@link #tryClaim} when there is no space. */
+  /** Returned by {@link #tryClaim} when the write must use {@link #addToOverflow}. */
   public static final int FULL = -1;
 
   /** Holds the largest write at any position, or 170 ms of 200-byte records at 200,000/s. */
-  private static final int CAPACITY_BYTES = 8 << 20;
+  public static final int CAPACITY_BYTES = 8 << 20;
 
   private static final int ALIGNMENT_BYTES = 8;
   private static final byte[] ZEROS = new byte[4096];
@@ -38,6 +39,7 @@ public final class WriteRing {
   private final AtomicLong tail = new AtomicLong();
   private final AtomicBoolean drainRequested = new AtomicBoolean();
   private final Runnable drainTask = this::drainWrites;
+  private final OverflowQueue overflow;
   private final EventLoop eventLoop;
   private final Consumer<ByteBuffer> handler;
 
@@ -47,6 +49,7 @@ public final class WriteRing {
    * @param handler gets each write on the event loop, as the remaining bytes of a reused buffer
    */
   public WriteRing(EventLoop eventLoop, Consumer<ByteBuffer> handler) {
+    this.overflow = new OverflowQueue(eventLoop.getAllocator());
     this.eventLoop = eventLoop;
     this.handler = handler;
   }
@@ -56,7 +59,10 @@ public final class WriteRing {
     return buffer;
   }
 
-  /** Returns the index of a range that the caller must publish, or {@link #FULL}. Thread-safe. */
+  /**
+   * Returns the index of a range that the caller must publish or discard, or {@link #FULL}.
+   * Thread-safe.
+   */
   public int tryClaim(int length) {
     int alignedLength = alignLength(length);
     while (true) {
@@ -64,7 +70,7 @@ public final class WriteRing {
       int index = toIndex(position);
       int padding = index + alignedLength > CAPACITY_BYTES ? CAPACITY_BYTES - index : 0;
       long newTail = position + padding + alignedLength;
-      if (newTail - head.get() > CAPACITY_BYTES) {
+      if (newTail - head.get() > CAPACITY_BYTES || overflow.isActive()) {
         return FULL;
       }
       if (tail.compareAndSet(position, newTail)) {
@@ -81,6 +87,24 @@ public final class WriteRing {
   public void publish(int index, int length) {
     // Volatile, so that the flag is read after it: a drain that cleared the flag sees this write.
     LENGTH.setVolatile(buffer, index, length);
+    requestDrain();
+  }
+
+  /** Makes the event loop skip a claimed range, which may be partly filled. Thread-safe. */
+  public void discardRange(int index, int length) {
+    publish(index, -length);
+  }
+
+  /** Adds the write that {@code encoder} puts at index 0, unless that throws. Thread-safe. */
+  public void addToOverflow(int length, Consumer<ByteBuffer> encoder) {
+    try {
+      overflow.addWrite(length, encoder);
+    } finally {
+      requestDrain();
+    }
+  }
+
+  private void requestDrain() {
     if (!drainRequested.get() && drainRequested.compareAndSet(false, true)) {
       eventLoop.execute(drainTask);
     }
@@ -89,6 +113,16 @@ public final class WriteRing {
   /** Consumes the writes claimed so far, up to the first that is not published yet. */
   public void drainWrites() {
     drainRequested.set(false);
+    // Some are left only after a fatal error in the handler.
+    overflow.drainTakenWrites(handler);
+    drainRing();
+    if (overflow.isActive()) {
+      overflow.tryTakeWrites(() -> head.get() == tail.get());
+      overflow.drainTakenWrites(handler);
+    }
+  }
+
+  private void drainRing() {
     long position = head.get();
     long end = tail.get();
     try {
@@ -101,7 +135,7 @@ public final class WriteRing {
         if (length > 0) {
           handler.accept(view.limit(index + length).position(index));
         }
-        zeroRange(index, length > 0 ? length : Integer.BYTES);
+        zeroRange(index, Math.abs(length));
         position += alignLength(Math.abs(length));
       }
     } finally {
