@@ -4,7 +4,8 @@ package io.orderbus.client;
 public enum AppendStatus {
   ACCEPTED,
   /**
-   * The queue is full, or the stream is overloaded. Retry the write later, or refuse it upstream.
+   * The queue or the memory for queues is full, or the stream is overloaded. Retry the write later,
+   * or refuse it upstream.
    */
   BACKPRESSURE,
   CLOSED

@@ -48,7 +48,8 @@ public interface Producer extends AutoCloseable {
   State getState();
 
   /**
-   * Queues the remaining bytes of {@code payload} as one record. Never blocks or allocates.
+   * Queues the remaining bytes of {@code payload} as one record. Never waits for space. It takes no
+   * lock and allocates nothing, unless the client's thread is 8 MiB behind.
    *
    * @param correlationId any value; it is passed to the listener
    * @throws IllegalStateException if the producer was opened without a listener

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The client on its own thread, with application threads and a real socket. */
 @Timeout(60)
@@ -251,6 +252,25 @@ class LoopbackTest {
     assertThat(error)
         .hasMessageContaining("a callback has blocked the client's event loop")
         .hasStackTraceContaining("CountingListener.handleCommitted");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Listeners run on the client's only thread",
+      withExceptions = AssertionError.class)
+  void commitsOtherProducersWritesWhileAListenerBlocks() {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    Producer other = client.openProducer(ScriptedStream.NAME, "other");
+    Semaphore semaphore = new Semaphore(0);
+    listener.nextCommitTask.set(semaphore::acquireUninterruptibly);
+    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+    Awaitility.await().until(semaphore::hasQueuedThreads);
+
+    try {
+      assertThat(other.appendRecordAsync(new byte[1])).succeedsWithin(Duration.ofSeconds(5));
+    } finally {
+      semaphore.release();
+    }
   }
 
   @Test

@@ -55,6 +55,9 @@ final class ScriptedBroker implements ConnectionHandler {
   /** Executes requests, but sends no response. */
   boolean dropsResponses;
 
+  /** Sent instead of the acknowledgement of an open epoch's unreadable batch, unless null. */
+  Message unreadableBatchReply;
+
   UnaryOperator<Entry> entryFilter = UnaryOperator.identity();
   Function<Command, Result> adminHandler = command -> Result.Failure.createUnavailable("no leader");
 
@@ -157,7 +160,7 @@ final class ScriptedBroker implements ConnectionHandler {
 
   private Result executeCommand(Command command) {
     if (command instanceof Command.LookupStream lookup) {
-      return lookup.name().startsWith(ScriptedStream.NAME)
+      return lookup.name().startsWith(ScriptedStream.NAME) && !stream.deleted
           ? new Result.StreamRoute(
               ScriptedStream.STREAM_ID,
               0,
@@ -195,6 +198,10 @@ final class ScriptedBroker implements ConnectionHandler {
       ScriptedStream.CommittedBatch batch = epoch.batches.get(session.nextBatchIndex);
       if (batch.baseSequence() > session.ackedSequence) {
         if (!stream.isReadable(batch)) {
+          if (unreadableBatchReply != null && epoch.open) {
+            key.connection().send(unreadableBatchReply);
+            return false;
+          }
           break;
         }
         key.connection()

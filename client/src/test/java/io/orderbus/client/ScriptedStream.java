@@ -47,6 +47,9 @@ final class ScriptedStream {
   /** The answer to a lookup, as indexes of {@link #brokers}. */
   List<Integer> route = List.of(0);
 
+  /** Makes a lookup fail. */
+  boolean deleted;
+
   private final Map<Long, Epoch> epochs = new HashMap<>();
   private final Map<String, Epoch> newestEpochs = new HashMap<>();
   private final List<ByteBuf> heldBatches = new ArrayList<>();

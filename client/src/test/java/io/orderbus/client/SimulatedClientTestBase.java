@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 
@@ -50,7 +51,12 @@ abstract class SimulatedClientTestBase {
     List<Address> bootstrap = brokers.stream().map(broker -> broker.info.address()).toList();
     client =
         new DefaultClient(
-            ClientConfig.create(bootstrap, "a"),
+            new ClientConfig(
+                bootstrap,
+                "a",
+                getWriteTimeout(),
+                ClientConfig.DEFAULT_REQUEST_TIMEOUT,
+                ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES),
             clientLoop,
             network.createNetwork(CLIENT_HOST, clientLoop, DefaultClient.IDENTITY, IDLE_TIMEOUT));
     runForMillis(5);
@@ -58,6 +64,14 @@ abstract class SimulatedClientTestBase {
 
   int getBrokerCount() {
     return 3;
+  }
+
+  Duration getWriteTimeout() {
+    return ClientConfig.DEFAULT_WRITE_TIMEOUT;
+  }
+
+  long getClientAllocatedBytes() {
+    return clientLoop.getAllocatedBytes();
   }
 
   long getTimeNanos() {
@@ -68,8 +82,12 @@ abstract class SimulatedClientTestBase {
     simulator.runFor(Duration.ofMillis(millis));
   }
 
+  void runUntil(BooleanSupplier condition) {
+    assertThat(simulator.runUntil(condition, Duration.ofSeconds(20))).isTrue();
+  }
+
   <T> T await(CompletableFuture<T> future) {
-    assertThat(simulator.runUntil(future::isDone, Duration.ofSeconds(20))).isTrue();
+    runUntil(future::isDone);
     return future.join();
   }
 

@@ -21,6 +21,12 @@ public final class Limits {
   /** Most rows of a stream's producer table. Their checkpoint fits in one entry. */
   public static final int MAX_PRODUCERS_PER_STREAM = 10_000;
 
+  /** Most producer sessions on one connection. */
+  public static final int MAX_PRODUCER_SESSIONS = 16_384;
+
+  /** Most subscriptions on one connection. */
+  public static final int MAX_SUBSCRIPTIONS = 4096;
+
   /** Most tags in one reader's filter. */
   public static final int MAX_FILTER_TAGS = 1024;
 

@@ -6,6 +6,7 @@ import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.ClientMessage;
@@ -31,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The producer sessions and subscriptions of one client connection. */
 public final class ClientConnection {
-  private static final int MAX_SESSION_COUNT = 16_384;
-  private static final int MAX_SUBSCRIPTION_COUNT = 4096;
   private static final int MAX_ACKS_BYTES = 64 << 10;
 
   private record SessionKey(int streamId, long producerEpoch) {}
@@ -194,7 +193,10 @@ public final class ClientConnection {
 
   private void attachProducer(AttachProducer attach) {
     detachProducer(attach.streamId(), attach.producerEpoch());
-    checkLimit("producer sessions", sessionCount + deferredSessions.getCount(), MAX_SESSION_COUNT);
+    checkLimit(
+        "producer sessions",
+        sessionCount + deferredSessions.getCount(),
+        Limits.MAX_PRODUCER_SESSIONS);
     ServedStream stream = streams.apply(attach.streamId()).orElse(null);
     if (stream == null) {
       deferredSessions.addRequest(
@@ -231,7 +233,7 @@ public final class ClientConnection {
     checkLimit(
         "subscriptions",
         subscriptions.size() + deferredSubscriptions.getCount(),
-        MAX_SUBSCRIPTION_COUNT);
+        Limits.MAX_SUBSCRIPTIONS);
     ServedStream stream = streams.apply(subscribe.streamId()).orElse(null);
     if (stream == null) {
       deferredSubscriptions.addRequest(subscribe.subscriptionId(), subscribe);

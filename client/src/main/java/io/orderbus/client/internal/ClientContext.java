@@ -1,6 +1,7 @@
 package io.orderbus.client.internal;
 
 import io.orderbus.client.internal.snapshot.DefaultSnapshotStore;
+import io.orderbus.client.internal.write.MemoryBudget;
 import io.orderbus.client.internal.write.WriteRing;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
@@ -17,7 +18,10 @@ final class ClientContext {
   /** Without it, a pause of a few milliseconds under load would cause a longer one. */
   private static final long RESERVED_BYTES = 16 << 20;
 
+  private static final long FIXED_BYTES = RESERVED_BYTES + WriteRing.CAPACITY_BYTES;
+
   private final ClientConfig config;
+  private final MemoryBudget memoryBudget;
   private final EventLoop eventLoop;
   private final OperationRunner operations;
   private final SessionTable sessions = new SessionTable();
@@ -25,8 +29,11 @@ final class ClientContext {
   private final RouteTable routes;
   private final DefaultSnapshotStore snapshots;
   private @Nullable WriteRing writeRing;
+  private boolean memoryReserved;
 
-  ClientContext(ClientConfig config, EventLoop eventLoop, Network network) {
+  ClientContext(
+      ClientConfig config, EventLoop eventLoop, Network network, MemoryBudget memoryBudget) {
+    this.memoryBudget = memoryBudget;
     this.config = config;
     this.eventLoop = eventLoop;
     this.operations = new OperationRunner(eventLoop, config.requestTimeout().toNanos());
@@ -77,7 +84,22 @@ final class ClientContext {
 
   /** Prepares the memory for records, which a client that only sends requests never needs. */
   void reserveMemory() {
-    eventLoop.reserveMemory(RESERVED_BYTES);
+    if (!memoryReserved) {
+      memoryReserved = true;
+      memoryBudget.addFixedBytes(FIXED_BYTES);
+      eventLoop.reserveMemory(RESERVED_BYTES);
+    }
+  }
+
+  /** Returns this client's fixed share to the budget, after the client has stopped. */
+  void releaseMemory() {
+    if (memoryReserved) {
+      memoryBudget.addFixedBytes(-FIXED_BYTES);
+    }
+  }
+
+  MemoryBudget getMemoryBudget() {
+    return memoryBudget;
   }
 
   void handleTick() {

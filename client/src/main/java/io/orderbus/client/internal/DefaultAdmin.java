@@ -305,6 +305,7 @@ final class DefaultAdmin implements Admin {
   @Override
   public CompletableFuture<Void> declareControllerLostAsync(
       String controllerId, boolean acceptDataLoss) {
+    Limits.checkName("controller id", controllerId);
     Command command = new Command.DeclareControllerLost(controllerId, acceptDataLoss);
     return operations.submit(operation -> executeCommand(operation, command));
   }

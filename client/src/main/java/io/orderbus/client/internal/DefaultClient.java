@@ -1,5 +1,6 @@
 package io.orderbus.client.internal;
 
+import io.netty.util.internal.PlatformDependent;
 import io.orderbus.client.Admin;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusClient;
@@ -11,6 +12,7 @@ import io.orderbus.client.RejectReason;
 import io.orderbus.client.SnapshotStore;
 import io.orderbus.client.StreamReader;
 import io.orderbus.client.WriteId;
+import io.orderbus.client.internal.write.MemoryBudget;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Message;
@@ -24,6 +26,7 @@ import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.netty.NettyRuntime;
 import io.orderbus.transport.tls.CredentialStore;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -48,6 +51,9 @@ public final class DefaultClient implements OrderbusClient {
 
   private static final Logger LOGGER = LoggerFactory.getLogger(DefaultClient.class);
 
+  /** The clients of a process share its limit on direct memory. */
+  private static final MemoryBudget PROCESS_MEMORY_BUDGET = createMemoryBudget();
+
   private final ClientContext context;
   private final OperationRunner operations;
   private final Admin admin;
@@ -58,16 +64,21 @@ public final class DefaultClient implements OrderbusClient {
 
   /** Starts a client on an event loop that the caller owns. Call it on that loop's thread. */
   public DefaultClient(ClientConfig config, EventLoop eventLoop, Network network) {
-    this(config, eventLoop, network, () -> {});
+    this(config, eventLoop, network, createMemoryBudget(), () -> {});
   }
 
   private DefaultClient(
-      ClientConfig config, EventLoop eventLoop, Network network, Runnable stopEventLoop) {
-    this.context = new ClientContext(config, eventLoop, network);
+      ClientConfig config,
+      EventLoop eventLoop,
+      Network network,
+      MemoryBudget memoryBudget,
+      Runnable stopEventLoop) {
+    this.context = new ClientContext(config, eventLoop, network, memoryBudget);
     this.operations = context.getOperations();
     this.admin = new DefaultAdmin(context);
     this.stopEventLoop = stopEventLoop;
     this.tickTimer = eventLoop.scheduleRepeating(ClientContext.TICK_NANOS, this::handleTick);
+    termination.thenRun(context::releaseMemory);
   }
 
   /** Starts a client with its own thread and real sockets. */
@@ -82,7 +93,9 @@ public final class DefaultClient implements OrderbusClient {
             : runtime.createNetwork(credentials, IDLE_TIMEOUT_NANOS);
     return runtime.invokeAndWait(
         () -> {
-          var client = new DefaultClient(config, runtime.getEventLoop(), network, runtime::close);
+          var client =
+              new DefaultClient(
+                  config, runtime.getEventLoop(), network, PROCESS_MEMORY_BUDGET, runtime::close);
           fatalError.thenAccept(client::handleFatalError);
           if (credentials != null) {
             client.termination.thenRun(credentials::close);
@@ -101,6 +114,7 @@ public final class DefaultClient implements OrderbusClient {
       String streamName, String producerName, ProducerOptions options) {
     Limits.checkName("producer name", producerName);
     Limits.checkName("stream name", streamName);
+    Objects.requireNonNull(options, "options is null");
     // The open would succeed with a cached route whose generation has ended, and each write fail.
     return operations.submit(
         operation ->
@@ -123,6 +137,7 @@ public final class DefaultClient implements OrderbusClient {
   @Override
   public CompletableFuture<StreamReader> openReaderAsync(String streamName, ReaderOptions options) {
     Limits.checkName("stream name", streamName);
+    Objects.requireNonNull(options, "options is null");
     // A reader may open without a request, which would not notice that a cached route has ended.
     return operations.submit(
         operation ->
@@ -220,6 +235,10 @@ public final class DefaultClient implements OrderbusClient {
   public CompletableFuture<Void> closeAsync() {
     context.getEventLoop().execute(this::beginClose);
     return termination.copy();
+  }
+
+  private static MemoryBudget createMemoryBudget() {
+    return new MemoryBudget(PlatformDependent.maxDirectMemory());
   }
 
   private <T> CompletableFuture<T> submitToStream(

@@ -13,7 +13,10 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** One call of the application: successive requests under one deadline, and a future. */
+/**
+ * One call of the application: successive requests under one deadline, and a future. Once that is
+ * complete, by a cancellation for example, nothing more is sent.
+ */
 final class Operation<T> {
   private final EventLoop eventLoop;
   private final long deadlineNanos;
@@ -39,7 +42,7 @@ final class Operation<T> {
 
   /** Sends {@code command}, and passes any result to {@code callback}. */
   void call(Supplier<List<BrokerLink>> brokers, Command command, Consumer<Result> callback) {
-    request = RetriedRequest.start(eventLoop, brokers, command, deadlineNanos, callback);
+    callWithin(getRemainingNanos(), brokers, command, callback);
   }
 
   /** The same, with a timeout that is at most {@link #getRemainingNanos}. */
@@ -50,7 +53,22 @@ final class Operation<T> {
       Consumer<Result> callback) {
     request =
         RetriedRequest.start(
-            eventLoop, brokers, command, eventLoop.getTimeNanos() + timeoutNanos, callback);
+            eventLoop,
+            brokers,
+            command,
+            eventLoop.getTimeNanos() + timeoutNanos,
+            future::isDone,
+            callback);
+  }
+
+  /**
+   * Sends a command whose effect {@code callback} must undo if the application no longer wants it.
+   * So the request outlasts the client's close, until the caller cancels it.
+   */
+  Cancellable callDetached(
+      Supplier<List<BrokerLink>> brokers, Command command, Consumer<Result> callback) {
+    return RetriedRequest.start(
+        eventLoop, brokers, command, deadlineNanos, future::isDone, callback);
   }
 
   long getRemainingNanos() {

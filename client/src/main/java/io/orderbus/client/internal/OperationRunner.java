@@ -57,7 +57,14 @@ final class OperationRunner {
   /** Starts an operation and returns its result, or throws its exception. */
   <T> T awaitResult(Supplier<CompletableFuture<T>> starter) {
     checkBlockingAllowed();
-    CompletableFuture<T> future = starter.get();
+    if (Thread.currentThread().isInterrupted()) {
+      throw new OrderbusException(Code.INTERRUPTED, "interrupted before the request was sent");
+    }
+    return awaitFuture(starter.get());
+  }
+
+  /** Returns the result of a started operation. An interrupt cancels it. */
+  <T> T awaitFuture(CompletableFuture<T> future) {
     try {
       return future.get();
     } catch (ExecutionException e) {
@@ -69,6 +76,10 @@ final class OperationRunner {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       future.cancel(false);
+      if (!future.isCompletedExceptionally()) {
+        // The result may be a producer or a reader, which only the caller can close.
+        return future.join();
+      }
       throw new OrderbusException(Code.INTERRUPTED, "interrupted while waiting for a request");
     }
   }

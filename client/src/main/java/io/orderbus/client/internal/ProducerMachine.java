@@ -60,7 +60,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private static final int MAX_ENDED_EPOCH_COUNT = 8;
 
   /** How long a close waits for the end of the epoch, once every write has a first result. */
-  private static final long CLOSE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
+  static final long CLOSE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
   /** A producer that gets no write for this long releases its buffers. */
   private static final long IDLE_TICK_COUNT =
@@ -86,6 +86,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private Cancellable recoveryRequest = Cancellable.NONE;
   private @Nullable Cancellable closeTimer;
   private long idleTickCount;
+  private boolean streamEnded;
+
+  /** Whether the owner may have the request for the next epoch, which a close must then end. */
+  private boolean reopenPending;
 
   /** Why the current epoch ends, and so the reason for its transmitted writes that are lost. */
   private RejectReason epochEndCause = RejectReason.EPOCH_ENDED;
@@ -108,7 +112,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     this.writeTimeoutNanos = context.getConfig().writeTimeout().toNanos();
     this.sessionTimeoutMillis = ProducerOpener.getSessionTimeoutMillis(options);
     this.admission = new AdmissionControl(writeTimeoutNanos, eventLoop.getTimeNanos());
-    this.gate = new ProducerGate(context.getConfig().producerQueueBytes());
+    this.gate =
+        new ProducerGate(context.getConfig().producerQueueBytes(), context.getMemoryBudget());
     this.reporter =
         new ResultReporter(
             route.getStreamName(),
@@ -144,6 +149,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
       pipeline.rejectWrite(write, RejectReason.FENCED);
     } else if (phase == Phase.CLOSED) {
       pipeline.rejectWrite(write, RejectReason.CLOSED);
+    } else if (streamEnded) {
+      pipeline.rejectWrite(write, RejectReason.STREAM_ENDED);
     } else if (gate.isValid(write.getInt(write.position() + WriteFormat.GENERATION))) {
       pipeline.addWrite(write);
       sender.requestTransmission();
@@ -188,6 +195,14 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   }
 
   @Override
+  public void handleExpired(long ackedSequence) {
+    // Otherwise another session has acknowledged the expired write.
+    if (ackedSequence == pipeline.getAckedSequence()) {
+      continueWithoutAcks();
+    }
+  }
+
+  @Override
   public void handleTick(long nowNanos) {
     Route.End end = route.findEnd();
     if (end != null) {
@@ -197,6 +212,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     if (pipeline.isDue(nowNanos + EXPIRY_MARGIN_NANOS)) {
       admission.handleExpiry(pipeline.getWindow().getSentBytes());
       expireWrites(sender.getDelayCause());
+    } else if (sender.isSearchOverdue()) {
+      continueWithoutAcks();
     }
     updateAdmission(nowNanos);
     sender.handleTick(nowNanos, admission.getLatencyNanos());
@@ -234,6 +251,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   /** No broker can report the outcomes of the transmitted writes, so they stay unknown. */
   private void closeAfterStreamEnd(Route.End end) {
+    streamEnded = true;
     gate.close();
     gate.invalidateWrites();
     pipeline.expireWrites(RejectReason.STREAM_ENDED);
@@ -271,6 +289,13 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     }
   }
 
+  /** Leaves an epoch whose acknowledgements are cold or expired, so that new writes do not wait. */
+  private void continueWithoutAcks() {
+    if (pipeline.hasUnansweredTransmission()) {
+      expireWrites(RejectReason.EARLIER_WRITE_FAILED);
+    }
+  }
+
   private void expireWrites(RejectReason reason) {
     if (phase == Phase.ACTIVE) {
       epochEndCause = reason;
@@ -303,7 +328,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
    * @param info the producer's newest epoch after the end, which may be another instance's
    */
   private void detachEpoch(Result.ProducerInfo info) {
-    if (endedEpochs.size() >= MAX_ENDED_EPOCH_COUNT) {
+    if (endedEpochs.size() >= MAX_ENDED_EPOCH_COUNT || !sessions.canAddProducerSession()) {
       scheduleDetach(info);
       return;
     }
@@ -344,6 +369,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     }
     advanceClose();
     if (phase == Phase.REOPENING && closeTimer == null) {
+      reopenPending = true;
       long startNanos = eventLoop.getTimeNanos();
       long nonce = eventLoop.getRandom().nextLong();
       callUntilAnswered(
@@ -370,12 +396,15 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
       rejectBacklogIfDue(
           2 * latencyNanos, sender.findSuspensionCause().orElse(RejectReason.OVERLOADED));
     }
+    reopenPending = false;
     beginEpoch(toPosition(info));
+    advanceClose();
   }
 
   private void handleFenced() {
     LOGGER.warn("{} was fenced by another instance", reporter);
     phase = Phase.FENCED;
+    reopenPending = false;
     gate.markFenced();
     pipeline.rejectTransmittedWrites(RejectReason.FENCED);
     pipeline.rejectQueuedWrites(RejectReason.FENCED);
@@ -414,7 +443,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     if (phase == Phase.CLOSED || !gate.isDrained() || pipeline.hasUnansweredTransmission()) {
       return;
     }
-    if (phase != Phase.ACTIVE && phase != Phase.ENDING && endedEpochs.isEmpty()) {
+    if (phase != Phase.ACTIVE && phase != Phase.ENDING && !reopenPending && endedEpochs.isEmpty()) {
       finishClose();
       return;
     }

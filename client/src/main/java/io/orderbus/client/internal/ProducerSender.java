@@ -23,6 +23,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   private static final int MAX_STALL_TIMEOUT_FACTOR = 16;
 
+  /** Lets a broker of each zone look for a lost acknowledgement in the object store. */
+  private static final long SEARCH_TICK_COUNT =
+      TimeUnit.SECONDS.toNanos(2) / ClientContext.TICK_NANOS;
+
   private static final int HEARTBEATS_PER_SESSION_TIMEOUT = 8;
 
   private final EventLoop eventLoop;
@@ -47,6 +51,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
   /** Brokers that have a quorum, but take no batches now. Moving would only evade fair sharing. */
   private final Set<BrokerLink> overloadedBrokers = new HashSet<>();
 
+  /** Brokers whose session is not ready until they have read the object store. */
+  private final Set<BrokerLink> searchingBrokers = new HashSet<>();
+
+  private long searchTickCount;
   private boolean transmissionEnabled;
   private boolean resuming;
   private RejectReason resumeCause = RejectReason.UNAVAILABLE;
@@ -81,6 +89,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   /** Starts sessions for the pipeline's epoch. */
   void start() {
     transmissionEnabled = true;
+    searchTickCount = 0;
     stallTimeoutFactor = 1;
     selector.start();
   }
@@ -101,6 +110,11 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   boolean hasReadyBroker() {
     return selector.getSelected() != null;
+  }
+
+  /** Returns whether the epoch has waited too long for the object store to become ready. */
+  boolean isSearchOverdue() {
+    return searchTickCount >= SEARCH_TICK_COUNT;
   }
 
   /** Returns the cause of the last suspension, if a broker gave a specific one. */
@@ -126,6 +140,8 @@ final class ProducerSender implements BrokerSelector.Sessions {
   void handleReady(BrokerLink broker) {
     resumeCause = findSuspensionCause().orElse(resumeCause);
     suspensionCauses.clear();
+    searchingBrokers.remove(broker);
+    searchTickCount = 0;
     deniedSessions.removeSession(broker);
     overloadedBrokers.remove(broker);
     selector.setAvailable(broker, true);
@@ -136,9 +152,11 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   void handleSuspended(BrokerLink broker, SuspendReason reason) {
     if (reason == SuspendReason.SEARCHING) {
+      searchingBrokers.add(broker);
       selector.setReading(broker);
       return;
     }
+    searchingBrokers.remove(broker);
     boolean overloaded = reason == SuspendReason.OVERLOADED;
     if (overloaded) {
       overloadedBrokers.add(broker);
@@ -174,6 +192,9 @@ final class ProducerSender implements BrokerSelector.Sessions {
   void handleTick(long nowNanos, long latencyNanos) {
     BrokerLink broker = selector.getSelected();
     boolean idle = transmissionEnabled && pipeline.isEmpty();
+    if (broker == null && !searchingBrokers.isEmpty()) {
+      searchTickCount++;
+    }
     if (ackedSinceTick) {
       lastAckNanos = nowNanos;
     }
@@ -197,12 +218,14 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   @Override
   public void attach(BrokerLink broker) {
+    searchingBrokers.remove(broker);
     route.attachProducer(broker, producerName, pipeline.getTransmittedWrites());
   }
 
   @Override
   public void detach(BrokerLink broker) {
     overloadedBrokers.remove(broker);
+    searchingBrokers.remove(broker);
     broker.send(new ClientMessage.DetachProducer(route.getStreamId(), pipeline.getProducerEpoch()));
   }
 

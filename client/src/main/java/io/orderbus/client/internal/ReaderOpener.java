@@ -1,7 +1,9 @@
 package io.orderbus.client.internal;
 
+import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.StreamReader;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Result;
@@ -49,6 +51,12 @@ final class ReaderOpener {
   }
 
   private void openReader(LogPosition start) {
+    if (!context.getSessions().canAddReader()) {
+      operation.fail(
+          Code.LIMIT_EXCEEDED,
+          "a client may have at most %d open readers".formatted(Limits.MAX_SUBSCRIPTIONS));
+      return;
+    }
     StreamReader reader =
         new ReaderMachine(context, route, options, start, minTimestampMicros).getHandle();
     if (!operation.complete(reader)) {

@@ -9,6 +9,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -29,6 +30,7 @@ final class RetriedRequest implements Cancellable {
   private final EventLoop eventLoop;
   private final Supplier<List<BrokerLink>> brokers;
   private final Command command;
+  private final BooleanSupplier isAbandoned;
   private final Consumer<Result> callback;
   private final long startNanos;
   private final Map<BrokerLink, Cancellable> attempts = new LinkedHashMap<>();
@@ -43,10 +45,12 @@ final class RetriedRequest implements Cancellable {
       EventLoop eventLoop,
       Supplier<List<BrokerLink>> brokers,
       Command command,
+      BooleanSupplier isAbandoned,
       Consumer<Result> callback) {
     this.eventLoop = eventLoop;
     this.brokers = brokers;
     this.command = command;
+    this.isAbandoned = isAbandoned;
     this.callback = callback;
     this.startNanos = eventLoop.getTimeNanos();
   }
@@ -62,7 +66,21 @@ final class RetriedRequest implements Cancellable {
       Command command,
       long deadlineNanos,
       Consumer<Result> callback) {
-    RetriedRequest request = new RetriedRequest(eventLoop, brokers, command, callback);
+    return start(eventLoop, brokers, command, deadlineNanos, () -> false, callback);
+  }
+
+  /**
+   * The same, but no attempt starts once {@code isAbandoned} is true. A pending attempt can still
+   * take effect, so {@code callback} gets its result.
+   */
+  static Cancellable start(
+      EventLoop eventLoop,
+      Supplier<List<BrokerLink>> brokers,
+      Command command,
+      long deadlineNanos,
+      BooleanSupplier isAbandoned,
+      Consumer<Result> callback) {
+    RetriedRequest request = new RetriedRequest(eventLoop, brokers, command, isAbandoned, callback);
     request.deadlineTimer =
         eventLoop.schedule(
             Math.max(0, deadlineNanos - request.startNanos), request::handleDeadline);
@@ -79,6 +97,12 @@ final class RetriedRequest implements Cancellable {
   }
 
   private void startAttempt() {
+    if (isAbandoned.getAsBoolean()) {
+      if (attempts.isEmpty()) {
+        attemptTimer = eventLoop.schedule(0, this::handleDeadline);
+      }
+      return;
+    }
     List<BrokerLink> candidates = brokers.get();
     for (int step = 0; step < candidates.size(); step++) {
       int index = (nextBrokerIndex + step) % candidates.size();

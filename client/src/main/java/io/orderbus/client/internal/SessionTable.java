@@ -5,6 +5,7 @@ import io.netty.util.collection.IntObjectMap;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.orderbus.client.internal.write.WriteFormat;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Message;
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * message for a session that has ended is dropped, since it may have been in flight.
  */
 final class SessionTable {
-  /** A producer, an ended epoch of one, or a reader. */
+  /** A producer, a pending open or an ended epoch of one, or a reader. */
   interface Participant {
     void handleTick(long nowNanos);
 
@@ -41,8 +42,8 @@ final class SessionTable {
 
     default void handleReady(BrokerLink broker) {}
 
-    /** An open epoch ignores this: its writes time out, and it becomes an {@link EndedEpoch}. */
-    default void handleExpired(long ackedSequence) {}
+    /** The log no longer has the write after {@code ackedSequence}. The session has ended. */
+    void handleExpired(long ackedSequence);
 
     default void handleSuspended(BrokerLink broker, SuspendReason reason) {}
   }
@@ -65,6 +66,20 @@ final class SessionTable {
 
   boolean isEmpty() {
     return participants.isEmpty();
+  }
+
+  /** Returns whether one connection could carry another reader, as it must after a failover. */
+  boolean canAddReader() {
+    return countReaders() < Limits.MAX_SUBSCRIPTIONS;
+  }
+
+  /** The same, for another producer or ended epoch. */
+  boolean canAddProducerSession() {
+    return participants.size() - countReaders() < Limits.MAX_PRODUCER_SESSIONS;
+  }
+
+  private long countReaders() {
+    return participants.stream().filter(ReaderMachine.class::isInstance).count();
   }
 
   void addParticipant(Participant participant) {

@@ -49,7 +49,9 @@ final class SnapshotServices implements ClientServices {
 
   @Override
   public <T> T awaitResult(Supplier<CompletableFuture<T>> starter) {
-    return operations.awaitResult(starter);
+    // An interrupted thread must still start the abort of its upload.
+    operations.checkBlockingAllowed();
+    return operations.awaitFuture(starter.get());
   }
 
   @Override

@@ -266,5 +266,7 @@ final class WritePipeline {
     queuedWrites.clear();
     transmittedWrites.clear();
     transmittedBatches.clear();
+    transmittedWriteBytes = 0;
+    gate.setTransmittedBytes(0);
   }
 }

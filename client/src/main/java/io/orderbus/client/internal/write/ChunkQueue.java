@@ -16,6 +16,9 @@ public final class ChunkQueue {
 
   private static final int MIN_CHUNK_BYTES = 2 << 10;
 
+  /** A chunk that takes no more items keeps at most this much unused space. */
+  private static final int MAX_UNUSED_BYTES = MAX_SHARED_CHUNK_BYTES / 8;
+
   private final ByteBufAllocator allocator;
   private final Deque<ByteBuf> chunks = new ArrayDeque<>();
   private @Nullable ByteBuf spareChunk;
@@ -37,6 +40,9 @@ public final class ChunkQueue {
         return last;
       }
       nextChunkBytes = Math.min(2 * nextChunkBytes, MAX_SHARED_CHUNK_BYTES);
+      if (last.writableBytes() > MAX_UNUSED_BYTES) {
+        shrinkLastChunk();
+      }
     }
     int capacity = Math.max(length, nextChunkBytes);
     ByteBuf chunk = spareChunk;
@@ -65,7 +71,17 @@ public final class ChunkQueue {
     if (chunk.isReadable()) {
       return;
     }
-    chunks.removeFirst();
+    recycleChunk(chunks.removeFirst());
+  }
+
+  private void shrinkLastChunk() {
+    int length = chunks.getLast().readableBytes();
+    ByteBuf copy = allocator.buffer(length, length).writeBytes(chunks.getLast());
+    recycleChunk(chunks.removeLast());
+    chunks.addLast(copy);
+  }
+
+  private void recycleChunk(ByteBuf chunk) {
     if (chunk.capacity() > MAX_SHARED_CHUNK_BYTES) {
       chunk.release();
     } else {

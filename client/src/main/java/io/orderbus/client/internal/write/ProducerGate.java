@@ -21,6 +21,7 @@ public final class ProducerGate {
   private static final long CLOSED_BIT = Long.MIN_VALUE;
 
   private final long capacityBytes;
+  private final MemoryBudget budget;
 
   /** The accepted bytes that are neither transmitted nor rejected, plus {@link #CLOSED_BIT}. */
   private final AtomicLong queuedBytes = new AtomicLong();
@@ -40,17 +41,25 @@ public final class ProducerGate {
   private int minValidGeneration;
   private boolean resumeOfferPending;
 
-  public ProducerGate(long capacityBytes) {
+  public ProducerGate(long capacityBytes, MemoryBudget budget) {
+    this.budget = budget;
     this.capacityBytes = capacityBytes;
   }
 
-  /** Accepts {@code length} bytes, unless the gate is closed, full, or at its backlog limit. */
+  /**
+   * Accepts {@code length} bytes, unless the gate is closed, full, or at its backlog or memory
+   * limit.
+   */
   public boolean tryReserve(int length) {
+    if (!budget.tryReserve(length, getBacklogBytes())) {
+      return false;
+    }
     while (true) {
       long current = queuedBytes.get();
       if (current < 0
           || length > capacityBytes - current
           || current + transmittedBytes >= backlogLimitBytes) {
+        budget.addUsedBytes(-length);
         return false;
       }
       if (queuedBytes.compareAndSet(current, current + length)) {
@@ -61,6 +70,7 @@ public final class ProducerGate {
 
   public void releaseBytes(int length) {
     queuedBytes.addAndGet(-length);
+    budget.addUsedBytes(-length);
   }
 
   /** Returns the generation for a new write. */
@@ -110,12 +120,12 @@ public final class ProducerGate {
     return queuedBytes.get() == CLOSED_BIT;
   }
 
-  // The remaining methods are for the event loop.
-
   /** Returns the accepted bytes that have no outcome, transmitted or not. */
   public long getBacklogBytes() {
     return (queuedBytes.get() & ~CLOSED_BIT) + transmittedBytes;
   }
+
+  // The remaining methods are for the event loop.
 
   public void setBacklogLimit(long limitBytes) {
     backlogLimitBytes = limitBytes;
@@ -123,6 +133,7 @@ public final class ProducerGate {
 
   /** Sets the bytes of the transmitted writes that have no outcome. */
   public void setTransmittedBytes(long byteCount) {
+    budget.addUsedBytes(byteCount - transmittedBytes);
     transmittedBytes = byteCount;
   }
 
