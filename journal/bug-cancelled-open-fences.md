@@ -1,0 +1,12 @@
+# A cancelled open fenced the next producer
+
+Found by a model tester. After an open was cancelled, interrupted or timed out by the application, 15 of 48 later producers became
+`FENCED`.
+
+**Cause.** Nothing observed the future, so the operation kept retrying, and opened on top of its successor. Queries and commands
+also continued.
+
+**Fix.** No attempt starts once the operation's future is complete. An open that is in flight is awaited, and its epoch is closed.
+A thread that is already interrupted sends nothing, and an interrupt that comes after the result returns that result.
+
+**Test.** `CancellationTest`.
