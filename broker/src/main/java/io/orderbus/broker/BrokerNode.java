@@ -9,6 +9,7 @@ import io.orderbus.broker.history.HistoryScan;
 import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.owner.Owner;
+import io.orderbus.broker.owner.ordering.SessionTimeouts;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.role.StreamRole;
@@ -151,6 +152,8 @@ public final class BrokerNode implements Node {
     listener = peers.listen(node.listen(), connections);
     eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);
     eventLoop.scheduleRepeating(StallDetector.SAMPLE_INTERVAL.toNanos(), streams::sampleProgress);
+    eventLoop.scheduleRepeating(
+        SessionTimeouts.TICK_NANOS, () -> streams.getOwners().forEach(Owner::advanceSessionTimers));
     context.problems().addSource(streams::reportStalls);
     context.problems().addSource(context.controllers().getClock());
     context.problems().addSource(streams::reportFutureTimestamps);

@@ -43,6 +43,11 @@ public interface Connection {
     return false;
   }
 
+  /** The same for {@code durationNanos}, which must exceed the keepalive interval. */
+  default boolean isSilentFor(long durationNanos) {
+    return false;
+  }
+
   /**
    * Sets whether an outbound connection between nodes enters standby whenever this end has nothing
    * to send. In standby, the keepalive interval and the idle timeout of both ends are 100 times as

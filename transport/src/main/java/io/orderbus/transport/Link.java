@@ -107,6 +107,11 @@ public final class Link {
     return connected && connection.isSilent();
   }
 
+  /** See {@link Connection#isSilentFor}. */
+  public boolean isSilentFor(long durationNanos) {
+    return connected && connection.isSilentFor(durationNanos);
+  }
+
   /** Returns the other end of a link that {@link #isConnected is connected}. */
   public Identity getPeer() {
     return connection.getPeer();

@@ -45,6 +45,7 @@ public final class Follower implements StreamRole {
   private final BooleanSupplier isNeeded;
   private final int epoch;
   private final RelayPolicy relayPolicy;
+  private final LagMonitor lagMonitor = new LagMonitor();
 
   /** The link to the owner, while this broker follows it. */
   private @Nullable Peer owner;
@@ -72,7 +73,7 @@ public final class Follower implements StreamRole {
 
   @Override
   public void handleProducerHeartbeat(long producerEpoch) {
-    if (owner != null && owner.getLink().isWritable()) {
+    if (owner != null) {
       owner.getLink().send(new ProducerHeartbeat(log.getStreamId(), producerEpoch));
     }
   }
@@ -113,6 +114,18 @@ public final class Follower implements StreamRole {
     if (owner != null && (watch == null || watch.getSegmentId() != metadata.getOpenSegmentId())) {
       watchSegment(metadata.findOpenSegment().orElseThrow());
     }
+    if (watch != null) {
+      // The targets' notices do not queue behind the entries.
+      lagMonitor.addSample(
+          Math.max(knownCommitIndex, watch.getQuorumIndex()),
+          log.getCommitIndex(),
+          stream.broker().eventLoop().getTimeNanos());
+    }
+  }
+
+  @Override
+  public boolean isLagging() {
+    return lagMonitor.isLagging(log.getCommitIndex());
   }
 
   @Override

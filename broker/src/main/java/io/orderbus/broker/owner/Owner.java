@@ -20,6 +20,7 @@ import io.orderbus.broker.targets.Target;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.message.Command.RenewSession;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
 import io.orderbus.protocol.message.Result;
@@ -66,11 +67,13 @@ public final class Owner implements StreamRole {
   private final BucketRecorder bucketRecorder;
   private final ChainWriter chain;
   private final StreamArchiver archiver;
+  private final InboundMonitor inboundMonitor;
   private final Map<Connection, FollowerFeed> feeds = new LinkedHashMap<>();
 
   private State state;
   private Availability availability = Availability.UNAVAILABLE;
   private long fullMemberCount;
+  private boolean spaceExhausted;
 
   /** Prepares the takeover of the metadata's epoch, which starts at the first {@link #update}. */
   public Owner(StreamContext stream) {
@@ -81,6 +84,7 @@ public final class Owner implements StreamRole {
     this.proposer = new ChangeProposer(stream);
     this.bucketRecorder = new BucketRecorder(stream, proposer);
     this.chain = new ChainWriter(stream, proposer);
+    this.inboundMonitor = new InboundMonitor(stream.broker());
     this.archiver = new StreamArchiver(stream, proposer);
     this.state = createRecovery().<State>map(Recovering::new).orElseGet(OpeningSegment::new);
   }
@@ -121,7 +125,14 @@ public final class Owner implements StreamRole {
 
   @Override
   public void execute(StreamCommand command, Consumer<Result> callback) {
-    if (state instanceof Serving serving && canOrderControlEntries()) {
+    if (state instanceof Serving serving && command instanceof RenewSession renewal) {
+      serving.timeouts.handleRenewal(renewal);
+      // A successor would have fenced the quorum, and the targets report that at once.
+      callback.accept(
+          hasResponsiveQuorum()
+              ? new Result.Done()
+              : Failure.createUnavailable("the owner reaches no two storage zones"));
+    } else if (state instanceof Serving serving && canOrderControlEntries()) {
       serving.commands.execute(command, callback);
     } else {
       callback.accept(
@@ -149,6 +160,14 @@ public final class Owner implements StreamRole {
         updateServing(serving);
       }
       case Closed _ -> {}
+    }
+  }
+
+  /** Call it once for each {@link SessionTimeouts#TICK_NANOS}. */
+  public void advanceSessionTimers() {
+    if (state instanceof Serving serving && serving.timeouts.hasSessions()) {
+      serving.timeouts.handleTick(
+          inboundMonitor.checkFailoverExpected(feeds.keySet()) || !hasResponsiveQuorum());
     }
   }
 
@@ -213,6 +232,10 @@ public final class Owner implements StreamRole {
     stream.log().setOwned(false);
   }
 
+  private boolean hasResponsiveQuorum() {
+    return canCommit() && chain.hasResponsiveQuorum(SessionTimeouts.MAX_LINK_SILENCE_NANOS);
+  }
+
   private boolean canOrderControlEntries() {
     return availability == Availability.AVAILABLE
         || (canCommit() && chain.hasSpaceForControlEntries());
@@ -251,7 +274,7 @@ public final class Owner implements StreamRole {
       throw createViolation("the end of a takeover");
     }
     Sequencer sequencer = new Sequencer(stream, this::sendEntries);
-    SessionTimeouts timeouts = new SessionTimeouts(sequencer, stream.broker().clock());
+    SessionTimeouts timeouts = new SessionTimeouts(sequencer, stream.log());
     Serving serving =
         new Serving(
             sequencer,
@@ -270,8 +293,7 @@ public final class Owner implements StreamRole {
       serving.sequencer.orderCheckpoint();
     }
     fullMemberCount = newFullMemberCount;
-    serving.timeouts.update(canOrderControlEntries());
-    serving.sequencer.update();
+    orderCheckpointIfDue(serving.sequencer);
     serving.repair.update();
     if (canOrderControlEntries()) {
       serving.retentionClock.update();
@@ -282,6 +304,19 @@ public final class Owner implements StreamRole {
     publishCommit();
     feeds.values().forEach(FollowerFeed::handleTick);
     setAvailability(chain.getAvailability());
+  }
+
+  /** The targets' reserve covers one checkpoint, but not one after the end of each session. */
+  private void orderCheckpointIfDue(Sequencer sequencer) {
+    boolean wasExhausted = spaceExhausted;
+    if (chain.getAvailability() != Availability.UNAVAILABLE) {
+      spaceExhausted = !chain.hasSpaceForControlEntries();
+    }
+    if (!spaceExhausted) {
+      sequencer.update();
+    } else if (!wasExhausted) {
+      sequencer.orderCheckpoint();
+    }
   }
 
   private InvariantViolationError createViolation(String event) {

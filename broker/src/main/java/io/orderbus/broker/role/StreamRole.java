@@ -40,6 +40,11 @@ public interface StreamRole {
    */
   void update();
 
+  /** Returns whether the log is too far behind the owner's to serve tail reads. */
+  default boolean isLagging() {
+    return false;
+  }
+
   /** Stops all activity, and discards the log's uncommitted entries. */
   void close();
 }

@@ -26,6 +26,7 @@ final class Subscription {
 
   private final Connection connection;
   private final TickClock clock;
+  private final ServedStream stream;
   private final StreamClients clients;
   private final Subscribe request;
   private final int subscriptionId;
@@ -49,6 +50,7 @@ final class Subscription {
   Subscription(Connection connection, ServedStream stream, Subscribe subscribe) {
     this.connection = connection;
     this.clock = stream.getContext().broker().clock();
+    this.stream = stream;
     this.clients = stream.getClients();
     this.request = subscribe;
     this.subscriptionId = subscribe.subscriptionId();
@@ -130,10 +132,10 @@ final class Subscription {
   }
 
   private SubscriptionState computeState() {
-    if (clients.getAvailability() == Availability.UNAVAILABLE) {
+    if (clients.getAvailability() == Availability.UNAVAILABLE || stream.getRole().isLagging()) {
       return SubscriptionState.UNAVAILABLE;
     }
-    if (!cursor.isFetching()) {
+    if (!cursor.isFetching() && !needsFirstFetch()) {
       return SubscriptionState.AVAILABLE;
     }
     // A reader must not return to this broker before it has read something.
@@ -143,6 +145,15 @@ final class Subscription {
     return clock.getTimeNanos() < fetchDeadlineNanos
         ? SubscriptionState.AVAILABLE
         : SubscriptionState.UNAVAILABLE;
+  }
+
+  /** The cursor starts a fetch only in a background step, and only with credit. */
+  private boolean needsFirstFetch() {
+    LogPosition position = cursor.getPosition();
+    return !hasRead
+        && creditBytes > 0
+        && log.isCommitted(position)
+        && log.findEntry(position) == null;
   }
 
   private boolean visitEntry(Entry entry) {

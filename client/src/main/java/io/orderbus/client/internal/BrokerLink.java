@@ -37,6 +37,7 @@ final class BrokerLink {
   private final EventLoop eventLoop;
   private final SessionTable sessions;
   private final Link link;
+  private final DeliveryMonitor deliveries;
   private final long creationNanos;
   private final MessageBatcher appends;
   private final Set<DeferredTask> blockedTasks = new LinkedHashSet<>();
@@ -50,6 +51,7 @@ final class BrokerLink {
     this.creationNanos = eventLoop.getTimeNanos();
     this.reconnectNanos = creationNanos - FLAPPING_WINDOW_NANOS;
     this.link = new Link(eventLoop, network, address, new LinkListener());
+    this.deliveries = new DeliveryMonitor(eventLoop, link);
     this.appends =
         new MessageBatcher(
             eventLoop, FULL_APPEND_BYTES, batches -> link.send(new ClientMessage.Append(batches)));
@@ -61,6 +63,10 @@ final class BrokerLink {
 
   boolean isConnected() {
     return link.isConnected();
+  }
+
+  DeliveryMonitor getDeliveryMonitor() {
+    return deliveries;
   }
 
   boolean isSilent() {
@@ -134,6 +140,9 @@ final class BrokerLink {
 
     @Override
     public void handleMessage(Message message) {
+      if (message instanceof ClientMessage.Deliver) {
+        deliveries.handleDelivery();
+      }
       sessions.handleMessage(BrokerLink.this, message);
     }
 

@@ -40,6 +40,11 @@ final class BrokerSelector {
 
     /** {@link BrokerSelector#getSelected} has changed. */
     default void handleSelectionChange() {}
+
+    /** Returns whether the status of a new session would show that {@code broker} works. */
+    default boolean canTestBroker(BrokerLink broker) {
+      return true;
+    }
   }
 
   private static final class Session {
@@ -61,8 +66,7 @@ final class BrokerSelector {
   private static final long NEXT_BROKER_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   private static final int ZONE_COUNT = 3;
-  private static final int PREFERRED_BROKER_COUNT =
-      ZONE_COUNT * StreamRoute.PREFERRED_BROKERS_PER_ZONE;
+  static final int PREFERRED_BROKER_COUNT = ZONE_COUNT * StreamRoute.PREFERRED_BROKERS_PER_ZONE;
 
   private static final long FALLBACK_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -326,6 +330,7 @@ final class BrokerSelector {
       if (rank >= PREFERRED_BROKER_COUNT) {
         detachSession(broker);
       } else if (broker.isConnected()
+          && owner.canTestBroker(broker)
           && (session == null || nowNanos - session.attachNanos > WAITING_SESSION_LIFETIME_NANOS)) {
         attachSession(broker, nowNanos);
       }

@@ -297,10 +297,17 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   }
 
   private void expireWrites(RejectReason reason) {
+    gate.invalidateWrites();
+    if (reason == RejectReason.NO_SPACE
+        && pipeline.getTransmittedWrites().isEmpty()
+        && !gate.isResumeOfferPending()) {
+      // No write needs an outcome, and each new epoch would use some of the targets' reserve.
+      pipeline.rejectQueuedWrites(reason);
+      return;
+    }
     if (phase == Phase.ACTIVE) {
       epochEndCause = reason;
     }
-    gate.invalidateWrites();
     endEpoch(/* writeTimedOut= */ true);
     pipeline.expireWrites(reason);
   }

@@ -40,6 +40,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private final WritePipeline pipeline;
   private final BrokerSelector selector;
   private final DeniedSessions deniedSessions;
+  private final SessionRenewal renewal;
   private final DeferredTask transmitTask;
 
   /** Gets the cause of the wait, before the first transmission through a newly ready session. */
@@ -83,6 +84,9 @@ final class ProducerSender implements BrokerSelector.Sessions {
     this.pipeline = pipeline;
     this.selector = new BrokerSelector(eventLoop, route, this);
     this.deniedSessions = new DeniedSessions(selector, this, eventLoop.getTimeNanos());
+    this.renewal =
+        new SessionRenewal(
+            route, producerName, TimeUnit.MILLISECONDS.toNanos(sessionTimeoutMillis));
     this.transmitTask = new DeferredTask(eventLoop, this::transmitBatches);
   }
 
@@ -176,6 +180,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   void handleAck() {
     ackedSinceTick = true;
     stallTimeoutFactor = 1;
+    renewal.recordConfirmation();
     if (pipeline.canTransmit()) {
       requestTransmission();
     }
@@ -300,6 +305,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
       selector.forEachAttached(broker -> broker.send(heartbeat));
     } else {
       selected.send(heartbeat);
+      renewal.handleHeartbeat(selected, pipeline.getProducerEpoch());
     }
   }
 }

@@ -73,6 +73,9 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private long receivedBytes;
   private int invalidEntryCount;
 
+  /** False after a move that has not ended the delay, since the client's own link is then slow. */
+  private boolean hadTimelyBroker;
+
   ReaderMachine(
       ClientContext context,
       Route route,
@@ -221,10 +224,17 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     handle.setConnected(selector.getSelected() != null);
   }
 
+  /** Without credit, a broker fetches nothing. */
+  @Override
+  public boolean canTestBroker(BrokerLink broker) {
+    return getFreeBytes() > 0 && !broker.getDeliveryMonitor().isDelayed();
+  }
+
   @Override
   public void handleTick(long nowNanos) {
     Route.End end = route.findEnd();
     if (end == null) {
+      demoteDelayedBroker();
       selector.updateSessions();
     } else if (selector.isRunning()) {
       selector.stop();
@@ -261,6 +271,18 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private boolean isStart(Entry entry) {
     return entry.getTimestampMicros() >= minTimestampMicros
         && (entry.getType() != EntryType.SELECTION || entry.getRecordCount() > 0);
+  }
+
+  private void demoteDelayedBroker() {
+    BrokerLink broker = selector.getSelected();
+    if (broker == null) {
+      return;
+    }
+    hadTimelyBroker |= broker.getDeliveryMonitor().isTimely();
+    if (hadTimelyBroker && broker.getDeliveryMonitor().isDelayed()) {
+      hadTimelyBroker = false;
+      selector.demoteBroker(broker);
+    }
   }
 
   private void verifyEntry(Entry entry) {

@@ -42,7 +42,8 @@ public final class Permissions {
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());
       case Command.ResetTimestamps reset -> new RightById(Action.ADMINISTER, reset.streamId());
       case Command.CompleteDeletion _, Command.ConfirmObjectDeletion _ -> Sender.BROKER;
-      case Command.GetCondition _, Command.PingBroker _ -> Sender.BROKER;
+      case Command.GetCondition _ -> Sender.BROKER;
+      case Command.PingBroker _ -> Sender.ANY_PEER;
       case Command.DescribeCluster _, Command.InspectCluster _ -> Right.MONITOR;
       case Command.LookupStream lookup -> new Right(Action.LOOK_UP, lookup.name());
       case Command.GetEndOffset get -> new RightById(Action.LOOK_UP, get.streamId());
@@ -54,6 +55,8 @@ public final class Permissions {
           new RightById(Action.APPEND, open.streamId(), open.producerName());
       case Command.CloseProducer close ->
           new RightById(Action.APPEND, close.streamId(), close.producerName());
+      case Command.RenewSession renew ->
+          new RightById(Action.APPEND, renew.streamId(), renew.producerName());
       // A query can end the producer's epoch.
       case Command.QueryOutcome query ->
           new RightById(Action.APPEND, query.streamId(), query.producerName());

@@ -189,6 +189,18 @@ public sealed interface Command {
   @TypeId(15)
   record ResetTimestamps(int streamId) implements StreamCommand {}
 
+  /**
+   * Restarts the session timeout of {@code producerEpoch}, if that is the producer's open epoch.
+   * Unlike a heartbeat, it needs no session, and has an answer. Result: {@link Result.Done}.
+   */
+  @TypeId(111)
+  record RenewSession(int streamId, String producerName, long producerEpoch)
+      implements StreamCommand {
+    public RenewSession {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
   /** Answered after a synced write. Result: {@link Result.TargetStatus}. */
   @TypeId(20)
   record ProbeTarget() implements TargetCommand {}
@@ -313,7 +325,7 @@ public sealed interface Command {
   record GetCondition() implements Command {}
 
   /**
-   * Broker to broker, on the connection that forwards appends. Result: {@link Result.Done}.
+   * Broker or client to broker, to test their connection. Result: {@link Result.Done}.
    *
    * @param padding ignored. It tests whether the path carries packets of the full size.
    */

@@ -181,7 +181,7 @@ public final class ServerHost extends Host {
             getAddress(),
             getAddress(),
             getControllerAddresses(),
-            NodeConfig.DEFAULT_FAILURE_TIMEOUT);
+            cluster.getFailureTimeout());
     Network network =
         createNetwork(
             new Identity(cluster.getClusterId(), getRole(), nodeId), config.getIdleTimeout());

@@ -57,6 +57,7 @@ public final class SimulatedCluster {
   private final List<RecordingReader> readers = new ArrayList<>();
   private final List<TracingReader> tracingReaders = new ArrayList<>();
   private String clusterId = ServerHost.CLUSTER_ID;
+  private Duration failureTimeout = NodeConfig.DEFAULT_FAILURE_TIMEOUT;
   private ClusterMetadata newestMetadata = new ClusterMetadata();
 
   /** Starts all servers, and waits until they have registered. */
@@ -96,6 +97,15 @@ public final class SimulatedCluster {
   /** Sets the id. For the initializer, before the servers start. */
   public void setClusterId(String clusterId) {
     this.clusterId = clusterId;
+  }
+
+  Duration getFailureTimeout() {
+    return failureTimeout;
+  }
+
+  /** Sets the servers' timeout. For the initializer, before they start. */
+  public void setFailureTimeout(Duration failureTimeout) {
+    this.failureTimeout = failureTimeout;
   }
 
   public ClusterConfig getConfig() {

@@ -23,8 +23,10 @@ import io.orderbus.simulation.cluster.TracingReader;
 import io.orderbus.simulation.history.StreamHistory;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The session timeouts of a live and a silent producer, while their stream refuses appends. */
 final class SessionTimeoutTest {
@@ -65,6 +67,33 @@ final class SessionTimeoutTest {
   }
 
   @Test
+  void keepsEpochWhileWritesAreRejectedForLackOfSpace() {
+    openProducers();
+    RecordingProducer load = fillTargets();
+    cluster.runFor(ofSeconds(3));
+    int eventCount = getEventTypes("load").size();
+
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getEventTypes("load")).hasSize(eventCount);
+    cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.NONE, 0);
+    long healNanos = cluster.getTimeNanos();
+    cluster.waitUntil("writes resume", ofSeconds(20), () -> load.hasAckSince(healNanos));
+  }
+
+  @Test
+  void endsOnlyTheSilentProducerAfterCommandsHaveUsedUpTheSpace() {
+    openProducers();
+    exhaustTargets();
+
+    silentHost.powerOff();
+    cluster.runFor(TIMEOUT.plusMillis(100));
+
+    assertThat(getEventTypes("silent")).containsExactly(OPENED, SESSION_TIMEOUT);
+    assertThat(getEventTypes("live")).containsExactly(OPENED);
+  }
+
+  @Test
   void endsOnlyTheSilentProducerWhileQuorumLossesRecurWithinItsTimeout() {
     openProducers();
     List<ServerHost> targets =
@@ -84,6 +113,40 @@ final class SessionTimeoutTest {
     assertThat(cluster.getMetadata(stream).epoch()).isEqualTo(1);
     assertThat(getEventTypes("silent")).containsExactly(OPENED, SESSION_TIMEOUT);
     assertThat(getEventTypes("live")).containsExactly(OPENED);
+  }
+
+  /** Each end at another time takes two blocks, and a WAL file of this cluster has 16. */
+  @Test
+  @ExpectedToFail("The targets' reserve does not grow with the number of sessions")
+  void endsMoreSessionsThanOneWalFileHoldsAfterTheSpaceIsUsedUp() {
+    openProducers();
+    for (int index = 1; index <= 20; index++) {
+      ProducerOptions options =
+          ProducerOptions.DEFAULT.withSessionTimeout(TIMEOUT.plusMillis(100L * index));
+      silentHost.openProducer(stream, "silent-" + index, /* usesCursor= */ false, options);
+    }
+    exhaustTargets();
+
+    silentHost.powerOff();
+    cluster.runFor(ofSeconds(4));
+
+    assertThat(getEventTypes("silent-20")).containsExactly(OPENED, SESSION_TIMEOUT);
+  }
+
+  private void exhaustTargets() {
+    fillTargets().stopLoad();
+    CompletableFuture<Long> endOffset;
+    do {
+      endOffset = liveHost.queryEndOffset(stream);
+    } while (cluster.runUntil(endOffset::isDone, ofSeconds(3)));
+    assertThat(suspendReason).isEqualTo(SuspendReason.NO_SPACE);
+  }
+
+  private RecordingProducer fillTargets() {
+    cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.FAIL, 1);
+    RecordingProducer load = liveHost.openProducer(stream, "load").startLoad(ofMillis(20), 1, 200);
+    cluster.waitUntil("NO_SPACE", ofSeconds(60), () -> suspendReason == SuspendReason.NO_SPACE);
+    return load;
   }
 
   private void openProducers() {

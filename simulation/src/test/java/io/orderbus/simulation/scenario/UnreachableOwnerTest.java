@@ -24,7 +24,8 @@ final class UnreachableOwnerTest {
     MTU,
     ZONE_LISTEN_PORTS,
     ZONE_MTU,
-    BANDWIDTH
+    BANDWIDTH,
+    LATENCY
   }
 
   private static final int LARGE_RECORD_BYTES = 2000;
@@ -41,7 +42,9 @@ final class UnreachableOwnerTest {
     "ZONE_LISTEN_PORTS, 2",
     "ZONE_MTU, 1",
     "ZONE_MTU, 2",
-    "BANDWIDTH, 1"
+    "BANDWIDTH, 1",
+    "LATENCY, 1",
+    "LATENCY, 2"
   })
   void resumesWritesOfLoadedStream(InboundFault kind, int brokersPerZone) {
     startCluster(brokersPerZone);
@@ -143,6 +146,9 @@ final class UnreachableOwnerTest {
       case MTU -> venue.network.dropLargePackets(_ -> true, owner::equals);
       case ZONE_LISTEN_PORTS -> venue.network.blockListenPort(zone.negate(), zone);
       case ZONE_MTU -> venue.network.dropLargePackets(zone.negate(), zone);
+      case LATENCY ->
+          venue.network.addDelay(
+              hasRole(Role.BROKER).or(hasRole(Role.CLIENT)), owner::equals, ofMillis(900)::toNanos);
       case BANDWIDTH -> venue.network.limitListenPort(_ -> true, owner::equals, 8000);
     };
   }

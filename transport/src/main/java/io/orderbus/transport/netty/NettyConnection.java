@@ -158,6 +158,11 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   }
 
   @Override
+  public boolean isSilentFor(long durationNanos) {
+    return state == State.OPEN && (ticksSinceRead - 1) * TICK_NANOS >= durationNanos;
+  }
+
+  @Override
   public void setStandby(boolean standby) {
     standbyRequested = standby;
     if (state == State.OPEN && !standby && tickTimer.isStandby()) {

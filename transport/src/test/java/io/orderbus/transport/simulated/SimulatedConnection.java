@@ -119,6 +119,11 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public boolean isSilentFor(long durationNanos) {
+    return state == State.OPEN && (ticksSinceRead - 1) * TICK_NANOS >= durationNanos;
+  }
+
+  @Override
   public void setStandby(boolean standby) {
     standbyRequested = standby;
     if (state == State.OPEN && !standby && tickTimer.isStandby()) {

@@ -19,6 +19,7 @@ import io.orderbus.protocol.message.Command.FindOffset;
 import io.orderbus.protocol.message.Command.GetEndOffset;
 import io.orderbus.protocol.message.Command.OpenProducer;
 import io.orderbus.protocol.message.Command.QueryOutcome;
+import io.orderbus.protocol.message.Command.RenewSession;
 import io.orderbus.protocol.message.Command.ResetTimestamps;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ErrorCode;
@@ -107,6 +108,7 @@ public final class CommandExecutor {
         }
       }
       case DescribeProducer _, GetEndOffset _, FindOffset _, CheckEpoch _ -> {}
+      case RenewSession _ -> throw new IllegalArgumentException("a renewal needs no barrier");
     }
     sequencer.awaitBarrier(() -> answer(command, callback));
   }
@@ -131,6 +133,7 @@ public final class CommandExecutor {
           callback.accept(
               new EndOffset(log.getCommitOffset(), log.getCommitIndex() + 1, generation));
       case CheckEpoch check -> epochs.checkEpoch(check, callback);
+      case RenewSession _ -> throw new IllegalArgumentException("a renewal needs no barrier");
       case ResetTimestamps _ -> callback.accept(new Result.Done());
       case FindOffset find -> times.findOffset(find, callback);
     }
@@ -179,8 +182,10 @@ public final class CommandExecutor {
     }
   }
 
-  private static Result getOpenResult(OpenProducer open, @Nullable Producer producer) {
+  private Result getOpenResult(OpenProducer open, @Nullable Producer producer) {
     if (producer != null && producer.getNonce() == open.nonce()) {
+      // This may be a retry, whose sender could not send heartbeats without the first answer.
+      timeouts.handleHeartbeat(producer.getProducerEpoch());
       return producer.toInfo();
     }
     return new Failure(

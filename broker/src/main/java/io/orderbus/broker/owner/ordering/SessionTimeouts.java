@@ -1,9 +1,10 @@
 package io.orderbus.broker.owner.ordering;
 
 import io.orderbus.broker.log.Producer;
-import io.orderbus.node.TickClock;
+import io.orderbus.broker.log.StreamLog;
 import io.orderbus.protocol.log.CloseReason;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.message.Command.RenewSession;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -16,10 +17,22 @@ import java.util.concurrent.TimeUnit;
  * quorum may have blocked heartbeats before the owner detected it, so it resets a timer. Further
  * losses before the next heartbeat only pause it: otherwise they could defer the end indefinitely.
  *
- * <p>An ordered batch counts as a heartbeat. It is noticed at the next {@link #update}, so the
+ * <p>An ordered batch counts as a heartbeat. It is noticed at the next {@link #handleTick}, so the
  * append path does nothing for it.
  */
 public final class SessionTimeouts {
+  /**
+   * The interval of {@link #handleTick}. Unlike the broker's tick, it does not depend on {@code
+   * failure_timeout}.
+   */
+  public static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(25);
+
+  /**
+   * A link that is silent for this long may block heartbeats. Its idle timeout can exceed a session
+   * timeout.
+   */
+  public static final long MAX_LINK_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
   private static final class Session {
     final long timeoutNanos;
     long lastSequence;
@@ -38,14 +51,12 @@ public final class SessionTimeouts {
   }
 
   private final Sequencer sequencer;
-  private final TickClock clock;
+  private final StreamLog log;
   private final Map<Long, Session> sessionsByEpoch = new LinkedHashMap<>();
-  private long updateNanos;
 
-  public SessionTimeouts(Sequencer sequencer, TickClock clock) {
+  public SessionTimeouts(Sequencer sequencer, StreamLog log) {
     this.sequencer = sequencer;
-    this.updateNanos = clock.getTimeNanos();
-    this.clock = clock;
+    this.log = log;
     sequencer.getProducers().toCheckpoint().producers().forEach(this::addProducer);
   }
 
@@ -63,35 +74,44 @@ public final class SessionTimeouts {
     }
   }
 
-  /** Advances the timers if {@code canCommit}, and ends the epochs that are due. */
-  public void update(boolean canCommit) {
-    long elapsedNanos = clock.getTimeNanos() - updateNanos;
-    updateNanos = clock.getTimeNanos();
-    if (!sessionsByEpoch.isEmpty()) {
-      sessionsByEpoch
-          .entrySet()
-          .removeIf(
-              entry -> !updateSession(entry.getKey(), entry.getValue(), canCommit, elapsedNanos));
+  /** Counts as a heartbeat if the epoch belongs to the name, for which the sender has the right. */
+  public void handleRenewal(RenewSession renewal) {
+    Producer producer = sequencer.getProducers().findByName(renewal.producerName());
+    if (producer != null && producer.isOpen(renewal.producerEpoch())) {
+      handleHeartbeat(renewal.producerEpoch());
     }
   }
 
+  public boolean hasSessions() {
+    return !sessionsByEpoch.isEmpty();
+  }
+
+  /** Advances the timers unless {@code isOutage}, and ends the epochs that are due. */
+  public void handleTick(boolean isOutage) {
+    sessionsByEpoch
+        .entrySet()
+        .removeIf(entry -> !updateSession(entry.getKey(), entry.getValue(), isOutage));
+  }
+
   /** Returns whether the epoch is still open. */
-  private boolean updateSession(
-      long producerEpoch, Session session, boolean canCommit, long elapsedNanos) {
+  private boolean updateSession(long producerEpoch, Session session, boolean isOutage) {
     Producer producer = sequencer.getProducers().findOpen(producerEpoch);
     if (producer == null) {
       return false;
     }
-    if (producer.getLastSequence() != session.lastSequence) {
+    // The client cannot send heartbeats before its open has committed.
+    if (producer.getLastSequence() != session.lastSequence
+        || log.getProducers().findOpen(producerEpoch) == null) {
       session.lastSequence = producer.getLastSequence();
       session.recordActivity();
-    } else if (canCommit) {
-      session.silentNanos += elapsedNanos;
+    } else if (!isOutage) {
+      session.silentNanos += TICK_NANOS;
     } else if (!session.wasResetByOutage) {
       session.wasResetByOutage = true;
       session.silentNanos = 0;
     }
-    if (session.silentNanos >= session.timeoutNanos) {
+    // The first tick comes at any time after the activity, so it does not count.
+    if (session.silentNanos - TICK_NANOS >= session.timeoutNanos) {
       sequencer.appendProducerState(producer.createClosedState(CloseReason.SESSION_TIMEOUT));
       return false;
     }

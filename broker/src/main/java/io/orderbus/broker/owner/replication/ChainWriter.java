@@ -99,6 +99,11 @@ public final class ChainWriter {
         current.hasQuorum() && newest.hasQuorum(), newest.hasSpace(SpaceLevel.AVAILABLE));
   }
 
+  /** Returns whether two working members have sent something within {@code maxSilenceNanos}. */
+  public boolean hasResponsiveQuorum(long maxSilenceNanos) {
+    return current != null && current.hasResponsiveQuorum(maxSilenceNanos);
+  }
+
   /** Returns whether a control entry can commit without the targets' recovery reserve. */
   public boolean hasSpaceForControlEntries() {
     return current != null && getNewestCommittingSegment(current).hasSpace(SpaceLevel.LOW);

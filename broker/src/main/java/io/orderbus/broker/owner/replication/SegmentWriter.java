@@ -54,6 +54,13 @@ final class SegmentWriter {
     return countMembers(MemberWriter::isWorking) >= Segment.QUORUM;
   }
 
+  boolean hasResponsiveQuorum(long maxSilenceNanos) {
+    return countMembers(
+            member ->
+                member.isWorking() && !member.getTarget().getLink().isSilentFor(maxSilenceNanos))
+        >= Segment.QUORUM;
+  }
+
   /** Returns whether a quorum of working members has at least the space of {@code level}. */
   boolean hasSpace(SpaceLevel level) {
     return countMembers(

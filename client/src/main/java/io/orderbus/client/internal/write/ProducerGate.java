@@ -153,6 +153,11 @@ public final class ProducerGate {
     }
   }
 
+  /** Returns whether the producer has halted, and so needs the position of a new epoch. */
+  public boolean isResumeOfferPending() {
+    return resumeOfferPending;
+  }
+
   public void markRecovering() {
     state = Producer.State.RECOVERING;
   }

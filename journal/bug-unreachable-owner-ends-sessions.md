@@ -1,0 +1,12 @@
+# An unreachable owner ended live sessions
+
+The new `IdleStreamCheck` of the random runs found it, with a blocked listen port. A model also found it by reading, for a short isolation with a long `failure_timeout`.
+
+**Cause.** The timers ran while the owner believed that it could commit. With a blocked port it can, and gets no heartbeat. When isolated, it ordered
+the ends before its connections timed out, and committed them at the heal.
+
+**Fix.** A silence of 250 ms counts as an outage: of the quorum, or of all followers in other zones. The latter pauses the timers only for as long as a failover can take.
+
+**Cost.** Such a silence can delay a crashed producer's event, as a loss of the quorum does. If an owner with a blocked port cannot be replaced, its sessions still end.
+
+**Test.** `LiveSessionTest`, with `OWNER_PORT_BLOCKED` and `OWNER_ISOLATED`.
