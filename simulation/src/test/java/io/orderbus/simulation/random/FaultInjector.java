@@ -72,6 +72,9 @@ final class FaultInjector {
       case ZONE_CUT -> network.isolateHosts(zone);
       case LINK_CUT -> cutLinks(host, sampler.drawElement(hosts)::equals);
       case ROLE_CUT -> cutLinks(host, drawRole());
+      case CONTROLLER_CUT -> cutLinks(getBroker(host), peer -> peer.getRole() == Role.CONTROLLER);
+      case BLOCKED_LISTEN_PORT -> network.blockListenPort(_ -> true, host::equals);
+      case INBOUND_MTU -> network.dropLargePackets(_ -> true, getBroker(host)::equals);
       case RANDOM_CUT -> cutRandomRoutes();
       case PARTIAL_SEND_AND_KILL -> killAfterPartialSend(host);
       case KILL_DURING_SYNC -> killOwnerDuringSync(getBroker(host));

@@ -14,6 +14,12 @@ enum FaultKind {
   LINK_CUT,
   /** The host loses its links to all hosts of one role, in one direction or both. */
   ROLE_CUT,
+  /** A broker loses its links to all controllers. */
+  CONTROLLER_CUT,
+  /** Packets to the host's listen port are dropped. The connections that it opens work. */
+  BLOCKED_LISTEN_PORT,
+  /** Packets of full size to a broker are dropped. */
+  INBOUND_MTU,
   /** Each route between two hosts is cut or not, at random. */
   RANDOM_CUT,
   /**

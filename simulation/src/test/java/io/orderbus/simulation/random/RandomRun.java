@@ -68,6 +68,7 @@ final class RandomRun {
       EnumSet.of(FaultKind.OBJECT_STORE, FaultKind.OBJECT_STORE_CUT, FaultKind.WRONG_BUCKET);
 
   private static final double RETENTION_PROBABILITY = 0.25;
+  private static final double IDLE_FAULT_PROBABILITY = 0.25;
   private static final double LONG_FAULT_PROBABILITY = 0.15;
   private static final double CONTROLLER_ROLLBACK_PROBABILITY = 0.15;
 
@@ -139,6 +140,9 @@ final class RandomRun {
     workload.stopRequests();
     cluster.verifyHistories();
     workload.verifySessionTimeouts();
+    if (sampler.drawBoolean(IDLE_FAULT_PROBABILITY)) {
+      IdleStreamCheck.verifyIdleStream(cluster, sampler, injector);
+    }
     ResourceCheck.verifyResources(cluster, OFFLOAD_TIMEOUT);
     BucketCheck.verifyBucket(cluster);
     injector.getClockFaults().correctAllClocks();
