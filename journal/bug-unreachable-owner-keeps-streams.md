@@ -10,6 +10,7 @@ a link that makes no progress. A broker that every other zone reports loses its 
 A limit on a ping's latency would have taken a saturated link for a fault, and a test of connections alone would have missed the MTU.
 
 **Cost.** About 25 KB/s on each used link between brokers, and as much for all of a broker's other links. Writes stalled for 1.8 to 2.2 s in the testers' cases, on a loaded machine.
-If only two brokers run, nothing tells whose end of the path is broken, so the fault of a follower can cause one handover. Servers need wire version 3.
+If only two brokers run, nothing tells whose end of the path is broken, so the fault of a follower can cause one handover:
+`keepsOwnerWhenTheOnlyOtherBrokerCannotConnect` is expected to fail. Servers need wire version 3.
 
 **Test.** `UnreachableOwnerTest`, and the faults `BLOCKED_LISTEN_PORT` and `INBOUND_MTU` of the random runs.

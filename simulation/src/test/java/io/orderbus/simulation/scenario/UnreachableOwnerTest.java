@@ -10,12 +10,14 @@ import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.transport.Cancellable;
+import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Faults on the path into an owner, whose own connections and heartbeats keep working. */
 final class UnreachableOwnerTest {
@@ -111,6 +113,28 @@ final class UnreachableOwnerTest {
   }
 
   @Test
+  void replacesOwnerWhenOnlyOneOtherBrokerRuns() {
+    startClusterWithOneFollower();
+    long faultNanos = venue.getTimeNanos();
+
+    injectFault(InboundFault.LISTEN_PORT);
+
+    waitForFailover();
+    venue.verifyWritesResume(venue.getProducers(), faultNanos);
+  }
+
+  @Test
+  @ExpectedToFail("A sole report does not show which end of the path is broken")
+  void keepsOwnerWhenTheOnlyOtherBrokerCannotConnect() {
+    ServerHost follower = startClusterWithOneFollower();
+
+    venue.network.blockListenPort(follower::equals, hasRole(Role.BROKER));
+    venue.runFor(ofSeconds(4));
+
+    assertThat(venue.getOwner()).isEqualTo(owner);
+  }
+
+  @Test
   void keepsOwnerWhoseInboundLinksAreSaturated() {
     startCluster(1);
     int epoch = venue.getMetadata().epoch();
@@ -133,6 +157,15 @@ final class UnreachableOwnerTest {
         .forEach(producer -> producer.startLoad(ofMillis(100), 1, LARGE_RECORD_BYTES));
     venue.runFor(ofSeconds(1));
     owner = venue.getOwner();
+  }
+
+  private ServerHost startClusterWithOneFollower() {
+    startCluster(1);
+    List<ServerHost> followers =
+        venue.cluster.getServers(Role.BROKER).stream().filter(host -> !host.equals(owner)).toList();
+    followers.getLast().kill();
+    venue.runFor(ofSeconds(1));
+    return followers.getFirst();
   }
 
   private void waitForFailover() {
