@@ -28,6 +28,7 @@ import software.amazon.awssdk.core.sync.RequestBody;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
+import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchBucketException;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.PutObjectRequest;
@@ -78,6 +79,22 @@ class ObjectStoreServerTest {
   void returnsTheRequestedRange(String range, String expected) {
     putText("key", "0123456789");
     assertThat(getBytes("key", range)).asString(UTF_8).isEqualTo(expected);
+  }
+
+  @Test
+  void copiesOnlyAnObjectThatExists() {
+    putText(".markers/claim", "content");
+    var request =
+        CopyObjectRequest.builder()
+            .sourceBucket(BUCKET_NAME)
+            .destinationBucket(BUCKET_NAME)
+            .destinationKey("a/copy");
+
+    client.copyObject(request.sourceKey(".markers/claim").build());
+
+    assertThat(getBytes("a/copy", null)).asString(UTF_8).isEqualTo("content");
+    assertThatThrownBy(() -> client.copyObject(request.sourceKey("missing").build()))
+        .isInstanceOf(NoSuchKeyException.class);
   }
 
   @Test
