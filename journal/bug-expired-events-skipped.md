@@ -22,3 +22,4 @@ keeps the last records of an idle stream forever, because a close usually follow
 68925da that reads events from a time gets `EXPIRED` also if the expired events at its offset precede that time.
 
 **Tests.** `ExpiredEventsTest`, `BodyCodecTest.boundsTheLastEventOfACheckpointThatLacksIt`, `MatchingEngineTest.failsAtARecordWhoseEpochItNeverSawOpen`.
+The random runs' check of readers had allowed these events to be missing. It now requires them, and a reason for each `EXPIRED` at an offset.

@@ -9,6 +9,7 @@ import io.orderbus.client.internal.ClientConfig;
 import io.orderbus.client.internal.DefaultClient;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.history.ReadTrace;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.Write;
 import java.time.Duration;
@@ -55,20 +56,18 @@ public final class ClientHost extends Host {
     return new TracingReader(this, stream, options);
   }
 
-  /** Returns a reader with events that has read all that is retained, and continues. */
-  public TracingReader replayStream(StreamHistory stream, Duration timeout) {
-    TracingReader replay;
-    do {
-      long startOffset = cluster.getMetadata(stream).getRetainedStart().offset();
-      TracingReader opened =
-          openReader(stream, ReaderOptions.fromOffset(startOffset).withProducerEvents());
-      cluster.waitUntil(
-          opened + " replays all",
-          timeout,
-          () -> opened.isClosed() || (opened.isCaughtUp() && opened.hasAllKnownEvents()));
-      replay = opened;
-    } while (replay.isClosed());
-    return replay;
+  /** Returns the trace of a reader that has read all retained records and events, and continues. */
+  public ReadTrace replayStream(StreamHistory stream, Duration timeout) {
+    long startOffset = cluster.getMetadata(stream).getRetainedStart().offset();
+    TracingReader replay =
+        openReader(stream, ReaderOptions.fromOffset(startOffset).withProducerEvents());
+    cluster.waitUntil(
+        replay + " replays all",
+        timeout,
+        () -> replay.isClosed() || (replay.isCaughtUp() && replay.hasAllKnownEvents()));
+    return replay.isClosed()
+        ? new IndexReplay(this, stream).waitForTrace(timeout)
+        : replay.getTrace();
   }
 
   /** Queries the end offset until an answer arrives. */

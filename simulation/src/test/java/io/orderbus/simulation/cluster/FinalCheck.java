@@ -1,5 +1,6 @@
 package io.orderbus.simulation.cluster;
 
+import io.orderbus.simulation.history.ReadTrace;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.Write;
 import java.time.Duration;
@@ -66,10 +67,10 @@ final class FinalCheck {
     }
     for (StreamHistory stream : cluster.getStreams()) {
       if (stream.hasTraces()) {
-        TracingReader replay = client.replayStream(stream, TIMEOUT);
+        ReadTrace replay = client.replayStream(stream, TIMEOUT);
         // Lets the history learn of an expiry that the brokers already know.
         cluster.runFor(Duration.ofMillis(10));
-        stream.checkTraces(replay.getTrace());
+        stream.checkTraces(replay);
       }
     }
   }

@@ -93,6 +93,7 @@ public final class TracingReader extends PollingReader implements RecordHandler 
       if (e.getCode() != OrderbusException.Code.EXPIRED || reader.getNextOffset() > maxOffset) {
         throw e;
       }
+      trace.recordExpiry();
       close();
     }
     trace.recordPosition(reader.getNextOffset());

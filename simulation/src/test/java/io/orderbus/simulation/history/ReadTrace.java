@@ -34,6 +34,7 @@ public final class ReadTrace {
   private long startOffset = Write.NONE;
   private long nextOffset;
   private boolean hasExpiredAtOpen;
+  private boolean hasExpired;
 
   ReadTrace(ReaderOptions options, long knownEndOffset, long knownEventId, Violations violations) {
     this.options = options;
@@ -58,6 +59,11 @@ public final class ReadTrace {
   /** Records that the open failed with {@code EXPIRED}. */
   public void recordExpiredOpen() {
     hasExpiredAtOpen = true;
+  }
+
+  /** Records that a poll failed with {@code EXPIRED}. */
+  public void recordExpiry() {
+    hasExpired = true;
   }
 
   public void recordRead(long offset, long timestampMicros, long tag, long producerEpoch) {
@@ -138,7 +144,7 @@ public final class ReadTrace {
       return;
     }
     checkStartOffset(complete);
-    // The events at the start offset can have expired, or precede a start at the end.
+    // The events at the start offset can precede a start at the end.
     Item first = items.isEmpty() ? null : items.getFirst();
     List<Item> expected =
         complete.items.stream()
@@ -148,7 +154,7 @@ public final class ReadTrace {
                     item.event != null
                         && item.offset == startOffset
                         && !item.equals(first)
-                        && (isFromEnd() || item.isBefore(retainedStart)))
+                        && isFromEnd())
             .toList();
     for (int index = 0; index <= items.size(); index++) {
       Item actualItem = index < items.size() ? items.get(index) : null;
@@ -158,6 +164,13 @@ public final class ReadTrace {
               ? expectedItem == null || expectedItem.offset >= nextOffset
               : actualItem.equals(expectedItem),
           () -> "%s got %s, expected %s".formatted(this, actualItem, expectedItem));
+    }
+    if (hasExpired
+        && options.getStartOffset().isPresent()
+        && nextOffset >= retainedStart.offset()) {
+      violations.check(
+          items.size() < expected.size() && expected.get(items.size()).isBefore(retainedStart),
+          () -> "%s has expired, but lacks nothing before %s".formatted(this, retainedStart));
     }
   }
 

@@ -198,13 +198,18 @@ public final class StreamHistory {
       return;
     }
     retainedStart = entry.getNextPosition();
+    recordEntry(entry, expiredTrace);
+  }
+
+  /** Adds the events and records of {@code entry} to {@code trace}. */
+  public void recordEntry(Entry entry, ReadTrace trace) {
     for (ProducerEvent event : ProducerEvents.decodeEvents(entry)) {
       recordEvent(event);
-      expiredTrace.recordEvent(event);
+      trace.recordEvent(event);
     }
     RecordReader records = new RecordReader();
     for (records.reset(entry); records.nextRecord(); ) {
-      expiredTrace.recordRead(
+      trace.recordRead(
           records.getOffset(),
           entry.getTimestampMicros(),
           records.getTag(),
