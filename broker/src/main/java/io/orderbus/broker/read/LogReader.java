@@ -54,6 +54,7 @@ public final class LogReader {
   private final FetchBudget fetchBudget;
   private final int fetchBytes;
   private final boolean readsTrimmedEntries;
+  private final PageCache pageCache = new PageCache(this);
   private final Set<Fetch> fetches = new LinkedHashSet<>();
 
   /**
@@ -225,6 +226,10 @@ public final class LogReader {
   private boolean isOffloaded(LogPosition position) {
     StreamMetadata stream = metadata.get();
     return position.isWithin(stream.offloadedIndex(), stream.offloadedOffset());
+  }
+
+  PageCache getPageCache() {
+    return pageCache;
   }
 
   FetchBudget getFetchBudget() {

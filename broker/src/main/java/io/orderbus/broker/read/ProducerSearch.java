@@ -42,7 +42,7 @@ public final class ProducerSearch implements Cancellable {
   private final String producerName;
   private final Map<Long, Optional<ProducerState>> rowsByPageId = new HashMap<>();
   private final Deque<Request> requests = new ArrayDeque<>();
-  private @Nullable PageRead read;
+  private @Nullable Cancellable read;
 
   public ProducerSearch(StreamLog log, LogReader reader, String producerName) {
     this.log = log;
@@ -89,6 +89,7 @@ public final class ProducerSearch implements Cancellable {
             page,
             PageRead.decodeRows(Objects.requireNonNull(log.findEntry(page.position().index()))));
       }
+      reader.getPageCache().findRows(page).ifPresent(rows -> recordRows(page, rows));
       if (!rowsByPageId.containsKey(page.pageId())) {
         requests.add(request);
         startRead(page);
@@ -106,14 +107,15 @@ public final class ProducerSearch implements Cancellable {
   private void startRead(ProducerPage page) {
     if (read == null) {
       read =
-          new PageRead(
-              reader,
-              page,
-              rows -> {
-                recordRows(page, rows);
-                finishRead(this::advanceRequest);
-              },
-              failure -> finishRead(request -> request.onFailure.accept(failure)));
+          reader
+              .getPageCache()
+              .readRows(
+                  page,
+                  rows -> {
+                    recordRows(page, rows);
+                    finishRead(this::advanceRequest);
+                  },
+                  failure -> finishRead(request -> request.onFailure.accept(failure)));
     }
   }
 
