@@ -29,6 +29,8 @@ typedef FenceReplies {
     bool hasReplied[TARGET_COUNT];
     byte authoritativeCount;
     byte newDiskCount;
+    byte lowestEnd;                     /* Of the authoritative replies; 0 if there is none. */
+    byte secondLowestEnd;               /* The same; 0 if there are fewer than two. */
     byte highestEnd;
     byte highestSegment                 /* The segment that highestEnd describes. */
 };

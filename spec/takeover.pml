@@ -3,6 +3,20 @@
 #define REPLIES SELF.replies
 #define HAS_REPLIED(unused1, target, unused2) REPLIES.hasReplied[target]
 
+/* A member without the header counts as one with only the header, so that 0 can mean "no reply". */
+#define REPORTED_END(target) MAX(OPEN_SEGMENT.storedEnd[target], OPEN_SEGMENT.startIndex)
+
+inline record_authoritative_end(target) {
+    if
+    :: REPLIES.lowestEnd == 0 || REPORTED_END(target) < REPLIES.lowestEnd ->
+        REPLIES.secondLowestEnd = REPLIES.lowestEnd;
+        REPLIES.lowestEnd = REPORTED_END(target)
+    :: else ->
+        REPLIES.secondLowestEnd = (REPLIES.secondLowestEnd == 0 || REPORTED_END(target) < REPLIES.secondLowestEnd ->
+            REPORTED_END(target) : REPLIES.secondLowestEnd)
+    fi
+}
+
 /* The target fences the epoch and its reply arrives. A fence whose reply is lost only makes the target drop appends. */
 inline fence_target(target) {
     d_step {
@@ -15,6 +29,12 @@ inline fence_target(target) {
         :: OPEN_SEGMENT.membership[target] == SAME_BOOT ||
             (OPEN_SEGMENT.membership[target] == NEW_BOOT && !ENFORCES(RESTARTED_IS_NOT_AUTHORITATIVE)) ->
             REPLIES.authoritativeCount++
+        :: else
+        fi;
+        if
+        :: OPEN_SEGMENT.membership[target] == SAME_BOOT ||
+            (OPEN_SEGMENT.membership[target] == NEW_BOOT && !ENFORCES(TRUNCATION_IGNORES_RESTARTED)) ->
+            record_authoritative_end(target)
         :: else
         fi;
 
@@ -40,12 +60,36 @@ inline fence_target(target) {
          (REPLIES.newDiskCount <= 1 || !ENFORCES(AT_MOST_ONE_NEW_DISK))))
 
 /*
- * Copies the tail (W, T] to a new segment. W is startIndex - 1 or any higher index that some broker has committed,
+ * An entry that all members but one lack, by their authoritative replies, was never on two members, and never will be.
+ * So no owner and no follower can commit it, although the remaining member may report it.
+ */
+#define AUTHORITATIVE_END \
+    (MEMBER_COUNT(SELF.openSegment) == 2 || !ENFORCES(TRUNCATION_NEEDS_ALL_BUT_ONE) -> \
+        REPLIES.lowestEnd : REPLIES.secondLowestEnd)
+#define CAN_TRUNCATE (AUTHORITATIVE_END != 0 && REPLIES.highestEnd > AUTHORITATIVE_END)
+#define HAS_OLD_DISK(segment, target, unused) \
+    (segments[segment].membership[target] == NEW_BOOT && \
+        segments[segment].storedEnd[target] < segments[segment].acknowledgedEnd[target])
+
+/*
+ * Copies the tail (W, T] to a new segment. T is any index from the end that the authoritative replies prove to the
+ * highest one in any reply, since a broker may have read part of the tail before the last reply lowers its end.
+ * W is startIndex - 1 or any higher index that some broker has committed,
  * which covers every source of W: fence replies, watermark, trim points, and what this broker learned as a follower.
  */
 inline recover_tail() {
     atomic {
         SELF.phase == FENCING && HAS_ENOUGH_REPLIES;
+        do
+        :: CAN_TRUNCATE ->
+            d_step {
+                REPLIES.highestEnd--;
+                REACH_GOAL(TRUNCATION_AFTER_LOCAL_COMMIT, highestCommitIndex > owners[0].commitIndex);
+                REACH_GOAL(TRUNCATION_WITH_OLD_DISK,
+                    highestCommitIndex > 0 && SUM_TARGETS(HAS_OLD_DISK, SELF.openSegment, 0) > 0)
+            }
+        :: break
+        od;
         SELF.commitIndex = OPEN_SEGMENT.startIndex - 1;
         do
         :: SELF.commitIndex < highestCommitIndex -> SELF.commitIndex++
@@ -59,6 +103,8 @@ inline recover_tail() {
             for (targetIndex : 0 .. TARGET_COUNT - 1) { REPLIES.hasReplied[targetIndex] = false }
             REPLIES.authoritativeCount = 0;
             REPLIES.newDiskCount = 0;
+            REPLIES.lowestEnd = 0;
+            REPLIES.secondLowestEnd = 0;
             REPLIES.highestEnd = 0;
             REPLIES.highestSegment = 0
         }
