@@ -139,7 +139,15 @@ public final class BrokerNode implements Node {
     streams = new StreamRegistry(context, new PeerPool(node, eventLoop, peers, clock));
     connections = new InboundConnections(context, streams, policy);
     loadReporter = new LoadReporter(context, streams);
-    pathMonitor = new PathMonitor(node, eventLoop, network, clock, context.targets());
+    pathMonitor =
+        new PathMonitor(
+            node,
+            eventLoop,
+            network,
+            clock,
+            context.targets(),
+            context.counters()::getConfirmedBytes,
+            cache::getUncommittedBytes);
     context.problems().addSource(pathMonitor::reportProblems);
     context.problems().addSource(streams.getPeers()::reportProblems);
     context.problems().addSource(context.targets()::reportProblems);
@@ -316,10 +324,11 @@ public final class BrokerNode implements Node {
       streams.applyUpdate(update);
       connections.resumeDeferredRequests(update);
       // An update names this broker if its status has changed, as in a partition or a drain.
-      if (wasOwner
-          && streams.getOwners().isEmpty()
-          && update.nodes().stream().noneMatch(node -> node.info().equals(context.self()))) {
-        pathMonitor.handleLossOfStreams(loadReporter.getPeakStreamRate());
+      if (wasOwner && streams.getOwners().isEmpty()) {
+        boolean hasNewStatus =
+            update.nodes().stream().anyMatch(node -> node.info().equals(context.self()));
+        // A test at the full rate would add a hot stream's traffic to the end of every partition.
+        pathMonitor.handleLossOfStreams(hasNewStatus ? 0 : loadReporter.getPeakStreamRate());
       }
       deletionFences.handleMetadataUpdate(update);
       deletedStreamCleaner.handleMetadataUpdate(update);

@@ -86,6 +86,7 @@ public final class ControllerNode implements Node {
   private final Proposer proposer;
   private final AdminRequests adminRequests;
   private final GracefulStop gracefulStop;
+  private final SlowLeaderCheck slowLeaderCheck;
   private final ClusterInspector inspector;
   private final ZoneRegistrar zoneRegistrar;
   private final RollbackDetector rollbackDetector = new RollbackDetector(state);
@@ -140,6 +141,7 @@ public final class ControllerNode implements Node {
     adminRequests =
         new AdminRequests(
             config, eventLoop, state, consensus, proposer, rollbackDetector, peers, inspector);
+    slowLeaderCheck = new SlowLeaderCheck(config, consensus, peers);
     gracefulStop = new GracefulStop(config.nodeId(), eventLoop, consensus, peers);
     monitor =
         new ConsensusMonitor(
@@ -247,6 +249,7 @@ public final class ControllerNode implements Node {
     proposer.handleTick();
     adminRequests.retryRequests();
     gracefulStop.handleTick();
+    slowLeaderCheck.handleTick();
     if (consensus.isLeader() && planner.needsUploadProbes()) {
       publisher.broadcastMessage(new ProbeUpload());
     }
@@ -364,6 +367,7 @@ public final class ControllerNode implements Node {
           consensus.handleMessage(peerId, raftMessage);
       case PeerMessage.Proposal(Change change) -> proposer.queueChange(change);
       case PeerMessage.RunIdentified _ -> throw MalformedDataException.createUnexpected(message);
+      case PeerMessage.Echo echo -> slowLeaderCheck.handleEcho(peerId, echo);
       case PeerMessage.Status status -> gracefulStop.handleStatus(peerId, status);
       case PeerMessage.Report report -> {
         ControllerReport controller = report.controller();

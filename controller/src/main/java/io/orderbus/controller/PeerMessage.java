@@ -35,6 +35,16 @@ public sealed interface PeerMessage {
   @TypeId(11)
   record RunIdentified(long runId) implements PeerMessage {}
 
+  /**
+   * Sent on every tick, for {@link SlowLeaderCheck}.
+   *
+   * @param tickCount the sender's
+   * @param echoedTickCount the last {@code tickCount} that the sender has from the receiver
+   * @param hasTimelyPeer whether the sender's round trip to the third controller is short
+   */
+  @TypeId(15)
+  record Echo(long tickCount, long echoedTickCount, boolean hasTimelyPeer) implements PeerMessage {}
+
   /** Sent on every tick, for {@link ClusterInspector}. */
   @TypeId(10)
   record Report(ControllerReport controller, NodeCondition condition) implements PeerMessage {}

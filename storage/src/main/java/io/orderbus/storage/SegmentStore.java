@@ -11,12 +11,15 @@ import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.NodeStatistics.TargetStatistics;
 import io.orderbus.storage.file.Catalog;
+import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.SegmentIndex;
 import io.orderbus.storage.index.StoredSegment;
 import io.orderbus.storage.spill.SpillBudget;
 import io.orderbus.storage.spill.SpillStore;
 import io.orderbus.storage.spill.Spiller;
+import io.orderbus.storage.wal.CheckpointRewriter;
 import io.orderbus.storage.wal.WalGeometry;
+import io.orderbus.storage.wal.WalHoles;
 import io.orderbus.storage.wal.WalPool;
 import io.orderbus.storage.wal.WalWriter;
 import io.orderbus.transport.EventLoop;
@@ -27,6 +30,7 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -56,9 +60,8 @@ final class SegmentStore implements Closeable {
   private final ReadQueue urgentReads;
   private final ReadQueue backgroundReads;
   private final EntryLocator locator;
-
-  /** Corruption that is found later is attributed to its own segment. */
-  private final int lastDamagedRunAtStart;
+  private final ReadProbe walProbe;
+  private final ReadProbe spillProbe;
 
   private SegmentStore(
       StorageConfig config, EventLoop eventLoop, Disk disk, Deque<AutoCloseable> resources)
@@ -73,18 +76,20 @@ final class SegmentStore implements Closeable {
     spill = register(new SpillStore(disk, config.spillDirectory(), catalog, eventLoop));
     pool = register(new WalPool(disk, config.dataDirectory(), geometry, catalog, eventLoop));
 
-    pool.recoverFiles(index);
-    spill.recoverFiles(index);
+    WalHoles holes = new WalHoles();
+    pool.recoverFiles(index, holes);
+    spill.recoverFiles(index, holes.getRecentSegments());
+    index.streamSegments().filter(holes::mayHideTail).forEach(index::recordDamage);
     catalog.writeNow();
     directories.deleteAcceptanceFiles();
     pool.createMissingFiles();
-    lastDamagedRunAtStart = catalog.getLastDamagedRun();
 
     writer = register(new WalWriter(disk, geometry, pool, eventLoop));
     reserveMarginBytes = geometry.fileBytes() / 2;
     var scheduler =
         new BackgroundScheduler(
             eventLoop, writer::getLastWriteDurationNanos, writer::getWrittenBytes);
+    register(new CheckpointRewriter(disk, eventLoop, index, pool, writer));
     SpillBudget budget = new SpillBudget(config.spillLimitBytes(), geometry);
     spiller =
         register(new Spiller(disk, eventLoop, scheduler, catalog, index, pool, spill, budget));
@@ -103,6 +108,8 @@ final class SegmentStore implements Closeable {
                 this::reclaimFiles));
     locator = register(new EntryLocator(disk, eventLoop, index, this::reclaimFiles));
     register(new Scrubber(disk, eventLoop, scheduler, index, this::reclaimFiles));
+    walProbe = register(new ReadProbe(disk, eventLoop, this::listWalFiles));
+    spillProbe = register(new ReadProbe(disk, eventLoop, spill::getFiles));
     reclaimFiles();
     LOG.info(
         "Opened {} in {} ms: run={}, spillFileCount={}",
@@ -173,11 +180,18 @@ final class SegmentStore implements Closeable {
 
   /** Returns the level of the WAL, which holds the part of the reserve that spill cannot free. */
   SpaceLevel getSpaceLevel() {
-    return pool.getSpaceLevel(
-        reserve.getReservedBytes()
-            + reserveMarginBytes
-            + writer.getQueuedBytes()
-            - spiller.getFreeBytes());
+    return pool.getSpaceLevel(getReservedBytes() - spiller.getFreeBytes());
+  }
+
+  /** Returns about how much more the WAL and spill can hold before the level is {@code LOW}. */
+  long getFreeBytes() {
+    long spillBytes = spillProbe.isReadable() ? spiller.getFreeBytes() : 0;
+    return Math.max(0, pool.getAvailableBytes() + spillBytes - getReservedBytes());
+  }
+
+  /** Returns whether the files of both the WAL and spill can be opened and read. */
+  boolean isReadable() {
+    return walProbe.isReadable() && spillProbe.isReadable();
   }
 
   /** Queues the entry of {@code request} and returns null, or returns why it does not. */
@@ -204,12 +218,23 @@ final class SegmentStore implements Closeable {
         hasSpace());
   }
 
-  /** Returns whether the scan found corruption that may affect the segments of a run. */
-  boolean isRunDamaged(int runNumber) {
-    return runNumber <= lastDamagedRunAtStart;
+  void recordBootId(long bootId) {
+    catalog.getDamageTable().recordBootId(bootId);
+  }
+
+  void discardSegment(int streamId, long segmentId) {
+    index.getOrCreateStream(streamId).discardSegment(segmentId);
+    reclaimFiles();
   }
 
   void reportCorruption(Consumer<ReportedProblem> sink) {
+    if (!isReadable()) {
+      sink.accept(
+          ReportedProblem.ofNode(
+              Problem.Kind.REPLICA_DAMAGED,
+              "a read of a WAL or spill file fails or hangs.",
+              "Check its volumes. Stop no other target until the owners have copied or offloaded its records."));
+    }
     if (!index.getCorruptSegments().isEmpty()) {
       sink.accept(
           ReportedProblem.ofNode(
@@ -232,6 +257,14 @@ final class SegmentStore implements Closeable {
   @Override
   public void close() {
     closeResources(resources);
+  }
+
+  private long getReservedBytes() {
+    return reserve.getReservedBytes() + reserveMarginBytes + writer.getQueuedBytes();
+  }
+
+  private List<DataFile> listWalFiles() {
+    return Stream.concat(pool.getSealedFiles().stream(), writer.findActiveFile().stream()).toList();
   }
 
   private void reclaimFiles() {

@@ -13,6 +13,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
+import io.orderbus.protocol.message.TargetMessage.DiscardSegment;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.ResumeSegment;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
@@ -21,6 +22,7 @@ import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.message.TargetMessage.WatchStream;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.storage.index.Extent;
 import io.orderbus.storage.index.StoredSegment;
 import io.orderbus.storage.index.StoredStream;
 import io.orderbus.storage.wal.WalWriter;
@@ -34,7 +36,6 @@ import org.slf4j.LoggerFactory;
 /** Answers brokers: stores entries, fences segments, and passes on probes and reads. */
 final class TargetService implements ConnectionHandler {
   private static final Logger LOG = LoggerFactory.getLogger(TargetService.class);
-  private static final int FIRST_RUN = 1;
 
   private final SegmentStore store;
   private final long bootId;
@@ -43,6 +44,7 @@ final class TargetService implements ConnectionHandler {
   TargetService(SegmentStore store, long bootId) {
     this.store = store;
     this.bootId = bootId;
+    store.recordBootId(bootId);
   }
 
   @Override
@@ -64,6 +66,8 @@ final class TargetService implements ConnectionHandler {
       case ResumeSegment request -> resumeSegment(connection, request);
       case Request(long requestId, PingTarget _) ->
           createResponder(connection, requestId, this::getTargetStatus).handleCompletion(true);
+      case DiscardSegment(int streamId, long segmentId) ->
+          store.discardSegment(streamId, segmentId);
       case WatchStream(int streamId, WatchLevel level) ->
           store.getIndex().getOrCreateStream(streamId).setWatchLevel(connection, level);
       case Request(long requestId, ProbeTarget _) ->
@@ -190,7 +194,13 @@ final class TargetService implements ConnectionHandler {
       LOG.info("The WAL has space again");
     }
     hadSpace = hasSpace;
-    return new TargetStatus(store.getDiskId(), bootId, store.getSpaceLevel());
+    return new TargetStatus(
+        store.getDiskId(),
+        bootId,
+        store.getSpaceLevel(),
+        store.getFreeBytes(),
+        store.isReadable(),
+        store.getIndex().getCorruptionCount());
   }
 
   private Result getSegmentStatus(StoredStream stream, long segmentId) {
@@ -200,18 +210,18 @@ final class TargetService implements ConnectionHandler {
           "segmentId=%s has left the chain".formatted(Segment.formatId(segmentId)));
     }
     StoredSegment segment = stream.findSegment(segmentId);
+    boolean intact = store.getIndex().isIntact(stream, segmentId);
     if (segment == null) {
-      // Corruption may have erased every trace of the segment, unless it belongs to this run.
-      boolean intact = !store.isRunDamaged(FIRST_RUN) || stream.isOpenedFor(segmentId, bootId);
       long none = StoredSegment.NO_INDEX;
-      return new SegmentStatus(store.getDiskId(), bootId, intact, none, none, none);
+      return new SegmentStatus(store.getDiskId(), bootId, intact, none, none, none, 0);
     }
     return new SegmentStatus(
         store.getDiskId(),
         bootId,
-        !segment.isCorrupt() && !store.isRunDamaged(segment.getRunNumber()),
+        intact,
         segment.getSyncedIndex(),
         segment.getCommitIndex(),
-        segment.getCheckpointIndex());
+        segment.getCheckpointIndex(),
+        segment.getExtents().stream().mapToLong(Extent::getUntrimmedBytes).sum());
   }
 }

@@ -26,7 +26,9 @@ class RecoveryTest {
 
     assertThat(target.getBootId()).isNotEqualTo(before.bootId());
     assertThat(target.getStatus(segment))
-        .isEqualTo(new SegmentStatus(before.diskId(), target.getBootId(), true, 200, 199, 190));
+        .isEqualTo(
+            new SegmentStatus(
+                before.diskId(), target.getBootId(), true, 200, 199, 190, segment.countBytes(200)));
     assertThat(target.findMissingIndexes(segment, 0, 200)).isEmpty();
   }
 
@@ -94,7 +96,9 @@ class RecoveryTest {
     TestSegment later = TestSegment.create(2, 1, 0);
     TestSegment unknown = TestSegment.create(3, 1, 0);
     target.storeEntries(later, 0, 5);
-    target.publishStream(1, 190, segment);
+    // The file is spilled and reused, while the lost entries are still needed.
+    target.storeEntries(later, 6, 3000);
+    target.publishStream(1, 0, segment);
     target.waitForMetadata();
     target.runForMillis(100);
     target.restart();
@@ -157,7 +161,9 @@ class RecoveryTest {
     target.start();
 
     assertThat(target.getStatus(segment))
-        .isEqualTo(new SegmentStatus(diskId, target.getBootId(), true, 100, 99, 90));
+        .isEqualTo(
+            new SegmentStatus(
+                diskId, target.getBootId(), true, 100, 99, 90, segment.countBytes(100)));
   }
 
   @Test

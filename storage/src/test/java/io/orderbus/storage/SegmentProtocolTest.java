@@ -72,7 +72,13 @@ class SegmentProtocolTest {
     assertThat(target.call(new FenceSegment(1, 3, segment.segmentId())))
         .isEqualTo(
             new SegmentStatus(
-                target.node.getInfo().diskId(), target.getBootId(), true, 25, 24, 20));
+                target.node.getInfo().diskId(),
+                target.getBootId(),
+                true,
+                25,
+                24,
+                20,
+                segment.countBytes(25)));
     assertRejected(segment, 26, RejectReason.FENCED);
   }
 
@@ -180,9 +186,16 @@ class SegmentProtocolTest {
 
     target.waitUntil(probe::isDone);
     assertThat(probe.join())
+        .usingRecursiveComparison()
+        .ignoringFields("freeBytes")
         .isEqualTo(
             new TargetStatus(
-                target.node.getInfo().diskId(), target.getBootId(), SpaceLevel.AVAILABLE));
+                target.node.getInfo().diskId(),
+                target.getBootId(),
+                SpaceLevel.AVAILABLE,
+                0,
+                true,
+                0));
   }
 
   @Test

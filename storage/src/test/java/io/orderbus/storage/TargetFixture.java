@@ -64,7 +64,7 @@ final class TargetFixture {
 
   private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final Address TARGET_ADDRESS = new Address("target", 1);
-  private static final Address CONTROLLER_ADDRESS = new Address("controller", 1);
+  private static final Address CONTROLLER_ADDRESS = new Address("c1", 1);
   static final NodeConfig NODE =
       new NodeConfig(
           "test",
@@ -101,7 +101,7 @@ final class TargetFixture {
     disk = new SimulatedDisk(seed);
     config = StorageConfig.createScaled(NODE, DIRECTORY, FILE_BYTES, spillLimitBytes);
     SimulatedEventLoop peerLoop = createEventLoop();
-    createNetwork("controller", Role.CONTROLLER, peerLoop)
+    createNetwork("c1", Role.CONTROLLER, peerLoop)
         .listen(CONTROLLER_ADDRESS, new ControllerHandler());
     link =
         new Link(

@@ -11,6 +11,7 @@ import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.metadata.Segment;
 import java.util.Objects;
 import java.util.SplittableRandom;
+import java.util.stream.LongStream;
 
 /**
  * A segment whose entries are a function of their index, so that any read can be checked. The entry
@@ -26,6 +27,13 @@ public record TestSegment(int streamId, long segmentId, long firstIndex, int max
 
   public static long getBaseOffset(long index) {
     return index / 3 * 3 + index % 3 / 2;
+  }
+
+  /** Returns the size of the entries up to {@code lastIndex}. */
+  public long countBytes(long lastIndex) {
+    return LongStream.rangeClosed(firstIndex, lastIndex)
+        .map(index -> createEntry(index).getLength())
+        .sum();
   }
 
   public int getEpoch() {

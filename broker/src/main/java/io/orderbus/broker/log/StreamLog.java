@@ -138,6 +138,15 @@ public final class StreamLog {
     return producerEpoch <= producers.getEpochShifts().toEpoch(commitIndex);
   }
 
+  /** Returns the size of the entries from {@code firstIndex} to {@code lastIndex} in memory. */
+  public long countCachedBytes(long firstIndex, long lastIndex) {
+    long byteCount = 0;
+    for (long index = Math.max(firstIndex, entries.getFirstIndex()); index <= lastIndex; index++) {
+      byteCount += entries.getLength(index);
+    }
+    return byteCount;
+  }
+
   public boolean isCommitted(LogPosition position) {
     return position.isWithin(commitIndex, commitOffset);
   }

@@ -295,7 +295,7 @@ public final class LogReader {
 
   /** Excludes a target that may not answer: the object store is faster than its timeout. */
   private boolean isSourceOfTrimmedEntries(Target target) {
-    return readsTrimmedEntries && target.isReachable() && !target.isSlow();
+    return readsTrimmedEntries && target.isReadable() && !target.isSlow();
   }
 
   ByteBuf copyEntries(ByteBuf entries) {

@@ -11,7 +11,6 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EntriesRead;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.transport.Cancellable;
-import io.orderbus.transport.Link;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -27,11 +26,7 @@ public final class SegmentReader {
    * EntriesRead} with intact, consecutive entries that start at the requested position.
    */
   public static Cancellable read(Target target, ReadEntries request, Consumer<Result> callback) {
-    Link link = request.urgent() ? target.getLink() : target.getBackgroundLink();
-    return link.call(
-        request,
-        Target.REQUEST_TIMEOUT_NANOS,
-        result -> callback.accept(check(target, request, result)));
+    return target.sendRead(request, result -> callback.accept(check(target, request, result)));
   }
 
   private static Result check(Target target, ReadEntries request, Result result) {

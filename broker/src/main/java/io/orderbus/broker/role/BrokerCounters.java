@@ -2,13 +2,25 @@ package io.orderbus.broker.role;
 
 import io.orderbus.node.LatencyRecorder;
 
-/** What the producer sessions of all streams count. It outlives sessions and streams. */
+/** What the owners and producer sessions of all streams count. It outlives sessions and streams. */
 public final class BrokerCounters {
   private final LatencyRecorder ackLatency = new LatencyRecorder();
   private long throttleCount;
+  private long confirmedBytes;
 
   public LatencyRecorder getAckLatency() {
     return ackLatency;
+  }
+
+  /**
+   * Counts entries that a target in another zone has synced, or forwarded batches that committed.
+   */
+  public void recordConfirmedBytes(long byteCount) {
+    confirmedBytes += byteCount;
+  }
+
+  public long getConfirmedBytes() {
+    return confirmedBytes;
   }
 
   public void recordThrottle() {

@@ -8,6 +8,7 @@ import io.orderbus.broker.read.LogReader;
 import io.orderbus.broker.read.OffsetSearch;
 import io.orderbus.broker.read.ProducerSearch;
 import io.orderbus.broker.role.BrokerCounters;
+import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.CloseReason;
 import io.orderbus.protocol.log.EntryType;
@@ -113,6 +114,10 @@ final class ProducerSession {
       ackedSequence = batch.getLastSequence();
       client.sendAck(batch, baseOffset);
       if (!arrivals.isEmpty()) {
+        StreamContext context = stream.getContext();
+        if (!context.getMetadata().isOwnedBy(context.broker().self())) {
+          counters.recordConfirmedBytes(batch.getLength());
+        }
         recordLatency(batch.getRecordCount());
       }
     } else if (search == null

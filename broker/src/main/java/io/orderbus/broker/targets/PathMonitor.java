@@ -11,6 +11,7 @@ import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Network;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,19 +25,31 @@ import org.slf4j.event.Level;
  */
 public final class PathMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(PathMonitor.class);
+  private static final double MEMBERS_PER_REMOTE_MEMBER =
+      Segment.MAX_ENSEMBLE_SIZE / (Segment.MAX_ENSEMBLE_SIZE - 1.0);
 
   private final EventLoop eventLoop;
   private final Network network;
   private final TickClock clock;
   private final TargetPool targets;
+  private final LongSupplier confirmedBytes;
+  private final LongSupplier uncommittedBytes;
   private final SyncTimeouts timeouts;
   private final long tickNanos;
   private final Backoff testBackoff = TargetHealth.createHoldDown();
   private long sampleNanos;
   private long sampleSentBytes;
+  private long sampleConfirmedBytes;
   private double sentBytesPerSecond;
+
+  /**
+   * What other zones have confirmed, scaled to a whole ensemble. Unlike {@code sentBytesPerSecond},
+   * it omits local traffic, retransmissions, and bytes that only a socket buffer has accepted.
+   */
+  private double confirmedBytesPerSecond;
+
   private boolean congested;
-  private long congestionEndNanos;
+  private long congestionNanos;
 
   /** When the path was last congested, or reached no quorum. */
   private long faultNanos;
@@ -47,12 +60,17 @@ public final class PathMonitor {
   private @Nullable ThroughputProbe probe;
   private boolean failedTest;
 
+  /** {@code confirmedBytes} counts what nodes in other zones have received from this broker. */
   public PathMonitor(
       NodeConfig config,
       EventLoop eventLoop,
       Network network,
       TickClock clock,
-      TargetPool targets) {
+      TargetPool targets,
+      LongSupplier confirmedBytes,
+      LongSupplier uncommittedBytes) {
+    this.uncommittedBytes = uncommittedBytes;
+    this.confirmedBytes = confirmedBytes;
     this.eventLoop = eventLoop;
     this.network = network;
     this.clock = clock;
@@ -63,16 +81,15 @@ public final class PathMonitor {
   }
 
   public PathStatus getStatus(boolean loopSaturated) {
-    return new PathStatus(loopSaturated, congested, failedTest, (long) sentBytesPerSecond);
+    // Local traffic does not load the path, but it does load the event loop.
+    double bytesPerSecond =
+        loopSaturated && !hasBacklog() ? sentBytesPerSecond : confirmedBytesPerSecond;
+    return new PathStatus(loopSaturated, congested, failedTest, (long) bytesPerSecond);
   }
 
   public void handleTick() {
     updateSendRate();
-    if (targets.getQuorumDelayNanos(Target::getPathDelayNanos) >= timeouts.congestedNanos()) {
-      // A connection that times out again and again has no delay just after each reconnection.
-      congestionEndNanos = clock.getTimeNanos() + timeouts.slowNanos();
-    }
-    congested = clock.getTimeNanos() < congestionEndNanos;
+    updateCongestion();
     if (congested || targets.getMembers().isEmpty()) {
       faultNanos = clock.getTimeNanos();
     }
@@ -87,9 +104,9 @@ public final class PathMonitor {
   }
 
   /**
-   * Handles the loss of the broker's last stream while the controllers considered it up.
+   * Handles the loss of the broker's last stream.
    *
-   * @param streamBytesPerSecond the rate of its heaviest stream
+   * @param streamBytesPerSecond the rate of its heaviest stream, or 0 for the minimal test
    */
   public void handleLossOfStreams(long streamBytesPerSecond) {
     if (!clock.hasElapsed(timeouts.failedNanos(), faultNanos)) {
@@ -112,13 +129,44 @@ public final class PathMonitor {
     }
   }
 
+  /**
+   * A connection that times out again and again has no delay just after each reconnection, and
+   * neither has an idle substitute. So while entries wait, weaker evidence prolongs a congestion.
+   */
+  private void updateCongestion() {
+    boolean isBacklogged = congested && hasBacklog();
+    if (targets.getQuorumDelayNanos(Target::getPathDelayNanos) >= timeouts.congestedNanos()
+        || (congested && targets.getMembers().isEmpty())
+        || (isBacklogged && targets.hasLatePath(timeouts.congestedNanos()))) {
+      congested = true;
+      congestionNanos = clock.getTimeNanos();
+    }
+    long durationNanos = isBacklogged ? timeouts.failedNanos() / 2 : timeouts.slowNanos();
+    congested &= !clock.hasElapsed(durationNanos, congestionNanos);
+  }
+
+  /** Returns whether the uncommitted entries take {@code slowNanos} at the confirmed rate. */
+  private boolean hasBacklog() {
+    return Segment.MAX_ENSEMBLE_SIZE * uncommittedBytes.getAsLong()
+        > confirmedBytesPerSecond * timeouts.slowNanos() / 1e9;
+  }
+
   private void updateSendRate() {
     long elapsedNanos = Math.max(1, eventLoop.getTimeNanos() - sampleNanos);
-    long byteCount = network.getSentBytes() - sampleSentBytes;
+    long sentByteCount = network.getSentBytes() - sampleSentBytes;
+    long confirmedByteCount = confirmedBytes.getAsLong() - sampleConfirmedBytes;
     sampleNanos += elapsedNanos;
-    sampleSentBytes += byteCount;
-    sentBytesPerSecond +=
-        (byteCount * 1e9 / elapsedNanos - sentBytesPerSecond) * tickNanos / timeouts.slowNanos();
+    sampleSentBytes += sentByteCount;
+    sampleConfirmedBytes += confirmedByteCount;
+    sentBytesPerSecond = smoothRate(sentBytesPerSecond, sentByteCount * 1e9 / elapsedNanos);
+    confirmedBytesPerSecond =
+        smoothRate(
+            confirmedBytesPerSecond,
+            MEMBERS_PER_REMOTE_MEMBER * confirmedByteCount * 1e9 / elapsedNanos);
+  }
+
+  private double smoothRate(double meanRate, double sampleRate) {
+    return meanRate + (sampleRate - meanRate) * tickNanos / timeouts.slowNanos();
   }
 
   private void startTest() {
@@ -126,7 +174,7 @@ public final class PathMonitor {
         targets.getMembers().stream()
             .filter(target -> target.getBackgroundLink().isConnected())
             .toList();
-    if (sentBytesPerSecond >= testBytesPerSecond) {
+    if (confirmedBytesPerSecond >= testBytesPerSecond) {
       // Real traffic is as good a proof, and padding would add to it.
       finishTest(/* passed= */ true);
     } else if (connected.size() >= Segment.QUORUM) {

@@ -5,6 +5,7 @@ import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
+import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.TargetStatus;
@@ -18,12 +19,15 @@ import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -44,6 +48,9 @@ public final class Target {
     EXHAUSTED,
     UNREACHABLE
   }
+
+  /** While it stays equal, the target has every intact copy that it had. */
+  public record CopyVersion(long bootId, int corruptionCount) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Target.class);
 
@@ -68,6 +75,7 @@ public final class Target {
   private long pingStartNanos;
   private long roundTripNanos;
   private int connectionCount;
+  private long freeBytes;
 
   Target(
       NodeMetadata node,
@@ -134,6 +142,48 @@ public final class Target {
   /** Returns whether a probe is overdue, the last one was, or the target lags behind a quorum. */
   public boolean isSlow() {
     return health.isSlow();
+  }
+
+  /** Returns whether the target is reachable, and reports that it can read its files. */
+  public boolean isReadable() {
+    return status != null && status.readable();
+  }
+
+  /** Returns nothing unless the target {@link #isReadable}. */
+  public Optional<CopyVersion> findCopyVersion() {
+    return Optional.ofNullable(status)
+        .filter(TargetStatus::readable)
+        .map(current -> new CopyVersion(current.bootId(), current.corruptionCount()));
+  }
+
+  /** Returns whether a read should prefer another copy. */
+  public boolean isSlowToRead() {
+    return !isReadable() || isSlow() || health.hadSlowReadRecently();
+  }
+
+  /** Sends {@code request}, and reports it as a slow read if the result is late. */
+  public Cancellable sendRead(ReadEntries request, Consumer<Result> callback) {
+    long startNanos = eventLoop.getTimeNanos();
+    return (request.urgent() ? link : backgroundLink)
+        .call(
+            request,
+            REQUEST_TIMEOUT_NANOS,
+            result -> {
+              if (eventLoop.getTimeNanos() - startNanos >= timeouts.slowNanos()) {
+                reportSlowRead();
+              }
+              callback.accept(result);
+            });
+  }
+
+  /** Makes the target {@link #isSlowToRead} for a hold-down. */
+  public void reportSlowRead() {
+    health.recordSlowRead();
+  }
+
+  /** See {@link TargetStatus#freeBytes}. */
+  public long getFreeBytes() {
+    return isFull() ? 0 : freeBytes;
   }
 
   /** Returns the level that the target last reported; {@code AVAILABLE} if it is unreachable. */
@@ -265,7 +315,9 @@ public final class Target {
         health.recordRecovery();
       }
       health.recordProgress();
-      setStatus(probed);
+      freeBytes = probed.freeBytes();
+      // Every write changes freeBytes, which is no change of health.
+      setStatus(probed.withSpace(probed.spaceLevel(), 0));
     } else if (probeLatencyNanos < timeouts.failedNanos()) {
       // A timeout is no failure: the probe may wait behind a backlog that the target is syncing.
       markUnreachable("probe failed: " + result);
@@ -274,7 +326,7 @@ public final class Target {
 
   private void setSpaceLevel(SpaceLevel level) {
     if (status != null) {
-      setStatus(new TargetStatus(status.diskId(), status.bootId(), level));
+      setStatus(status.withSpace(level, 0));
     }
   }
 

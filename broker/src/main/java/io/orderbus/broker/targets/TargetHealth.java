@@ -15,6 +15,7 @@ final class TargetHealth {
   private final TickClock clock;
   private final SyncTimeouts timeouts;
   private final Backoff holdDown = createHoldDown();
+  private final Backoff readHoldDown = createHoldDown();
   private boolean probing;
   private long probeStartNanos;
   private long lastProbeDelayNanos;
@@ -67,6 +68,14 @@ final class TargetHealth {
   /** Records that the target is reachable again. Its hold-down counts from now. */
   void recordRecovery() {
     holdDown.restartHoldDown(clock.getTimeNanos());
+  }
+
+  void recordSlowRead() {
+    readHoldDown.startHoldDown(clock.getTimeNanos());
+  }
+
+  boolean hadSlowReadRecently() {
+    return readHoldDown.isHeldDown(clock.getTimeNanos());
   }
 
   boolean isProbing() {

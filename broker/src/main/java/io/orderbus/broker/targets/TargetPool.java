@@ -62,6 +62,7 @@ public final class TargetPool {
   private List<List<Target>> rankedTargets = List.of();
 
   private long fullTargetCount;
+  private long healthChangeCount;
 
   public TargetPool(
       NodeConfig config,
@@ -106,7 +107,8 @@ public final class TargetPool {
         .map(member -> getTarget(member.targetId()))
         .sorted(
             Comparator.comparing((Target target) -> !target.isReachable())
-                .thenComparing(Target::isSlow)
+                .thenComparing(target -> !target.isReadable())
+                .thenComparing(Target::isSlowToRead)
                 .thenComparingInt(getLoad))
         .toList();
   }
@@ -131,6 +133,11 @@ public final class TargetPool {
   /** Returns the number of targets that have only their reserve of space left. */
   public long getFullTargetCount() {
     return fullTargetCount;
+  }
+
+  /** Returns the number of calls of {@link Listener#handleTargetHealthChange}. */
+  public long getHealthChangeCount() {
+    return healthChangeCount;
   }
 
   /** Returns the ensemble for new segments; empty if fewer than two zones are reachable. */
@@ -161,6 +168,12 @@ public final class TargetPool {
   /** Returns the targets of {@link #getPreferredEnsemble}. */
   List<Target> getMembers() {
     return ensembleSelector.getMembers();
+  }
+
+  /** Returns whether a ping to any target takes {@code delayNanos}. */
+  boolean hasLatePath(long delayNanos) {
+    return targetsById.values().stream()
+        .anyMatch(target -> target.isRunning() && target.getPathDelayNanos() >= delayNanos);
   }
 
   /** Returns the delay of the slowest member of the fastest quorum, or 0 without an ensemble. */
@@ -224,6 +237,7 @@ public final class TargetPool {
   }
 
   private void handleHealthChange() {
+    healthChangeCount++;
     selectEnsemble();
     listener.handleTargetHealthChange();
   }

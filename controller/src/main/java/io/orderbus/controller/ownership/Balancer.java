@@ -218,6 +218,7 @@ final class Balancer {
 
   private boolean canReplace(ClusterHealth health, NodeHealth source, NodeHealth destination) {
     return stability.isStable(destination)
+        && !stability.sharesZoneWithFailedPath(destination)
         && health.countReachableZones(destination) >= health.countReachableZones(source);
   }
 

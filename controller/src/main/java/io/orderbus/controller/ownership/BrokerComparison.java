@@ -35,9 +35,13 @@ final class BrokerComparison {
     Map<String, Long> startNanosById = new HashMap<>();
     // The grace period continues while a broker reconnects to its targets.
     for (NodeHealth broker : health.getUpBrokers()) {
-      if (isSuspect(broker)
-          && (isFaulty(broker)
-              || peers.stream().anyMatch(peer -> duty.outperforms(peer, broker)))) {
+      // So it does while a congested path loses the broker's heartbeats.
+      boolean isUnchanged =
+          broker.heartbeat().isEmpty() && failureStartNanosById.containsKey(broker.getNodeId());
+      if (isUnchanged
+          || (isSuspect(broker)
+              && (isFaulty(broker)
+                  || peers.stream().anyMatch(peer -> duty.outperforms(peer, broker))))) {
         startNanosById.put(broker.getNodeId(), getFailureStartNanos(broker));
       }
     }

@@ -39,6 +39,7 @@ final class BrokerStability {
   private final Map<String, History> historiesById = new TreeMap<>();
   private final Set<Long> bootIdsBeforeStartup = new TreeSet<>();
   private final List<BrokerComparison> comparisons;
+  private final Set<String> zonesWithFailedPath = new TreeSet<>();
   private long nowNanos;
   private long startupTimeNanos = -STARTUP_PERIOD_NANOS;
 
@@ -50,6 +51,10 @@ final class BrokerStability {
     nowNanos = timeNanos;
     List<NodeHealth> brokers = health.getHealthyBrokers();
     comparisons.forEach(comparison -> comparison.updateBrokers(health, nowNanos));
+    zonesWithFailedPath.clear();
+    health.getUpBrokers().stream()
+        .filter(this::hasFailedPath)
+        .forEach(broker -> zonesWithFailedPath.add(broker.info().zone()));
     Map<String, Long> healthyBootIds = new TreeMap<>();
     brokers.forEach(broker -> healthyBootIds.put(broker.getNodeId(), broker.info().bootId()));
     if (healthyBootIds.isEmpty() && health.getReportCount() == NodeConfig.CONTROLLER_COUNT) {
@@ -87,6 +92,17 @@ final class BrokerStability {
       }
     }
     return Optional.empty();
+  }
+
+  /** Returns whether {@code broker} has shown that its path to the targets carries no stream. */
+  boolean hasFailedPath(NodeHealth broker) {
+    return broker.getPathStatus().failedTest()
+        || findFailedDuty(broker).equals(Optional.of(BrokerDuty.SEND));
+  }
+
+  /** An idle broker looks healthy, although it may share its uplink with one that has failed. */
+  boolean sharesZoneWithFailedPath(NodeHealth broker) {
+    return zonesWithFailedPath.contains(broker.info().zone());
   }
 
   boolean isStable(NodeHealth broker) {

@@ -26,6 +26,8 @@ import org.slf4j.LoggerFactory;
 public final class OwnershipPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(OwnershipPlanner.class);
 
+  private static final int FAILURES_PER_FAILED_PATH = 2;
+
   // In failure timeouts.
   private static final int CANDIDATE_GRACE_TIMEOUTS = 5;
   private static final int NON_CANDIDATE_GRACE_TIMEOUTS = 2;
@@ -226,6 +228,13 @@ public final class OwnershipPlanner {
         : outage.getGracePeriodNanos(CANDIDATE_GRACE_TIMEOUTS * failureTimeoutNanos);
   }
 
+  /** A failed path counts as failed takeovers, so such a broker is still tried in the end. */
+  private int countFailures(StreamOutage outage, NodeHealth broker) {
+    return outage.getFailureCount(broker.getNodeId())
+        + (stability.hasFailedPath(broker) ? FAILURES_PER_FAILED_PATH : 0)
+        + (stability.sharesZoneWithFailedPath(broker) ? FAILURES_PER_FAILED_PATH : 0);
+  }
+
   private void replaceOwner(
       AssignmentRound round, StreamMetadata stream, List<NodeHealth> candidates, String reason) {
     if (candidates.isEmpty()) {
@@ -233,7 +242,7 @@ public final class OwnershipPlanner {
     }
     StreamOutage outage = outagesByStreamId.getOrDefault(stream.streamId(), new StreamOutage());
     Comparator<NodeHealth> preference =
-        Comparator.<NodeHealth>comparingInt(broker -> outage.getFailureCount(broker.getNodeId()))
+        Comparator.<NodeHealth>comparingInt(broker -> countFailures(outage, broker))
             .thenComparing(broker -> broker.getPathStatus().failedTest())
             .thenComparing(broker -> stability.findFailedDuty(broker).isPresent())
             .thenComparing(uploads::isSuspect)

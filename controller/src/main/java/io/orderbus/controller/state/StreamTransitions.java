@@ -139,10 +139,16 @@ final class StreamTransitions {
     long replacedStartIndex = chain.get(index).startIndex();
     long firstRequiredIndex = Math.max(replacedStartIndex, stream.offloadedIndex() + 1);
     long copyStartIndex = change.copy().startIndex();
-    if (copyStartIndex < replacedStartIndex || copyStartIndex > firstRequiredIndex) {
+    if (copyStartIndex < replacedStartIndex
+        || copyStartIndex >= chain.get(index + 1).startIndex()) {
       return Optional.empty();
     }
-    chain.set(index, change.copy());
+    if (copyStartIndex > firstRequiredIndex) {
+      // The copy has only the last entries, so the segment stays and ends before them.
+      chain.add(index + 1, change.copy());
+    } else {
+      chain.set(index, change.copy());
+    }
     return Optional.of(chain);
   }
 

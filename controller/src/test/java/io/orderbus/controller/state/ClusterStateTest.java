@@ -83,7 +83,7 @@ class ClusterStateTest {
   void replacesClosedSegmentWithCopyThatOmitsOnlyOffloadedEntries() {
     long closedSegmentId = Segment.createId(1, 1);
     state.applyChange(createProposal(1, new AdvanceWatermark(50, 500)));
-    assertIgnored(createProposal(1, new ReplaceSegment(closedSegmentId, createSegment(1, 6, 52))));
+    assertIgnored(createProposal(1, new ReplaceSegment(closedSegmentId, createSegment(1, 6, 101))));
     assertIgnored(createProposal(1, new ReplaceSegment(closedSegmentId, createSegment(1, 4, 51))));
     assertIgnored(
         createProposal(1, new ReplaceSegment(Segment.createId(1, 5), createSegment(1, 6, 101))));
@@ -91,6 +91,16 @@ class ClusterStateTest {
         createProposal(1, new ReplaceSegment(closedSegmentId, createSegment(1, 6, 51)));
     state.applyChange(replacement);
     assertThat(getChainIds()).containsExactly("1.6", "1.5");
+    assertIgnored(replacement);
+  }
+
+  @Test
+  void keepsClosedSegmentBeforeCopyOfItsLastEntries() {
+    state.applyChange(createProposal(1, new AdvanceWatermark(50, 500)));
+    Change replacement =
+        createProposal(1, new ReplaceSegment(Segment.createId(1, 1), createSegment(1, 6, 52)));
+    state.applyChange(replacement);
+    assertThat(getChainIds()).containsExactly("1.1", "1.6", "1.5");
     assertIgnored(replacement);
   }
 

@@ -1,5 +1,6 @@
 package io.orderbus.node.disk;
 
+import io.netty.buffer.Unpooled;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.codec.Codec;
@@ -149,7 +150,11 @@ public final class DataDirectory implements Closeable {
         continue;
       }
       try {
-        Identity copy = checkOwner(FORMAT.read(disk, file), path, node);
+        Identity copy =
+            checkOwner(
+                FORMAT.decode(Unpooled.wrappedBuffer(disk.readRedundantFile(file)), file),
+                path,
+                node);
         if (identity == null) {
           identity = copy;
         } else if (!identity.equals(copy)) {

@@ -1,9 +1,11 @@
 package io.orderbus.node.disk;
 
+import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.transport.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.FileSystemException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -81,6 +83,21 @@ public interface Disk {
       ByteBuffer contents = ByteBuffer.allocate(Math.toIntExact(input.getSize()));
       input.readFully(contents, 0);
       return contents.array();
+    }
+  }
+
+  /**
+   * Like {@link #readFile}, for a file that has a second copy.
+   *
+   * @throws MalformedDataException if the file opens and a read fails, as that of a bad sector does
+   */
+  default byte[] readRedundantFile(Path file) throws IOException {
+    try {
+      return readFile(file);
+    } catch (FileSystemException e) {
+      throw e;
+    } catch (IOException e) {
+      throw new MalformedDataException("cannot read %s: %s".formatted(file, e.getMessage()), e);
     }
   }
 

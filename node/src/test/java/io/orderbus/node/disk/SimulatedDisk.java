@@ -5,6 +5,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.ClosedChannelException;
+import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -15,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -43,7 +45,16 @@ public final class SimulatedDisk implements Disk {
     }
   }
 
+  private record Block(SimulatedInode inode, long position) {
+    boolean overlapsRange(SimulatedInode rangeInode, long start, int length) {
+      return inode.equals(rangeInode)
+          && start < position + BLOCK_BYTES
+          && position < start + length;
+    }
+  }
+
   private final SplittableRandom random;
+  private final List<Block> unreadableBlocks = new ArrayList<>();
   private final Map<Path, SimulatedInode> files = new TreeMap<>();
   private final Map<Path, SimulatedInode> durableFiles = new TreeMap<>();
   private final List<NameChange> unsyncedChanges = new ArrayList<>();
@@ -57,7 +68,9 @@ public final class SimulatedDisk implements Disk {
   private long bytesPerSecond = Long.MAX_VALUE;
   private long transferNanos;
   private boolean syncFailing;
+  private Predicate<String> hungThreadNames = _ -> false;
   private boolean hung;
+  private Predicate<Path> failedPaths = _ -> false;
 
   public SimulatedDisk(long seed) {
     this.random = new SplittableRandom(seed);
@@ -77,6 +90,22 @@ public final class SimulatedDisk implements Disk {
   /** While set, every sync and every {@link Mode#DIRECT_SYNC} write fails. */
   public void setSyncFailing(boolean failing) {
     syncFailing = failing;
+  }
+
+  /** Makes every open, read, write and sync of the matching files fail, as a dead volume does. */
+  public void setFailedPaths(Predicate<Path> paths) {
+    failedPaths = paths;
+  }
+
+  /** Makes every read of the block at {@code position} fail, until the block is written again. */
+  public void addUnreadableBlock(Path file, long position) {
+    unreadableBlocks.add(new Block(files.get(file), position - position % BLOCK_BYTES));
+  }
+
+  /** Stops the tasks of the threads whose name matches, and resumes those of all others. */
+  public void setHungThreads(Predicate<String> threadNames) {
+    hungThreadNames = threadNames;
+    threads.forEach(SimulatedIoThread::resumeTasks);
   }
 
   /** While set, no task of an {@link IoThread} runs. Blocking calls are not affected. */
@@ -199,6 +228,9 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public DiskFile open(Path file, Mode mode) throws IOException {
+    if (failedPaths.test(file)) {
+      throw new FileSystemException(file.toString(), null, "Input/output error");
+    }
     if (!files.containsKey(file) && mode != Mode.READ && mode != Mode.DIRECT_READ) {
       checkDirectory(file.resolveSibling(""));
       changeName(new NameChange(file.resolveSibling(""), null, file, new SimulatedInode()));
@@ -269,7 +301,7 @@ public final class SimulatedDisk implements Disk {
             eventLoop,
             () -> random.nextLong(minLatencyNanos, maxLatencyNanos + 1),
             () -> transferNanos,
-            () -> hung));
+            () -> hung || hungThreadNames.test(name)));
     return threads.getLast();
   }
 
@@ -320,6 +352,10 @@ public final class SimulatedDisk implements Disk {
     @Override
     public int read(ByteBuffer destination, long position) throws IOException {
       checkAccess(destination, position);
+      if (unreadableBlocks.stream()
+          .anyMatch(block -> block.overlapsRange(inode, position, destination.remaining()))) {
+        throw new IOException("Input/output error");
+      }
       return inode.read(destination, position);
     }
 
@@ -334,6 +370,7 @@ public final class SimulatedDisk implements Disk {
         throw new IOException(path + ": No space left on device");
       }
       recordOperation();
+      unreadableBlocks.removeIf(block -> block.overlapsRange(inode, position, source.remaining()));
       inode.write(source, position);
       if (mode == Mode.DIRECT_SYNC) {
         recordOperation();
@@ -377,7 +414,10 @@ public final class SimulatedDisk implements Disk {
       return path.toString();
     }
 
-    private void checkOpen() throws ClosedChannelException {
+    private void checkOpen() throws IOException {
+      if (failedPaths.test(path)) {
+        throw new IOException("Input/output error");
+      }
       if (closed) {
         throw new ClosedChannelException();
       }

@@ -62,17 +62,29 @@ final class StreamChecks {
   private void checkDisks(StreamMetadata stream) {
     stream.chain().stream()
         .flatMap(segment -> segment.ensemble().stream())
-        .filter(member -> metadata.hasLostDisk(member) && !metadata.isLost(member.targetId()))
+        .filter(metadata::hasLostDisk)
         .map(Member::targetId)
         .distinct()
-        .forEach(
-            targetId ->
-                findings.add(
-                    Kind.REPLICA_DAMAGED,
-                    stream.name(),
-                    "%s runs on another disk than the one with its copy of records that are not offloaded."
-                        .formatted(targetId),
-                    "If its disk was not replaced, mount or correct its data_directory. Stop no other target until the owner has copied or offloaded them."));
+        .forEach(targetId -> reportLostDisk(stream, targetId));
+  }
+
+  private void reportLostDisk(StreamMetadata stream, String targetId) {
+    String action = "Stop no other target until the owner has copied or offloaded them.";
+    if (metadata.isLost(targetId)) {
+      findings.add(
+          Kind.REPLICA_DAMAGED,
+          stream.name(),
+          "%s is declared lost, and had a copy of records that are not offloaded."
+              .formatted(targetId),
+          action);
+    } else {
+      findings.add(
+          Kind.REPLICA_DAMAGED,
+          stream.name(),
+          "%s runs on another disk than the one with its copy of records that are not offloaded."
+              .formatted(targetId),
+          "If its disk was not replaced, mount or correct its data_directory. " + action);
+    }
   }
 
   private void checkGap(StreamMetadata stream) {

@@ -83,9 +83,26 @@ public sealed interface Result {
   @TypeId(19)
   record EpochChecked(boolean belongsToProducer) implements Result {}
 
-  /** A target that can sync. */
+  /**
+   * A target that can sync.
+   *
+   * @param freeBytes about how much more it can store before its level is {@code LOW}
+   * @param readable false while a read of its WAL or spill volume fails or hangs
+   * @param corruptionCount the number of segments in which this run has found corruption
+   */
   @TypeId(20)
-  record TargetStatus(long diskId, long bootId, SpaceLevel spaceLevel) implements Result {
+  record TargetStatus(
+      long diskId,
+      long bootId,
+      SpaceLevel spaceLevel,
+      long freeBytes,
+      boolean readable,
+      int corruptionCount)
+      implements Result {
+    public TargetStatus withSpace(SpaceLevel newLevel, long newFreeBytes) {
+      return new TargetStatus(diskId, bootId, newLevel, newFreeBytes, readable, corruptionCount);
+    }
+
     /** Returns whether owners may send the target new records. */
     public boolean hasSpace() {
       return spaceLevel == SpaceLevel.AVAILABLE;
@@ -100,6 +117,7 @@ public sealed interface Result {
    * @param lastIndex the highest synced entry, also if it has since been trimmed in this run
    * @param commitIndex the highest commit index that came with a synced entry
    * @param checkpointIndex the highest checkpoint index that came with a synced entry
+   * @param storedBytes the size of the untrimmed entries
    */
   @TypeId(21)
   record SegmentStatus(
@@ -108,7 +126,8 @@ public sealed interface Result {
       boolean intact,
       long lastIndex,
       long commitIndex,
-      long checkpointIndex)
+      long checkpointIndex,
+      long storedBytes)
       implements Result {}
 
   /** Concatenated entries. */

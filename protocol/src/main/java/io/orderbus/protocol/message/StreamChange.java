@@ -23,8 +23,9 @@ public sealed interface StreamChange {
 
   /**
    * Replaces the closed segment {@code replacedSegmentId} with a repaired copy, which may omit
-   * entries that are offloaded. Requires that the chain has that closed segment, and that the
-   * copy's id is of the stream's epoch and higher than the open segment's.
+   * entries that are offloaded. A copy that starts later replaces only the entries from its start.
+   * Requires that the chain has that closed segment, and that the copy's id is of the stream's
+   * epoch and higher than the open segment's.
    */
   @TypeId(2)
   record ReplaceSegment(long replacedSegmentId, Segment copy) implements StreamChange {}

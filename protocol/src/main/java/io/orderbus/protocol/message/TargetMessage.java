@@ -64,6 +64,13 @@ public sealed interface TargetMessage extends Message {
   @TypeId(47)
   record ResumeSegment(int streamId, long segmentId) implements TargetMessage {}
 
+  /**
+   * Owner to target: frees the space of a copy or a roll that the owner has abandoned before
+   * proposing it. If this is lost, the copy is deleted once a later segment is open.
+   */
+  @TypeId(49)
+  record DiscardSegment(int streamId, long segmentId) implements TargetMessage {}
+
   /** The messages of a stream that a follower gets from a target. */
   enum WatchLevel {
     NONE,

@@ -27,6 +27,7 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -246,6 +247,8 @@ final class SnapshotFaultTest {
     assertFailure(
         Code.UNAVAILABLE, "wrong bucket", () -> snapshots.storeSnapshot(producer, 0, SECOND));
 
+    // The broker's last attempt must end first, or its manifest would misroute the load too.
+    cluster.runFor(Duration.ofSeconds(1));
     isMisrouted.set(false);
     assertThat(snapshots.loadContent()).isEqualTo(FIRST);
   }

@@ -68,6 +68,11 @@ public final class NetworkFaults {
     return network.limitListenPort(selectRoutes(sources, destinations), bytesPerSecond);
   }
 
+  /** Limits what {@code hosts} together send to all others. */
+  public Cancellable limitUplink(Predicate<Host> hosts, long bytesPerSecond) {
+    return network.limitBandwidth(selectRoutes(hosts, hosts.negate()), bytesPerSecond);
+  }
+
   public void resetConnections(Predicate<Host> first, Predicate<Host> second) {
     network.resetConnections(selectRoutes(first, second));
   }

@@ -82,6 +82,8 @@ final class FaultInjector {
       case DUPLICATE_PROCESS ->
           new IdentityFaults(cluster, sampler, diskDamage).startDuplicate(host);
       case DELAY -> delayPackets(host);
+      case HOST_BANDWIDTH -> limitUplink(host::equals);
+      case ZONE_BANDWIDTH -> limitUplink(zone);
       case RESET -> {
         network.resetConnections(host::equals, drawRole());
         yield Cancellable.NONE;
@@ -246,6 +248,12 @@ final class FaultInjector {
     return sampler.drawBoolean(0.5)
         ? network.addDelay(host::equals, peers, delay)
         : network.addDelay(peers, host::equals, delay);
+  }
+
+  private Cancellable limitUplink(Predicate<Host> senders) {
+    int bytesPerSecond = sampler.drawLogUniform(20_000, 2_000_000);
+    LOG.info("Limiting an uplink to bytesPerSecond={}", bytesPerSecond);
+    return network.limitUplink(senders, bytesPerSecond);
   }
 
   private Cancellable slowDisk(SimulatedDisk disk, long maxLatencyNanos) {

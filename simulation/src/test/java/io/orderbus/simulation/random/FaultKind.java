@@ -37,6 +37,10 @@ enum FaultKind {
   /** A second process, of the same role or not, runs with the node id of a server. */
   DUPLICATE_PROCESS,
   DELAY,
+  /** All that the host sends shares a slow link. */
+  HOST_BANDWIDTH,
+  /** So does all that the host's zone sends to the others. */
+  ZONE_BANDWIDTH,
   RESET,
   SLOW_DISK,
   FAILING_DISK,

@@ -2,6 +2,7 @@ package io.orderbus.simulation.random;
 
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.Host;
@@ -10,6 +11,7 @@ import io.orderbus.simulation.cluster.RecordingReader;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
+import io.orderbus.simulation.scenario.PayloadCorruption;
 import io.orderbus.storage.StorageConfig;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
@@ -67,6 +69,7 @@ final class RandomRun {
   private static final Set<FaultKind> OFFLOAD_FAULT_KINDS =
       EnumSet.of(FaultKind.OBJECT_STORE, FaultKind.OBJECT_STORE_CUT, FaultKind.WRONG_BUCKET);
 
+  private static final double REPAIRED_FAULT_PROBABILITY = 0.15;
   private static final double RETENTION_PROBABILITY = 0.25;
   private static final double IDLE_FAULT_PROBABILITY = 0.25;
   private static final double LONG_FAULT_PROBABILITY = 0.15;
@@ -136,6 +139,9 @@ final class RandomRun {
           cluster, sampler, injector.getDiskDamage(), controllerBackup);
       waitForRecovery("after the controllers' rollback");
     }
+    if (sampler.drawBoolean(REPAIRED_FAULT_PROBABILITY)) {
+      verifyRestartAfterRepair();
+    }
     statusCheck.stopPolling();
     workload.stopRequests();
     cluster.verifyHistories();
@@ -170,7 +176,10 @@ final class RandomRun {
                 .filter(candidate -> !OFFLOAD_FAULT_KINDS.contains(candidate) || !hasSpillLimit())
                 .toList());
     Host host = drawServer();
-    boolean isZoneFault = kind == FaultKind.ZONE_CUT || kind == FaultKind.ZONE_POWER_LOSS;
+    boolean isZoneFault =
+        kind == FaultKind.ZONE_CUT
+            || kind == FaultKind.ZONE_POWER_LOSS
+            || kind == FaultKind.ZONE_BANDWIDTH;
     Predicate<Host> majority = client -> !isZoneFault || !client.getZone().equals(host.getZone());
     String description = "during %s at %s".formatted(kind, host);
 
@@ -193,7 +202,9 @@ final class RandomRun {
       cluster
           .getViolations()
           .check(
-              majority.test(producer.getHost()) || !producer.hasAckSince(startNanos),
+              majority.test(producer.getHost())
+                  || kind == FaultKind.ZONE_BANDWIDTH
+                  || !producer.hasAckSince(startNanos),
               () -> "%s got an acknowledgement %s".formatted(producer, description));
     }
     verifyTailRead(
@@ -220,6 +231,32 @@ final class RandomRun {
     }
     cluster.runFor(LONG_FAULT_DURATION);
     healFaults("after the long faults", faults);
+  }
+
+  /** Once the corrupt records of one disk are offloaded, another disk may be lost. */
+  private void verifyRestartAfterRepair() {
+    ServerHost corruptTarget = injector.getDiskDamage().getHost(Role.STORAGE);
+    // A start finds any earlier corruption, which would otherwise still be a fault.
+    healFaults(
+        "after a target's restart", List.of(injector.injectFault(FaultKind.KILL, corruptTarget)));
+    cluster.runFor(Duration.ofSeconds(2));
+    LOG.info("Corrupting records on {}", corruptTarget);
+    PayloadCorruption.corruptDataFiles(corruptTarget.getDisk(), sampler.drawInt(0, 99) / 100.0);
+    cluster.runFor(Duration.ofSeconds(1));
+    for (StreamHistory stream : cluster.getStreams()) {
+      long endOffset = stream.getKnownEndOffset();
+      cluster.waitUntil(
+          "the offload of the corrupt records",
+          OFFLOAD_TIMEOUT,
+          () -> cluster.getMetadata(stream).offloadedOffset() >= endOffset);
+    }
+    Cancellable powerLoss = injector.injectFault(FaultKind.TOTAL_POWER_LOSS, corruptTarget);
+    ServerHost erasedTarget =
+        sampler.drawElement(
+            cluster.getServers(Role.STORAGE).stream().filter(hosts::contains).toList());
+    LOG.info("Erasing the disk of {}", erasedTarget);
+    erasedTarget.getDisk().erase();
+    healFaults("after a power loss that follows a repair", List.of(powerLoss));
   }
 
   private void healFaults(String description, List<Cancellable> faults) {

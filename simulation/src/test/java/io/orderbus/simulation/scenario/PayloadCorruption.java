@@ -11,11 +11,11 @@ import java.util.Arrays;
 import java.util.stream.IntStream;
 
 /** Corrupts records on the disk of a target. */
-final class PayloadCorruption {
+public final class PayloadCorruption {
   private PayloadCorruption() {}
 
   /** Flips one bit in each WAL and spill file, at {@code fraction} of its record payloads. */
-  static void corruptDataFiles(SimulatedDisk disk, double fraction) {
+  public static void corruptDataFiles(SimulatedDisk disk, double fraction) {
     corruptDataFiles(disk, fraction, /* minSpanBytes= */ 0);
   }
 

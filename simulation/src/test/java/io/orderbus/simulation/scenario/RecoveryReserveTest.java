@@ -21,7 +21,9 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Full file systems block neither a takeover nor the offload that frees them. */
 final class RecoveryReserveTest {
@@ -77,18 +79,25 @@ final class RecoveryReserveTest {
 
   /** The two full targets have reserved nothing for the tail, and a restart clears all accounts. */
   @ParameterizedTest
-  @ValueSource(booleans = {false, true})
-  void resumesWithTailThatOnlyOneTargetHolds(boolean restartsTargets) {
-    failOverWithTailOnOneTarget(/* producerCount= */ 8, restartsTargets);
+  @CsvSource({"8,false", "8,true", "40,false"})
+  void resumesWithTailThatOnlyOneTargetHolds(int producerCount, boolean restartsTargets) {
+    failOverWithTailOnOneTarget(producerCount, restartsTargets);
 
     verifyWritesResumeWithObjectStore();
     cluster.verifyHistories();
   }
 
-  /** The weakness in limits.md: this tail exceeds the free files of the full targets. */
   @Test
-  void reportsTailThatDoesNotFitAndResumesWithMoreSpace() {
-    failOverWithTailOnOneTarget(/* producerCount= */ 24, /* restartsTargets= */ true);
+  @ExpectedToFail(
+      "No checkpoint follows the backlog, so offload cannot free the space that the tail needs")
+  void resumesWithLargeTailAfterRestartOfFullTargets() {
+    resumesWithTailThatOnlyOneTargetHolds(/* producerCount= */ 24, /* restartsTargets= */ true);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {24, 40})
+  void reportsTailThatDoesNotFitAndResumesWithMoreSpace(int producerCount) {
+    failOverWithTailOnOneTarget(producerCount, /* restartsTargets= */ true);
     Operator operator = new Operator(cluster, "a");
     operator.waitForProblem("stream_unavailable");
     operator.waitForProblem("target_full");

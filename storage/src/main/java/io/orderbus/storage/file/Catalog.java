@@ -35,7 +35,8 @@ public final class Catalog implements AutoCloseable {
   private long sequence;
   private long lastGeneration;
   private long streamVersion;
-  private int lastDamagedRun;
+  private final int lastDamagedRun;
+  private final DamageTable damageTable;
   private boolean changed;
   private boolean writing;
 
@@ -51,6 +52,8 @@ public final class Catalog implements AutoCloseable {
     this.sequence = previous.sequence();
     this.lastGeneration = previous.lastGeneration();
     this.lastDamagedRun = previous.lastDamagedRun();
+    this.damageTable =
+        new DamageTable(files.getRecordedDamage(), lastDamagedRun, this::requestWrite);
     previous.walFiles().forEach(file -> walFiles.put(file.generation(), file));
     previous.spillFiles().forEach(file -> spillFiles.put(file.generation(), file));
   }
@@ -101,12 +104,8 @@ public final class Catalog implements AutoCloseable {
     requestWrite();
   }
 
-  /** Records that entries which were written in {@code damagedRun} may be lost. */
-  public void recordDamage(int damagedRun) {
-    if (damagedRun > lastDamagedRun) {
-      lastDamagedRun = damagedRun;
-      requestWrite();
-    }
+  public DamageTable getDamageTable() {
+    return damageTable;
   }
 
   /** Runs {@code callback} when all earlier changes are durable. */
@@ -123,7 +122,7 @@ public final class Catalog implements AutoCloseable {
 
   /** Makes all changes durable. Blocks; only for start-up, before any background write. */
   public void writeNow() throws IOException {
-    files.writeFirst(createManifest(), streamVersion);
+    files.writeFirst(createManifest(), streamVersion, damageTable.toDamage());
   }
 
   @Override
@@ -144,9 +143,10 @@ public final class Catalog implements AutoCloseable {
     changed = false;
     Manifest manifest = createManifest();
     long writtenStreamVersion = streamVersion;
+    Damage damage = damageTable.toDamage();
     int callbackCount = callbacks.size();
     thread.execute(
-        () -> files.write(manifest, writtenStreamVersion),
+        () -> files.write(manifest, writtenStreamVersion, damage),
         () -> finishWrite(callbackCount),
         this::handleWriteFailure);
   }

@@ -9,7 +9,7 @@ import java.util.List;
  * @param sequence incremented with every write, to identify the newer copy
  * @param runNumber counts the starts of the target, from 1
  * @param lastDamagedRun segments that were written in this run or an earlier one may have lost
- *     entries; 0 if corruption was never found
+ *     entries that {@link Damage} does not describe; 0 if there are none
  * @param lastGeneration the highest generation that was assigned to a file. It is durable before
  *     that file is written.
  * @param walFiles ordered by generation

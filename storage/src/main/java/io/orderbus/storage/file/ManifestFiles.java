@@ -25,11 +25,16 @@ import org.slf4j.LoggerFactory;
  */
 public final class ManifestFiles {
   /** The contents of a copy. */
-  public record Contents(DiskIds diskIds, long streamVersion, Manifest manifest) {}
+  public record Contents(DiskIds diskIds, long streamVersion, Manifest manifest, Damage damage) {}
+
+  /** The same in format version 2. */
+  public record ContentsV2(DiskIds diskIds, long streamVersion, Manifest manifest) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ManifestFiles.class);
   private static final ChecksummedFile<Contents> FORMAT =
-      new ChecksummedFile<>(Codec.of(Contents.class), 2);
+      new ChecksummedFile<>(Codec.of(Contents.class), 3);
+  private static final ChecksummedFile<ContentsV2> FORMAT_V2 =
+      new ChecksummedFile<>(Codec.of(ContentsV2.class), 2);
   private static final ChecksummedFile<Manifest> FORMAT_V1 =
       new ChecksummedFile<>(Codec.of(Manifest.class), 1);
 
@@ -39,6 +44,8 @@ public final class ManifestFiles {
   private ByteBuffer buffer = Disk.allocateAligned(BLOCK_BYTES);
   private @Nullable DiskIds diskIds;
   private long recordedStreamVersion;
+  private Damage recordedDamage = Damage.NONE;
+  private long recordedSequence = -1;
 
   /** The copy that is safe to overwrite, because the other one is valid and at least as new. */
   private int nextCopyIndex;
@@ -82,20 +89,26 @@ public final class ManifestFiles {
     return recordedStreamVersion;
   }
 
+  /** Returns the damage in the copy that {@link #read} has returned. */
+  Damage getRecordedDamage() {
+    return recordedDamage;
+  }
+
   /** Sets the disk ids that each write records. Precedes the first. */
   public void setDiskIds(DiskIds diskIds) {
     this.diskIds = diskIds;
   }
 
   /** Like {@link #write}, for the first write of a run, which may create the copies. */
-  void writeFirst(Manifest manifest, long streamVersion) throws IOException {
-    write(manifest, streamVersion);
+  void writeFirst(Manifest manifest, long streamVersion, Damage damage) throws IOException {
+    write(manifest, streamVersion, damage);
     disk.syncDirectory(directory);
   }
 
-  void write(Manifest manifest, long streamVersion) throws IOException {
+  void write(Manifest manifest, long streamVersion, Damage damage) throws IOException {
     ByteBuf bytes =
-        FORMAT.encode(new Contents(Objects.requireNonNull(diskIds), streamVersion, manifest));
+        FORMAT.encode(
+            new Contents(Objects.requireNonNull(diskIds), streamVersion, manifest, damage));
     int length = Blocks.roundUp(bytes.readableBytes());
     if (buffer.capacity() < length) {
       buffer = Disk.allocateAligned(2 * length);
@@ -109,12 +122,24 @@ public final class ManifestFiles {
     }
   }
 
+  private static Contents upgradeContents(ContentsV2 contents) {
+    return new Contents(
+        contents.diskIds(), contents.streamVersion(), contents.manifest(), Damage.NONE);
+  }
+
   private Manifest readCopy(Path path) throws IOException {
-    ByteBuf bytes = Unpooled.wrappedBuffer(disk.readFile(path));
+    ByteBuf bytes = Unpooled.wrappedBuffer(disk.readRedundantFile(path));
     if (FORMAT_V1.hasVersion(bytes)) {
       return FORMAT_V1.decode(bytes, path);
     }
-    Contents contents = FORMAT.decode(bytes, path);
+    Contents contents =
+        FORMAT_V2.hasVersion(bytes)
+            ? upgradeContents(FORMAT_V2.decode(bytes, path))
+            : FORMAT.decode(bytes, path);
+    if (contents.manifest().sequence() > recordedSequence) {
+      recordedSequence = contents.manifest().sequence();
+      recordedDamage = contents.damage();
+    }
     diskIds = contents.diskIds();
     recordedStreamVersion = Math.max(recordedStreamVersion, contents.streamVersion());
     return contents.manifest();

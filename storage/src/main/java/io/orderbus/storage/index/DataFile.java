@@ -17,6 +17,7 @@ public abstract class DataFile {
   private final Set<Extent> extents = new LinkedHashSet<>();
   private final Set<Extent> trimmedExtents = new LinkedHashSet<>();
   private int pinCount;
+  private boolean moving;
 
   protected DataFile(Path path) {
     this.path = path;
@@ -68,6 +69,15 @@ public abstract class DataFile {
 
   public boolean isPinned() {
     return pinCount > 0;
+  }
+
+  /** Returns whether a copy of the untrimmed entries is in progress, which excludes another. */
+  public boolean isMoving() {
+    return moving;
+  }
+
+  public void setMoving(boolean moving) {
+    this.moving = moving;
   }
 
   void addExtent(Extent extent) {

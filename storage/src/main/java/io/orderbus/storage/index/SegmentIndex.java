@@ -6,6 +6,7 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.storage.file.Catalog;
+import io.orderbus.storage.file.DamageTable;
 import io.orderbus.transport.Connection;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -24,6 +25,7 @@ public final class SegmentIndex {
   private final List<StoredSegment> corruptSegments = new ArrayList<>();
   private final BitSet knownStreamIds = new BitSet();
   private int checkedStreamId;
+  private int corruptionCount;
 
   public SegmentIndex(Catalog catalog) {
     this.catalog = catalog;
@@ -41,6 +43,7 @@ public final class SegmentIndex {
   /** Fences and trims as {@code metadata} allows. */
   public void applyMetadata(StreamMetadata metadata) {
     getOrCreateStream(metadata.streamId()).applyMetadata(metadata);
+    catalog.getDamageTable().removeSegments(metadata.streamId(), metadata::isObsolete);
     knownStreamIds.set(metadata.streamId());
   }
 
@@ -70,8 +73,45 @@ public final class SegmentIndex {
     return List.copyOf(corruptSegments);
   }
 
+  /** Returns the number of segments in which this run has ever found corruption. */
+  public int getCorruptionCount() {
+    return corruptionCount;
+  }
+
   public void removeWatcher(Connection connection) {
     streams.values().forEach(stream -> stream.setWatchLevel(connection, WatchLevel.NONE));
+  }
+
+  /** Returns whether no known corruption can have cost a needed entry of {@code segmentId}. */
+  public boolean isIntact(StoredStream stream, long segmentId) {
+    DamageTable damage = catalog.getDamageTable();
+    StoredSegment segment = stream.findSegment(segmentId);
+    if (damage.containsSegment(stream.getStreamId(), segmentId)) {
+      return false;
+    }
+    if (segment == null) {
+      // Corruption may have erased every trace of the segment, unless a later run had it.
+      return damage.getLastIncompleteRun() == 0
+          || stream.findChainSegment(segmentId).stream()
+              .flatMap(found -> found.ensemble().stream())
+              .anyMatch(member -> damage.isLaterRun(member.bootId()));
+    }
+    if (segment.getRunNumber() > damage.getLastIncompleteRun()) {
+      return true;
+    }
+    // Only a takeover reads a header, and only that of the open segment.
+    int headerCount = segmentId == stream.getOpenSegmentId() ? 1 : 0;
+    long firstIndex =
+        stream
+            .findChainSegment(segmentId)
+            .map(found -> found.startIndex() - headerCount)
+            .orElse(0L);
+    return segment.getRunNumber() > catalog.getLastDamagedRun() && !hasGap(segment, firstIndex);
+  }
+
+  /** Makes {@code segment} not intact, in this run and in later ones. */
+  public void recordDamage(StoredSegment segment) {
+    catalog.getDamageTable().recordSegment(segment.getStreamId(), segment.getSegmentId());
   }
 
   /** Records, for this run and for later ones, that an entry of {@code segment} is corrupt. */
@@ -80,7 +120,19 @@ public final class SegmentIndex {
       LOG.error("Found a corrupt entry: {}: {}", segment, cause.getMessage());
       segment.markCorrupt();
       corruptSegments.add(segment);
-      catalog.recordDamage(segment.getRunNumber());
+      corruptionCount++;
+      recordDamage(segment);
     }
+  }
+
+  private static boolean hasGap(StoredSegment segment, long firstIndex) {
+    long expectedIndex = Math.max(firstIndex, segment.getTrimIndex());
+    for (Extent extent : segment.getExtents()) {
+      if (extent.getFirstIndex() > expectedIndex) {
+        return true;
+      }
+      expectedIndex = Math.max(expectedIndex, extent.getLastIndex() + 1);
+    }
+    return false;
   }
 }

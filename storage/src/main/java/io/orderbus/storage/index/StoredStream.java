@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's fence and segments. */
@@ -24,6 +25,10 @@ public final class StoredStream {
 
   StoredStream(int streamId) {
     this.streamId = streamId;
+  }
+
+  int getStreamId() {
+    return streamId;
   }
 
   /** Returns the lowest epoch that may still store entries. */
@@ -68,13 +73,20 @@ public final class StoredStream {
     return metadata != null && metadata.isObsolete(segmentId);
   }
 
-  /** Returns whether the metadata shows that {@code segmentId} was opened for {@code bootId}. */
-  public boolean isOpenedFor(long segmentId, long bootId) {
-    return metadata != null
-        && metadata.chain().stream()
-            .filter(segment -> segment.segmentId() == segmentId)
-            .flatMap(segment -> segment.ensemble().stream())
-            .anyMatch(member -> member.bootId() == bootId);
+  /** Returns {@code segmentId} as the chain of the last metadata has it. */
+  Optional<Segment> findChainSegment(long segmentId) {
+    return metadata == null
+        ? Optional.empty()
+        : metadata.chain().stream().filter(segment -> segment.segmentId() == segmentId).findFirst();
+  }
+
+  /** Deletes the entries of {@code segmentId}, which its owner will never add to the chain. */
+  public void discardSegment(long segmentId) {
+    StoredSegment segment = segments.get(segmentId);
+    if (segment != null && findChainSegment(segmentId).isEmpty()) {
+      segments.remove(segmentId);
+      segment.delete();
+    }
   }
 
   public @Nullable StoredSegment findSegment(long segmentId) {

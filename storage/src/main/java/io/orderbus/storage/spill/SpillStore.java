@@ -8,11 +8,13 @@ import io.orderbus.storage.file.FileWindow;
 import io.orderbus.storage.file.Manifest.SpillRecord;
 import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.SegmentIndex;
+import io.orderbus.storage.index.StoredSegment;
 import io.orderbus.storage.index.StoredStream;
 import io.orderbus.transport.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -44,14 +46,18 @@ public final class SpillStore implements AutoCloseable {
 
   /**
    * Adds the sections of the manifest's files to {@code index}, and deletes other files. Blocks.
+   *
+   * @param recentSegments those whose last entries cannot be in a spill file
    */
-  public void recoverFiles(SegmentIndex index) throws IOException {
+  public void recoverFiles(SegmentIndex index, Set<StoredSegment> recentSegments)
+      throws IOException {
     FileWindow window = new FileWindow(disk);
     Set<Path> listedPaths = new TreeSet<>();
+    boolean hasLostFile = false;
     for (SpillRecord record : catalog.getSpillFiles()) {
       SpillFile file = trackFile(record);
       listedPaths.add(file.getPath());
-      try (FileWindow.Reader reader = window.openReader(file.getReadAccess())) {
+      try (FileWindow.Reader reader = window.openSalvagingReader(file.getReadAccess())) {
         for (SpillFormat.Section section : SpillFormat.readSections(reader, record)) {
           SpillFormat.SegmentSummary summary = section.segment();
           StoredStream stream = index.getOrCreateStream(summary.streamId());
@@ -60,8 +66,15 @@ public final class SpillStore implements AutoCloseable {
         }
       } catch (MalformedDataException e) {
         LOG.error("A spill file is lost: {}", e.getMessage());
-        catalog.recordDamage(catalog.getRunNumber() - 1);
+        hasLostFile = true;
       }
+    }
+    if (hasLostFile) {
+      catalog.getDamageTable().recordIncompleteRun(catalog.getRunNumber() - 1);
+      index
+          .streamSegments()
+          .filter(segment -> !recentSegments.contains(segment))
+          .forEach(index::recordDamage);
     }
     for (String name : disk.listNames(directory)) {
       if (SpillFile.parseName(name).isPresent() && !listedPaths.contains(directory.resolve(name))) {
@@ -90,6 +103,11 @@ public final class SpillStore implements AutoCloseable {
   @Override
   public void close() {
     thread.close();
+  }
+
+  /** Returns a live view. */
+  public List<DataFile> getFiles() {
+    return Collections.unmodifiableList(files);
   }
 
   Path getDirectory() {

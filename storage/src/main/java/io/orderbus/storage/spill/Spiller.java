@@ -81,6 +81,8 @@ public final class Spiller implements AutoCloseable {
         Disk.allocateAligned(Math.min(budget.geometry().fileBytes(), Blocks.MAX_TRANSFER_BYTES));
     pool.addListener(this::requestCopy);
     eventLoop.scheduleRepeating(COMPACTION_INTERVAL_NANOS, this::planCompaction);
+    // A pool without a free file notifies no listener.
+    eventLoop.execute(this::requestCopy);
   }
 
   /**
@@ -119,6 +121,7 @@ public final class Spiller implements AutoCloseable {
     if (!busy) {
       generations.dropReservation();
     }
+    pollFreeBytes();
     compactionQueue.clear();
     store.findCompactionCandidates().forEach(compactionQueue::add);
     requestCopy();
@@ -165,6 +168,7 @@ public final class Spiller implements AutoCloseable {
       scheduler.chargeBytes(SpillFormat.estimateFileBytes(source));
     }
     source.pin();
+    source.setMoving(true);
     generations.takeGeneration(generation -> copyFile(source, generation));
   }
 
@@ -212,6 +216,7 @@ public final class Spiller implements AutoCloseable {
 
   private boolean canCopy(DataFile file, long freeDiskBytes) {
     return file.hasExtents()
+        && !file.isMoving()
         && !failedSources.contains(file)
         && budget.allowsFile(
             SpillFormat.estimateFileBytes(file), store.getUsedBytes(), freeDiskBytes);
@@ -219,6 +224,7 @@ public final class Spiller implements AutoCloseable {
 
   private void releaseSource(DataFile source) {
     source.unpin();
+    source.setMoving(false);
     pool.reclaimFiles();
     store.reclaimFiles();
   }

@@ -9,6 +9,7 @@ import io.orderbus.storage.file.Manifest.WalRecord;
 import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.StoredSegment;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** One generation of a file of the pool. */
@@ -64,6 +65,10 @@ final class WalFile extends DataFile {
   void addFrame(StoredSegment segment, WalFormat.Frame frame, int position) {
     Entry entry = frame.getEntry();
     long index = entry.getIndex();
+    if (index == segment.getSyncedIndex()) {
+      // CheckpointRewriter has repeated the only entry that was not trimmed.
+      List.copyOf(segment.getExtents()).forEach(segment::removeExtent);
+    }
     segment.markSynced(index, frame.getCommitIndex(), frame.getCheckpointIndex());
     if (segment.getLastExtent() instanceof WalExtent extent && extent.isContinuedBy(this, index)) {
       extent.addEntry(entry, position);

@@ -1,11 +1,14 @@
 package io.orderbus.storage.wal;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.storage.file.Blocks;
 import io.orderbus.storage.file.Manifest.WalRecord;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.zip.CRC32C;
 
 /**
@@ -128,6 +131,39 @@ final class WalFormat {
               .formatted(file.fileNumber(), version, position));
     }
     return length;
+  }
+
+  /**
+   * Returns the frames of the invalid group from {@code position} to {@code endPosition}, if a
+   * corrupt entry explains its checksum and the rest is well-formed. Otherwise returns none.
+   */
+  static List<Frame> findFramesOfCorruptGroup(
+      ByteBuf contents, WalRecord file, int position, int endPosition) {
+    if (endPosition > contents.capacity() || contents.getLong(position + NONCE) != file.nonce()) {
+      return List.of();
+    }
+    int length = contents.getInt(position + LENGTH);
+    try {
+      if (Blocks.roundUp(length) != endPosition - position
+          || !hasWholeFrames(contents, position + GROUP_HEADER_BYTES, position + length)) {
+        return List.of();
+      }
+    } catch (MalformedDataException e) {
+      // In a corrupt group, an entry's unknown format version is corruption too.
+      return List.of();
+    }
+    List<Frame> frames = new ArrayList<>();
+    for (int start = position + GROUP_HEADER_BYTES;
+        start < position + length;
+        start = frames.getLast().getEnd()) {
+      frames.add(new Frame(contents, start));
+    }
+    try {
+      frames.forEach(frame -> frame.getEntry().verify());
+      return List.of();
+    } catch (MalformedDataException e) {
+      return frames;
+    }
   }
 
   static int getPreviousFileEnd(ByteBuf contents, int position) {

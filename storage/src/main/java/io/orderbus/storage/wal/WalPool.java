@@ -78,9 +78,9 @@ public final class WalPool implements AutoCloseable {
   }
 
   /** Adds the entries of the existing files to {@code index}. Blocks. */
-  public void recoverFiles(SegmentIndex index) throws IOException {
+  public void recoverFiles(SegmentIndex index, WalHoles holes) throws IOException {
     Set<Integer> listedFileNumbers = new TreeSet<>();
-    for (WalFile file : new WalRecovery(disk, directory, catalog, index).recoverFiles()) {
+    for (WalFile file : new WalRecovery(disk, directory, catalog, index, holes).recoverFiles()) {
       WalRecord record = file.getRecord();
       listedFileNumbers.add(record.fileNumber());
       lastFileNumber = Math.max(lastFileNumber, record.fileNumber());
@@ -141,6 +141,12 @@ public final class WalPool implements AutoCloseable {
         : SpaceLevel.AVAILABLE;
   }
 
+  /** Returns the space of the free files above the level {@code LOW}, if nothing is reserved. */
+  public long getAvailableBytes() {
+    long lowFileCount = WalGeometry.PROBE_FILE_COUNT + 1 + WalGeometry.LOW_SPACE_FILE_COUNT;
+    return (getFreeFileCount() - lowFileCount - 1) * geometry.fileBytes();
+  }
+
   /** Returns the most space that the files can use. */
   public long getCapacityBytes() {
     return geometry.walBytes() - geometry.walBytes() % geometry.fileBytes();
@@ -158,6 +164,13 @@ public final class WalPool implements AutoCloseable {
   /** Returns a live view of the files that can be spilled, oldest first. */
   public List<DataFile> getSealedFiles() {
     return Collections.unmodifiableList(sealedFiles);
+  }
+
+  /** Returns whether the next spare would be a newer file than {@code file}, or there is none. */
+  boolean isDueForReuse(WalFile file) {
+    WalFile nextFile = trimmedFiles.peek();
+    return freeFileNumbers.isEmpty()
+        && (nextFile == null || file.getRecord().generation() < nextFile.getRecord().generation());
   }
 
   /** Recycles the files that hold no untrimmed entries, and replenishes the spares. */

@@ -2,6 +2,7 @@ package io.orderbus.storage.wal;
 
 import static io.orderbus.node.disk.Disk.BLOCK_BYTES;
 
+import io.netty.buffer.ByteBuf;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
 import io.orderbus.storage.file.Catalog;
@@ -32,8 +33,10 @@ final class WalRecovery {
   private final Catalog catalog;
   private final SegmentIndex index;
   private final FileWindow window;
+  private final WalHoles holes;
 
-  WalRecovery(Disk disk, Path directory, Catalog catalog, SegmentIndex index) {
+  WalRecovery(Disk disk, Path directory, Catalog catalog, SegmentIndex index, WalHoles holes) {
+    this.holes = holes;
     this.disk = disk;
     this.directory = directory;
     this.catalog = catalog;
@@ -49,9 +52,7 @@ final class WalRecovery {
       WalFile file = new WalFile(directory, record);
       files.add(file);
       if (record.isSealed()) {
-        if (scanFile(file, record.endPosition()).endPosition() != record.endPosition()) {
-          reportCorruption(file, "its last group is invalid");
-        }
+        scanFile(file, record.endPosition());
         continue;
       }
       syncFile(file);
@@ -80,32 +81,54 @@ final class WalRecovery {
     WalRecord record = file.getRecord();
     int windowBytes = Math.max(limit, BLOCK_BYTES);
     try (FileWindow.Reader reader =
-        window.openReader(
+        window.openSalvagingReader(
             new FileAccess(file.getPath(), Disk.Mode.DIRECT_READ, _ -> windowBytes))) {
       long size = reader.getSize();
       if (size < record.sizeBytes()) {
         reportCorruption(file, "size=%d is below %d".formatted(size, record.sizeBytes()));
       }
-      WalScan scan =
-          WalScan.scanFile(
-              reader.read(0, (int) Math.min(size, limit)), record, frame -> addFrame(file, frame));
-      if (scan.hasHole()) {
-        reportCorruption(file, "a valid group follows an invalid one");
+      ByteBuf contents = reader.read(0, (int) Math.min(size, limit));
+      WalScan scan = WalScan.scanFile(contents, record, frame -> addFrame(file, frame));
+      scan.holes().forEach(hole -> reportHole(file, contents, hole));
+      if (record.isSealed() && scan.endPosition() != limit) {
+        reportHole(file, contents, new WalScan.Hole(scan.endPosition(), limit));
       }
       return scan;
     }
   }
 
   private void addFrame(WalFile file, WalFormat.Frame frame) {
-    StoredSegment segment =
-        index
-            .getOrCreateStream(frame.getStreamId())
-            .getOrCreateSegment(frame.getSegmentId(), file.getRecord().runNumber());
+    StoredSegment segment = getOrCreateSegment(file, frame);
     file.addFrame(segment, frame, frame.start());
+    holes.addFrame(segment, file.getRecord(), frame.start());
+  }
+
+  private void reportHole(WalFile file, ByteBuf contents, WalScan.Hole hole) {
+    WalRecord record = file.getRecord();
+    LOG.error(
+        "WAL file {} is corrupt: no valid group from position={} to {}",
+        file.getPath(),
+        hole.position(),
+        hole.endPosition());
+    catalog.getDamageTable().recordIncompleteRun(record.runNumber());
+    List<WalFormat.Frame> frames =
+        WalFormat.findFramesOfCorruptGroup(contents, record, hole.position(), hole.endPosition());
+    if (frames.isEmpty()) {
+      holes.addHole(record, hole.position());
+    }
+    frames.forEach(
+        frame -> holes.addLostFrame(getOrCreateSegment(file, frame), record, frame.start()));
+  }
+
+  private StoredSegment getOrCreateSegment(WalFile file, WalFormat.Frame frame) {
+    return index
+        .getOrCreateStream(frame.getStreamId())
+        .getOrCreateSegment(frame.getSegmentId(), file.getRecord().runNumber());
   }
 
   private void reportCorruption(WalFile file, String cause) {
     LOG.error("WAL file {} is corrupt: {}", file.getPath(), cause);
-    catalog.recordDamage(file.getRecord().runNumber());
+    catalog.getDamageTable().recordIncompleteRun(file.getRecord().runNumber());
+    holes.addHole(file.getRecord(), file.getRecord().sizeBytes());
   }
 }

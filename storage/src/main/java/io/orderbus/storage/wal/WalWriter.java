@@ -8,6 +8,7 @@ import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.statistics.LatencyHistogram;
 import io.orderbus.storage.file.Manifest.WalRecord;
+import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.StoredSegment;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -121,6 +123,10 @@ public final class WalWriter implements Closeable {
   /** Returns whether a write has just failed, so that entries are rejected. */
   public boolean isFailed() {
     return failed;
+  }
+
+  public Optional<DataFile> findActiveFile() {
+    return Optional.ofNullable(activeFile);
   }
 
   public LatencyHistogram getWriteLatency() {

@@ -76,7 +76,7 @@ class WalFuzzTest {
     for (WalRecord other :
         List.of(new WalRecord(8, 99, 1, 1, 1 << 20, -1), new WalRecord(7, 98, 1, 1, 1 << 20, -1))) {
       assertThat(WalScan.scanFile(createFile(), other, _ -> {}))
-          .isEqualTo(new WalScan(0, false, 0));
+          .isEqualTo(new WalScan(0, List.of(), 0));
     }
   }
 

@@ -48,6 +48,7 @@ final class SimulatedConnection implements Connection {
   private long ticksSinceRead;
   private boolean sentSinceTick;
   private boolean outbound;
+  private boolean bandwidthLimited;
   private boolean standbyRequested;
 
   /** Whether a frame can never arrive, so that only a reset can follow it. */
@@ -99,6 +100,14 @@ final class SimulatedConnection implements Connection {
     if (outbound) {
       transferEndNanos += network.computeListenPortNanos(local.host(), remoteHost, length);
     }
+    long limitedNanos = network.reserveBandwidthNanos(this, length);
+    bandwidthLimited |= limitedNanos > 0;
+    // The parts of a slow frame keep the connection alive.
+    for (; limitedNanos > TICK_NANOS; limitedNanos -= TICK_NANOS) {
+      transferEndNanos += TICK_NANOS;
+      sendToPeer(() -> {});
+    }
+    transferEndNanos += limitedNanos;
     sendToPeer(
         () -> {
           local.sentBytes().addAndGet(length);
@@ -143,6 +152,10 @@ final class SimulatedConnection implements Connection {
 
   boolean matchesRoute(BiPredicate<String, String> routes) {
     return routes.test(local.host(), remoteHost);
+  }
+
+  boolean isTransferring() {
+    return state == State.OPEN && transferEndNanos > network.getSimulator().getTimeNanos();
   }
 
   SimulatedEventLoop getEventLoop() {
@@ -247,6 +260,11 @@ final class SimulatedConnection implements Connection {
 
   private void reportClose(String reason, boolean timedOut) {
     if (state != State.CLOSED) {
+      if (bandwidthLimited && isTransferring()) {
+        // The queued frames are discarded, or they would keep arriving slowly after the limit ends.
+        packetsInFlight.clear();
+        transferEndNanos = network.getSimulator().getTimeNanos();
+      }
       state = State.CLOSED;
       tickTimer.cancel();
       network.removeConnection(this);

@@ -51,6 +51,7 @@ public final class SimulatedNetwork {
   private final List<BiPredicate<String, String>> smallMtuRoutes = new ArrayList<>();
   private final List<BiPredicate<String, String>> blockedDials = new ArrayList<>();
   private final Map<BiPredicate<String, String>, Long> listenPortRates = new LinkedHashMap<>();
+  private final List<BandwidthLimit> bandwidthLimits = new ArrayList<>();
   private final List<MessageObserver> observers = new ArrayList<>();
   private ToLongBiFunction<String, String> delayFunction;
   private long connectionBytesPerSecond = Long.MAX_VALUE;
@@ -173,6 +174,21 @@ public final class SimulatedNetwork {
     connectionBytesPerSecond = bytesPerSecond;
   }
 
+  /**
+   * Limits what all connections together carry on {@code routes}, until the result is cancelled.
+   */
+  public Cancellable limitBandwidth(BiPredicate<String, String> routes, long bytesPerSecond) {
+    BandwidthLimit limit = new BandwidthLimit(routes, bytesPerSecond);
+    bandwidthLimits.add(limit);
+    return () -> {
+      bandwidthLimits.remove(limit);
+      // The arrival times of queued frames are fixed, and would outlast the limit.
+      List.copyOf(connections).stream()
+          .filter(connection -> connection.matchesRoute(routes) && connection.isTransferring())
+          .forEach(connection -> connection.reset("connection reset", /* timedOut= */ false));
+    };
+  }
+
   public void addObserver(MessageObserver observer) {
     observers.add(observer);
   }
@@ -202,6 +218,14 @@ public final class SimulatedNetwork {
 
   long computeTransferNanos(int byteCount) {
     return byteCount * 1_000_000_000L / connectionBytesPerSecond;
+  }
+
+  long reserveBandwidthNanos(SimulatedConnection sender, int byteCount) {
+    long transferNanos = 0;
+    for (BandwidthLimit limit : bandwidthLimits) {
+      transferNanos = Math.max(transferNanos, limit.reserveTransferNanos(sender, byteCount));
+    }
+    return transferNanos;
   }
 
   int getHighWatermarkBytes() {

@@ -2,6 +2,7 @@ package io.orderbus.broker.owner.repair;
 
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.broker.targets.Target.CopyVersion;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.SegmentStatus;
@@ -10,65 +11,117 @@ import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Link;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
-/** Asks the members of each segment once whether their copy is complete and intact. */
+/**
+ * Asks the members of a chain's segments whether their copy is complete and intact, and remembers
+ * the good copies. A copy on a target that cannot read its files does not count.
+ */
 final class ChainAudit {
-  /** Receives the bad copies. */
+  /** Receives the results. */
   interface Listener {
-    /**
-     * Called for each member of a closed segment that is silent or lacks entries.
-     *
-     * @param copyCount the number of members that may still have a good copy
-     * @param isDamaged whether this member has found corruption, or has lost its disk
-     */
-    void handleBadCopy(Segment segment, long lastIndex, int copyCount, boolean isDamaged);
+    void handleClosedSegment(SegmentCopies copies);
 
     /** Called for each member of the open segment that has found corruption. */
-    void handleDamagedOpenSegment();
+    void handleDamagedOpenSegment(Segment segment);
   }
 
   private final StreamContext stream;
   private final Listener listener;
   private final List<Cancellable> calls = new ArrayList<>();
+  private final Map<Long, List<CopyVersion>> holderVersionsBySegmentId = new HashMap<>();
+  private int pendingCallCount;
 
   ChainAudit(StreamContext stream, Listener listener) {
     this.stream = stream;
     this.listener = listener;
   }
 
-  /** Replaces the running audit, if there is one. */
-  void start() {
+  /**
+   * Replaces the running audit, if there is one.
+   *
+   * @param isUrgent whether to audit only the closed segments without two confirmed copies
+   */
+  void start(boolean isUrgent) {
     cancel();
     List<Segment> chain = stream.getMetadata().chain();
+    holderVersionsBySegmentId
+        .keySet()
+        .retainAll(chain.stream().map(Segment::segmentId).collect(Collectors.toSet()));
     for (int index = 0; index + 1 < chain.size(); index++) {
-      auditClosedSegment(chain.get(index), chain.get(index + 1).startIndex() - 1);
+      if (!isUrgent || !hasConfirmedQuorum(chain.get(index))) {
+        auditClosedSegment(chain.get(index), chain.get(index + 1).startIndex() - 1);
+      }
     }
-    auditOpenSegment(chain.getLast());
+    if (!isUrgent) {
+      auditOpenSegment(chain.getLast());
+    }
+  }
+
+  boolean isRunning() {
+    return pendingCallCount > 0;
+  }
+
+  /**
+   * Returns whether each closed segment had two good copies on targets that are unchanged since.
+   */
+  boolean isChainConfirmed() {
+    List<Segment> chain = stream.getMetadata().chain();
+    return chain.subList(0, chain.size() - 1).stream().allMatch(this::hasConfirmedQuorum);
   }
 
   void cancel() {
     calls.forEach(Cancellable::cancel);
     calls.clear();
+    pendingCallCount = 0;
+  }
+
+  private boolean hasConfirmedQuorum(Segment segment) {
+    List<CopyVersion> versions =
+        holderVersionsBySegmentId.getOrDefault(segment.segmentId(), List.of());
+    return findCopyVersions(segment.ensemble()).filter(versions::contains).count()
+        >= Segment.QUORUM;
+  }
+
+  private Stream<CopyVersion> findCopyVersions(List<Member> members) {
+    return members.stream().flatMap(member -> getTarget(member).findCopyVersion().stream());
   }
 
   private void auditClosedSegment(Segment segment, long lastIndex) {
-    List<Member> holders = new ArrayList<>(segment.ensemble());
+    SegmentCopies copies = new SegmentCopies(segment, lastIndex);
+    // A target that changes during the audit stays unconfirmed.
+    List<CopyVersion> startVersions = findCopyVersions(segment.ensemble()).toList();
     for (Member member : segment.ensemble()) {
       requestStatus(
           segment,
           member,
           result -> {
-            boolean isDamaged =
-                stream.broker().metadata().hasLostDisk(member)
-                    || (result instanceof SegmentStatus status && !status.intact());
-            if (isDamaged
-                || !(result instanceof SegmentStatus status && status.lastIndex() >= lastIndex)) {
-              holders.remove(member);
-              listener.handleBadCopy(segment, lastIndex, holders.size(), isDamaged);
+            addResult(copies, member, result);
+            if (copies.isComplete()) {
+              holderVersionsBySegmentId.put(
+                  segment.segmentId(),
+                  findCopyVersions(copies.getHolders()).filter(startVersions::contains).toList());
+              listener.handleClosedSegment(copies);
             }
           });
+    }
+  }
+
+  /** The timeout of a target that works proves nothing, so it leaves {@code copies} incomplete. */
+  private void addResult(SegmentCopies copies, Member member, Result result) {
+    if (stream.broker().metadata().hasLostDisk(member)
+        || (result instanceof SegmentStatus status && !status.intact())) {
+      copies.addDamagedMember();
+    } else if (result instanceof SegmentStatus status && getTarget(member).isReadable()) {
+      copies.addReadableMember(member, status);
+    } else if (!getTarget(member).isReadable()) {
+      // A target answers from memory, also if its file system is dead.
+      copies.addUnavailableMember();
     }
   }
 
@@ -79,7 +132,7 @@ final class ChainAudit {
           member,
           result -> {
             if (result instanceof SegmentStatus status && !status.intact()) {
-              listener.handleDamagedOpenSegment();
+              listener.handleDamagedOpenSegment(segment);
             }
           });
     }
@@ -89,7 +142,19 @@ final class ChainAudit {
   private void requestStatus(Segment segment, Member member, Consumer<Result> callback) {
     var fence =
         new FenceSegment(stream.getStreamId(), stream.getMetadata().epoch(), segment.segmentId());
-    Link link = stream.broker().targets().getTarget(member.targetId()).getLink();
-    calls.add(link.call(fence, Target.REQUEST_TIMEOUT_NANOS, callback));
+    Link link = getTarget(member).getLink();
+    pendingCallCount++;
+    calls.add(
+        link.call(
+            fence,
+            Target.REQUEST_TIMEOUT_NANOS,
+            result -> {
+              pendingCallCount--;
+              callback.accept(result);
+            }));
+  }
+
+  private Target getTarget(Member member) {
+    return stream.broker().targets().getTarget(member.targetId());
   }
 }

@@ -4,6 +4,7 @@ import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.owner.replication.ReplacedDisks;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
@@ -16,7 +17,9 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -25,19 +28,24 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Restores the redundancy of a stream's segments. Offload normally removes a closed segment within
- * seconds. If the watermark is stuck, this audits the chain, and replaces a closed segment with a
- * copy if a member is damaged or fewer than two hold it. A damaged open segment is closed first.
+ * seconds. Until then, a periodic audit copies the entries that fewer than two members can return,
+ * and replaces a segment that has a damaged member. A damaged open segment is closed first.
  *
- * <p>If the metadata shows that one lost disk has left a closed segment with one copy, the audit
- * starts at once, and repeats with backoff. See journal/single-copy-repair.md.
+ * <p>While a closed segment has no two confirmed copies, urgent audits run in between, with
+ * backoff. They copy only entries whose second copy cannot return. See
+ * journal/single-copy-repair.md.
  */
-public final class ChainRepair implements ChainAudit.Listener {
+public final class ChainRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ChainRepair.class);
 
-  /** The ratio of the audit interval to the first retry delay of an urgent audit. */
+  /** The ratio of the audit interval to the delay of the first urgent audit. */
   private static final int URGENT_DELAY_DIVISOR = 16;
 
+  /** A copy takes at most this share of a target's free space, so that new records still fit. */
+  private static final double MAX_FREE_SPACE_SHARE = 0.875;
+
   private final StreamContext stream;
+  private final TargetPool targets;
   private final ChangeProposer proposer;
   private final TickClock clock;
   private final ChainAudit audit;
@@ -45,28 +53,34 @@ public final class ChainRepair implements ChainAudit.Listener {
   private final ReplacedDisks replacedDisks = new ReplacedDisks();
   private final Cancellable problemSource;
   private final Backoff urgentAuditBackoff;
+
+  /** The segments of the chain whose last audit has found a need for repair. */
+  private final Set<Long> deficientSegmentIds = new HashSet<>();
+
   private long auditNanos;
   private long urgentAuditNanos;
   private long offloadedIndex;
   private @Nullable SegmentCopy copy;
   private long replacedSegmentId;
-  private boolean copyRestoresQuorum;
-
-  /** Whether the latest audit has found a segment to repair. */
-  private boolean repairNeeded;
-
-  /** Whether the latest audit is urgent, and so copies only the segments that lack a quorum. */
   private boolean auditUrgent;
 
+  /** Whether a copy has an id above the open segment's, so that targets could never delete it. */
+  private boolean rollNeeded;
+
+  // The state for which urgent audits were last planned.
+  private List<Segment> plannedChain = List.of();
+  private long plannedHealthChangeCount;
+  private boolean urgentAuditPlanned;
+
   public ChainRepair(StreamContext stream, ChangeProposer proposer) {
-    this.audit = new ChainAudit(stream, this);
+    this.audit = new ChainAudit(stream, new AuditListener());
     this.gapMonitor = new GapMonitor(stream, proposer);
     this.problemSource = stream.broker().problems().addSource(this::reportProblems);
     this.stream = stream;
+    this.targets = stream.broker().targets();
     this.proposer = proposer;
     this.clock = stream.broker().clock();
     this.auditNanos = clock.getTimeNanos();
-    this.urgentAuditNanos = auditNanos;
     Duration auditInterval = stream.broker().tuning().auditInterval();
     this.urgentAuditBackoff =
         new Backoff(auditInterval.dividedBy(URGENT_DELAY_DIVISOR), auditInterval);
@@ -75,23 +89,25 @@ public final class ChainRepair implements ChainAudit.Listener {
   public void update() {
     gapMonitor.update();
     StreamMetadata metadata = stream.getMetadata();
-    if (metadata.offloadedIndex() != offloadedIndex) {
-      offloadedIndex = metadata.offloadedIndex();
-      repairNeeded = false;
+    if (metadata.offloadedIndex() != offloadedIndex && metadata.chain().size() == 1) {
       auditNanos = clock.getTimeNanos();
     }
+    offloadedIndex = metadata.offloadedIndex();
+    planUrgentAudit(metadata.chain());
     if (copy == null) {
-      updateUrgentAudit();
-      if (clock.hasElapsed(stream.broker().tuning().auditInterval().toNanos(), auditNanos)) {
-        auditChain(/* isUrgent= */ false);
-      }
-    } else if (!isInChain(replacedSegmentId)) {
+      updateAudits();
+    } else if (!isInChain(replacedSegmentId) || isInChain(copy.getSegment().segmentId())) {
+      rollNeeded = true;
       cancelCopy();
       auditChain(auditUrgent);
     } else if (metadata.isObsolete(copy.getSegment().segmentId())) {
       cancelCopy();
-    } else if (copy.isStalled() || (!copy.isComplete() && !mayUseSpace(copyRestoresQuorum))) {
-      // Targets delete an abandoned copy only once a later segment is open.
+    } else if (copy.isStalled() || copy.exceedsSpace()) {
+      if (!copy.isComplete()) {
+        // Full targets accept no roll.
+        copy.discardEntries();
+      }
+      // A later open segment makes the copy obsolete, on every target and for the controllers.
       proposer.retireSegmentIds();
       cancelCopy();
     } else if (copy.isComplete()) {
@@ -105,23 +121,6 @@ public final class ChainRepair implements ChainAudit.Listener {
     }
   }
 
-  @Override
-  public void handleBadCopy(Segment segment, long lastIndex, int copyCount, boolean isDamaged) {
-    boolean lacksQuorum = copyCount < Segment.QUORUM;
-    repairNeeded |= lacksQuorum || isDamaged;
-    boolean shouldCopy =
-        auditUrgent ? lacksQuorum && needsUrgentRepair() : lacksQuorum || isDamaged;
-    if (shouldCopy && mayUseSpace(lacksQuorum)) {
-      startCopy(segment, lastIndex, copyCount);
-    }
-  }
-
-  @Override
-  public void handleDamagedOpenSegment() {
-    repairNeeded = true;
-    proposer.retireSegmentIds();
-  }
-
   public void cancel() {
     problemSource.cancel();
     audit.cancel();
@@ -129,14 +128,35 @@ public final class ChainRepair implements ChainAudit.Listener {
     cancelCopy();
   }
 
-  private void updateUrgentAudit() {
-    if (!needsUrgentRepair()) {
-      urgentAuditBackoff.reset();
+  private void planUrgentAudit(List<Segment> chain) {
+    if (chain.equals(plannedChain) && targets.getHealthChangeCount() == plannedHealthChangeCount) {
       return;
     }
-    // A full target causes rolls, which discard a copy, so frequent attempts would use its reserve.
-    if (stream.broker().targets().getFullTargetCount() == 0
+    plannedChain = chain;
+    plannedHealthChangeCount = targets.getHealthChangeCount();
+    deficientSegmentIds.removeIf(segmentId -> !isInChain(segmentId));
+    urgentAuditBackoff.reset();
+    urgentAuditBackoff.increaseDelay();
+    if (!urgentAuditPlanned) {
+      urgentAuditPlanned = true;
+      urgentAuditNanos = clock.getTimeNanos();
+    }
+  }
+
+  private void updateAudits() {
+    if (audit.isRunning()) {
+      return;
+    }
+    if (rollNeeded) {
+      // A roll discards a running copy, so it follows the last one.
+      rollNeeded = false;
+      proposer.retireSegmentIds();
+    }
+    if (clock.hasElapsed(stream.broker().tuning().auditInterval().toNanos(), auditNanos)) {
+      auditChain(/* isUrgent= */ false);
+    } else if (urgentAuditPlanned
         && clock.hasElapsed(urgentAuditBackoff.getDelayNanos(), urgentAuditNanos)) {
+      urgentAuditPlanned = !audit.isChainConfirmed();
       urgentAuditNanos = clock.getTimeNanos();
       urgentAuditBackoff.increaseDelay();
       auditChain(/* isUrgent= */ true);
@@ -144,28 +164,17 @@ public final class ChainRepair implements ChainAudit.Listener {
   }
 
   /**
-   * Returns whether the loss of one target's disk has left a closed segment with one copy. Several
-   * replaced disks may be wrong directories, and a repair ends the limit of {@link ReplacedDisks}.
+   * Several replaced disks may be wrong directories, and a repair ends the limit of {@link
+   * ReplacedDisks}.
    */
-  private boolean needsUrgentRepair() {
-    List<Segment> chain = stream.getMetadata().chain();
-    return chain.subList(0, chain.size() - 1).stream().anyMatch(this::hasLostQuorum)
-        && chain.stream().flatMap(this::findLostTargetIds).distinct().count() == 1;
-  }
-
-  private boolean hasLostQuorum(Segment segment) {
-    return segment.ensemble().size() - findLostTargetIds(segment).count() < Segment.QUORUM;
-  }
-
-  private Stream<String> findLostTargetIds(Segment segment) {
-    return segment.ensemble().stream()
-        .filter(stream.broker().metadata()::hasLostDisk)
-        .map(Member::targetId);
-  }
-
-  /** A third copy must not take the last space of the targets. */
-  private boolean mayUseSpace(boolean restoresQuorum) {
-    return restoresQuorum || stream.broker().targets().getFullTargetCount() == 0;
+  private boolean hasSeveralLostDisks() {
+    return stream.getMetadata().chain().stream()
+            .flatMap(segment -> segment.ensemble().stream())
+            .filter(stream.broker().metadata()::hasLostDisk)
+            .map(Member::targetId)
+            .distinct()
+            .count()
+        > 1;
   }
 
   private void cancelCopy() {
@@ -180,26 +189,24 @@ public final class ChainRepair implements ChainAudit.Listener {
     if (!isUrgent) {
       auditNanos = clock.getTimeNanos();
     }
-    repairNeeded = false;
-    audit.start();
+    audit.start(isUrgent);
   }
 
   private void reportProblems(Consumer<ReportedProblem> sink) {
-    if (repairNeeded) {
+    if (!deficientSegmentIds.isEmpty()) {
       sink.accept(
           ReportedProblem.ofStream(
               Problem.Kind.REPLICA_DAMAGED,
               stream.getStreamId(),
-              "a copy of records that are not offloaded is corrupt or missing.",
+              "records that are not offloaded have a corrupt copy, or fewer than two that can be read.",
               "Stop no target until the owner has copied or offloaded them."));
     }
   }
 
-  private void startCopy(Segment segment, long lastIndex, int copyCount) {
+  private void startCopy(SegmentCopies copies) {
     StreamMetadata metadata = stream.getMetadata();
-    List<Member> ensemble =
-        replacedDisks.restrictEnsemble(
-            stream.broker().targets().getPreferredEnsemble(), metadata.chain());
+    Segment segment = copies.getSegment();
+    long lastIndex = copies.getLastIndex();
     boolean hasGap =
         metadata
             .findAttribute(Gap.class)
@@ -207,27 +214,83 @@ public final class ChainRepair implements ChainAudit.Listener {
                 gap ->
                     segment.startIndex() < gap.end().index() && gap.end().index() <= lastIndex + 1)
             .isPresent();
-    if (copy != null || hasGap || ensemble.size() <= copyCount || !isInChain(segment.segmentId())) {
+    long firstIndex = Math.max(segment.startIndex(), metadata.offloadedIndex() + 1);
+    long startIndex =
+        copies.lacksQuorum() ? Math.max(firstIndex, copies.getQuorumIndex() + 1) : firstIndex;
+    double copiedShare = (lastIndex + 1.0 - startIndex) / (lastIndex + 1 - firstIndex);
+    List<Member> ensemble = selectEnsemble((long) (copiedShare * copies.getStoredBytes()));
+    int copyCount = copies.getHolders().size();
+    // A damaged member can be unreadable because of the files that the copy replaces.
+    int newCopyCount = (copies.hasDamagedMember() ? ensemble : selectReadable(ensemble)).size();
+    if (hasGap || newCopyCount <= copyCount) {
       return;
     }
     LOG.warn(
-        "Stream {} copies segment {}, which has at most {} good copies",
+        "Stream {} copies segment {}, which has at most {} good copies: startIndex={}, lastIndex={}",
         metadata.name(),
         Segment.formatId(segment.segmentId()),
-        copyCount);
+        copyCount,
+        startIndex,
+        lastIndex);
     replacedSegmentId = segment.segmentId();
-    copyRestoresQuorum = copyCount < Segment.QUORUM;
-    long startIndex = Math.max(segment.startIndex(), metadata.offloadedIndex() + 1);
-    long startOffset = Math.max(segment.startOffset(), metadata.offloadedOffset());
-    copy =
-        new SegmentCopy(
-            stream,
-            new Segment(proposer.allocateSegmentId(), startIndex, startOffset, ensemble),
-            lastIndex);
+    copy = new SegmentCopy(stream, proposer.allocateSegmentId(), ensemble, startIndex, lastIndex);
+  }
+
+  /** Returns the members for a copy of {@code byteCount}; none if it fits on no quorum. */
+  private List<Member> selectEnsemble(long byteCount) {
+    List<Member> ensemble =
+        replacedDisks
+            .restrictEnsemble(targets.getPreferredEnsemble(), stream.getMetadata().chain())
+            .stream()
+            .filter(
+                member ->
+                    byteCount < stream.broker().tuning().fetchBytes()
+                        || byteCount <= MAX_FREE_SPACE_SHARE * getTarget(member).getFreeBytes())
+            .toList();
+    return Stream.of(selectReadable(ensemble), ensemble)
+        .filter(members -> members.size() >= Segment.QUORUM)
+        .findFirst()
+        .orElse(List.of());
+  }
+
+  private List<Member> selectReadable(List<Member> members) {
+    return members.stream().filter(member -> getTarget(member).isReadable()).toList();
+  }
+
+  private Target getTarget(Member member) {
+    return targets.getTarget(member.targetId());
   }
 
   private boolean isInChain(long segmentId) {
     return stream.getMetadata().chain().stream()
         .anyMatch(segment -> segment.segmentId() == segmentId);
+  }
+
+  private final class AuditListener implements ChainAudit.Listener {
+    @Override
+    public void handleClosedSegment(SegmentCopies copies) {
+      long segmentId = copies.getSegment().segmentId();
+      if (!copies.lacksQuorum() && !copies.hasDamagedMember()) {
+        deficientSegmentIds.remove(segmentId);
+        return;
+      }
+      if (!isInChain(segmentId) || (auditUrgent && !copies.hasLostQuorum())) {
+        return;
+      }
+      deficientSegmentIds.add(segmentId);
+      // A third copy must not take the last space of the targets.
+      boolean mayUseSpace = copies.lacksQuorum() || targets.getFullTargetCount() == 0;
+      if (copy == null && mayUseSpace && !(auditUrgent && hasSeveralLostDisks())) {
+        startCopy(copies);
+      }
+    }
+
+    @Override
+    public void handleDamagedOpenSegment(Segment segment) {
+      if (isInChain(segment.segmentId())) {
+        deficientSegmentIds.add(segment.segmentId());
+        proposer.retireSegmentIds();
+      }
+    }
   }
 }

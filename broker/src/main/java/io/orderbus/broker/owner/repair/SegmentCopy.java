@@ -7,29 +7,39 @@ import io.orderbus.broker.targets.Target;
 import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.TargetMessage.DiscardSegment;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 
 /** Writes the entries of a closed segment to a new segment, on every member of its ensemble. */
 final class SegmentCopy {
   private final StreamContext stream;
-  private final Segment segment;
   private final long lastIndex;
   private final LogCursor cursor;
   private final Map<String, Long> syncedIndexes = new HashMap<>();
 
+  /** Its {@code startOffset} is valid once the first entry is read. */
+  private Segment segment;
+
   private long sentIndex;
+  private long sentBytes;
   private long unsyncedBytes;
   private long progressNanos;
 
-  /** Starts to copy the committed entries from {@code segment}'s start to {@code lastIndex}. */
-  SegmentCopy(StreamContext stream, Segment segment, long lastIndex) {
+  /** Starts to copy the committed entries from {@code startIndex} to {@code lastIndex}. */
+  SegmentCopy(
+      StreamContext stream,
+      long segmentId,
+      List<Member> ensemble,
+      long startIndex,
+      long lastIndex) {
     this.stream = stream;
-    this.segment = segment;
+    this.segment = new Segment(segmentId, startIndex, 0, ensemble);
     this.lastIndex = lastIndex;
     sentIndex = segment.startIndex() - 1;
     progressNanos = stream.broker().clock().getTimeNanos();
@@ -37,15 +47,20 @@ final class SegmentCopy {
     cursor =
         stream
             .reader()
-            .openCursor(
-                WorkClass.REPAIR,
-                new LogPosition(segment.startIndex(), segment.startOffset()),
-                this::sendEntry);
+            .openCursor(WorkClass.REPAIR, LogPosition.atIndex(startIndex), this::sendEntry);
     cursor.resumeLater();
   }
 
   Segment getSegment() {
     return segment;
+  }
+
+  /** Returns whether it takes more than one fetch of the space that a full member has left. */
+  boolean exceedsSpace() {
+    return sentIndex < lastIndex
+        && sentBytes >= stream.broker().tuning().fetchBytes()
+        && segment.ensemble().stream()
+            .anyMatch(member -> stream.broker().targets().getTarget(member.targetId()).isFull());
   }
 
   boolean isComplete() {
@@ -63,7 +78,7 @@ final class SegmentCopy {
   void handleSynced(Target target, long syncedIndex) {
     syncedIndexes.replace(target.getId(), syncedIndex);
     progressNanos = stream.broker().clock().getTimeNanos();
-    if (getSyncedIndex() == sentIndex && sentIndex < lastIndex) {
+    if (getSyncedIndex() == sentIndex && sentIndex < lastIndex && !exceedsSpace()) {
       unsyncedBytes = 0;
       cursor.resumeLater();
     }
@@ -73,7 +88,21 @@ final class SegmentCopy {
     cursor.cancel();
   }
 
+  /** Deletes what the members have stored. The copy must never have been proposed. */
+  void discardEntries() {
+    var discard = new DiscardSegment(stream.getStreamId(), segment.segmentId());
+    for (Member member : segment.ensemble()) {
+      stream.broker().targets().getTarget(member.targetId()).getLink().send(discard);
+    }
+  }
+
   private boolean sendEntry(Entry entry) {
+    if (entry.getIndex() == segment.startIndex()) {
+      segment =
+          new Segment(
+              segment.segmentId(), entry.getIndex(), entry.getBaseOffset(), segment.ensemble());
+    }
+    sentBytes += entry.getLength();
     for (Member member : segment.ensemble()) {
       // A copy is closed from the start, so no takeover reads its commit and checkpoint indexes.
       var store =

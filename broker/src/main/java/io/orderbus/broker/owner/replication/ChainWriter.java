@@ -127,8 +127,18 @@ public final class ChainWriter {
   public void handleSynced(Target target, Synced synced) {
     MemberWriter member = findMember(target, synced.segmentId());
     if (member != null) {
+      long previousIndex = member.getSyncedIndex();
       member.handleSynced(synced.syncedIndex());
+      if (!target.getZone().equals(stream.broker().config().zone())) {
+        stream
+            .broker()
+            .counters()
+            .recordConfirmedBytes(log.countCachedBytes(previousIndex + 1, member.getSyncedIndex()));
+      }
       advanceCommitIndex();
+      if (next != null && phase == Phase.COPYING) {
+        next.sendEntries(/* soleSegment= */ false);
+      }
     }
   }
 
@@ -157,6 +167,9 @@ public final class ChainWriter {
     }
     List<Member> ensemble = getPreferredEnsemble();
     if (next != null && shouldAbandonRoll(next, ensemble)) {
+      if (rollLackedSpace) {
+        next.discardEntries();
+      }
       next.close();
       next = null;
       advanceCommitIndex();
@@ -221,6 +234,10 @@ public final class ChainWriter {
   private void startRoll(List<Member> ensemble) {
     consecutiveRollCount = rollLackedSpace ? consecutiveRollCount + 1 : 1;
     next = new SegmentWriter(stream, proposer.allocateSegmentId(), ensemble);
+    if (rollLackedSpace) {
+      // A target's queue must fit in its free WAL files, although spill may have more space.
+      next.paceEntries(log.getLastIndex());
+    }
     phase = Phase.COPYING;
     rollLackedSpace = false;
     copyEndIndex = log.getLastIndex();

@@ -7,6 +7,7 @@ import io.orderbus.broker.targets.Target;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.message.TargetMessage.DiscardSegment;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.ResumeSegment;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
@@ -26,6 +27,7 @@ final class MemberWriter {
   private int connectionCount;
   private long nextIndex;
   private long syncedIndex;
+  private long lastPacedIndex = -1;
   private boolean failed;
 
   /** Whether the member has not answered since a reconnection, so a fence may have been missed. */
@@ -90,7 +92,10 @@ final class MemberWriter {
       target.getLink().send(new ResumeSegment(stream.getStreamId(), segment.segmentId()));
     }
     StreamLog log = stream.log();
-    while (!failed && nextIndex <= log.getLastIndex() && target.getLink().isWritable()) {
+    while (!failed
+        && nextIndex <= log.getLastIndex()
+        && target.getLink().isWritable()
+        && !isWindowFull()) {
       Entry entry = nextIndex == header.getIndex() ? header : log.findEntry(nextIndex);
       if (entry == null) {
         fail("it lags by more than the tail cache");
@@ -110,6 +115,14 @@ final class MemberWriter {
                   entry));
       nextIndex++;
     }
+  }
+
+  void paceEntries(long lastIndex) {
+    lastPacedIndex = lastIndex;
+  }
+
+  void discardEntries() {
+    target.getLink().send(new DiscardSegment(stream.getStreamId(), segment.segmentId()));
   }
 
   void handleSynced(long index) {
@@ -148,6 +161,12 @@ final class MemberWriter {
         && clock.hasElapsed(timeouts.slowNanos(), lagStartNanos)) {
       target.reportLag();
     }
+  }
+
+  private boolean isWindowFull() {
+    return nextIndex <= lastPacedIndex
+        && stream.log().countCachedBytes(syncedIndex + 1, nextIndex - 1)
+            >= stream.broker().tuning().fetchBytes() / 4;
   }
 
   private void fail(String cause) {

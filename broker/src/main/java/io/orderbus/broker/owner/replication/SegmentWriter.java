@@ -90,6 +90,16 @@ final class SegmentWriter {
     }
   }
 
+  /** Sends the entries up to {@code lastIndex} only as fast as each member syncs them. */
+  void paceEntries(long lastIndex) {
+    Arrays.stream(members).forEach(member -> member.paceEntries(lastIndex));
+  }
+
+  /** Deletes what the members have stored. The segment must never have been proposed. */
+  void discardEntries() {
+    Arrays.stream(members).forEach(MemberWriter::discardEntries);
+  }
+
   void checkProgress() {
     Arrays.stream(members).forEach(MemberWriter::checkProgress);
   }

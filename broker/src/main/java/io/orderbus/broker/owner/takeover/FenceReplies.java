@@ -3,6 +3,7 @@ package io.orderbus.broker.owner.takeover;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.metadata.FenceEvidence;
 import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.Segment;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -63,13 +64,20 @@ final class FenceReplies {
         .toList();
   }
 
-  /** Returns the highest entry that a member has, not counting members that are damaged. */
+  /**
+   * Returns the lowest index that sufficient replies prove to cover every committed entry. An entry
+   * that all members but one lack authoritatively can never commit, so the remaining member does
+   * not count. Neither does a member that is marked as damaged. See spec/takeover.pml.
+   */
   long getLastIndex() {
-    return repliesByTargetId.entrySet().stream()
-        .filter(reply -> !damagedTargetIds.contains(reply.getKey()))
-        .mapToLong(reply -> reply.getValue().lastIndex())
-        .max()
-        .orElse(-1);
+    return ensemble.stream()
+        .filter(member -> getEvidence(member) == FenceEvidence.AUTHORITATIVE)
+        .flatMap(member -> findReply(member).stream())
+        .mapToLong(SegmentStatus::lastIndex)
+        .sorted()
+        .skip(ensemble.size() - Segment.QUORUM)
+        .findFirst()
+        .orElseGet(this::getHighestIndex);
   }
 
   long getCommitIndex() {
@@ -78,6 +86,14 @@ final class FenceReplies {
 
   long getCheckpointIndex() {
     return getMaximum(SegmentStatus::checkpointIndex);
+  }
+
+  private long getHighestIndex() {
+    return repliesByTargetId.entrySet().stream()
+        .filter(reply -> !damagedTargetIds.contains(reply.getKey()))
+        .mapToLong(reply -> reply.getValue().lastIndex())
+        .max()
+        .orElse(-1);
   }
 
   private long getMaximum(ToLongFunction<SegmentStatus> field) {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.read.SegmentReader;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.targets.SyncTimeouts;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.TickClock;
@@ -23,9 +24,12 @@ import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Link;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -35,6 +39,9 @@ import org.slf4j.LoggerFactory;
  * The first half of a takeover: fences the open segment, and reads its tail into the log.
  * Afterwards the log holds every entry that an earlier owner can have committed. Those that are not
  * known to be committed stay uncommitted until a new segment that holds them is in the chain.
+ *
+ * <p>No single member delays it: a late reply can lower the end of the tail, and a late read is
+ * also sent to the next member.
  */
 public final class TailRecovery implements LogRecovery {
   private static final Logger LOG = LoggerFactory.getLogger(TailRecovery.class);
@@ -47,12 +54,18 @@ public final class TailRecovery implements LogRecovery {
   private final StreamContext stream;
   private final StreamLog log;
   private final TargetPool targets;
+  private final SyncTimeouts timeouts;
+  private final long startNanos;
   private final Segment segment;
   private final Runnable onRecovered;
   private final FenceReplies replies;
   private final Map<String, Cancellable> pendingFences = new TreeMap<>();
 
-  private Cancellable pendingRead = Cancellable.NONE;
+  // The reads of the next entries, which all have the same position.
+  private final Map<String, Cancellable> pendingReads = new TreeMap<>();
+  private final Set<String> askedTargetIds = new HashSet<>();
+  private long lastReadNanos;
+
   private boolean fencing = true;
   private long lastWarningNanos;
 
@@ -68,7 +81,9 @@ public final class TailRecovery implements LogRecovery {
     this.segment = openSegment;
     this.onRecovered = onRecovered;
     this.replies = new FenceReplies(openSegment.ensemble(), stream.broker().metadata()::isLost);
-    this.lastWarningNanos = stream.broker().clock().getTimeNanos();
+    this.timeouts = SyncTimeouts.of(stream.broker().config());
+    this.startNanos = stream.broker().clock().getTimeNanos();
+    this.lastWarningNanos = startNanos;
   }
 
   /** Fences each member that has not replied and has no request pending. */
@@ -77,6 +92,7 @@ public final class TailRecovery implements LogRecovery {
     // An operator may have declared the missing members lost.
     readTailIfProven();
     if (!fencing) {
+      hedgeLateRead();
       return;
     }
     var fence =
@@ -103,7 +119,7 @@ public final class TailRecovery implements LogRecovery {
   public void cancel() {
     pendingFences.values().forEach(Cancellable::cancel);
     pendingFences.clear();
-    pendingRead.cancel();
+    cancelReads();
   }
 
   private void handleFenced(String targetId, Result result) {
@@ -112,11 +128,19 @@ public final class TailRecovery implements LogRecovery {
       return;
     }
     replies.add(targetId, reply);
-    readTailIfProven();
+    if (fencing) {
+      readTailIfProven();
+    } else if (replies.isSufficient()) {
+      long provenIndex = Math.max(replies.getLastIndex(), commitIndex);
+      lastIndex = Math.clamp(provenIndex, log.getLastIndex(), lastIndex);
+      if (lastIndex == log.getLastIndex()) {
+        readTail();
+      }
+    }
   }
 
   private void readTailIfProven() {
-    if (fencing && replies.isSufficient()) {
+    if (fencing && replies.isSufficient() && !shouldAwaitLastReply()) {
       fencing = false;
       // The watermark is a checkpoint, and so is the header. Targets have trimmed neither.
       checkpointIndex =
@@ -130,29 +154,53 @@ public final class TailRecovery implements LogRecovery {
     }
   }
 
+  /** A tail that one member has may not fit on the others, and their replies may discard it. */
+  private boolean shouldAwaitLastReply() {
+    return replies.getHolders(replies.getLastIndex()).size() < Segment.QUORUM
+        && !stream.broker().clock().hasElapsed(timeouts.congestedNanos(), startNanos)
+        && pendingFences.keySet().stream()
+            .map(targets::getTarget)
+            .anyMatch(
+                target ->
+                    !target.isSlowToRead()
+                        && target.getFreeBytes() < stream.broker().tuning().uncommittedBytes());
+  }
+
   private void readTail() {
+    cancelReads();
     if (log.getLastIndex() >= lastIndex) {
       checkRecoveredLog();
       cancel();
       onRecovered.run();
       return;
     }
-    // A warm follower continues after its own entries. Any other broker starts at the checkpoint.
-    long index = Math.max(log.getLastIndex() + 1, checkpointIndex);
-    var request =
-        new ReadEntries(
-            stream.getStreamId(),
-            segment.segmentId(),
-            LogPosition.atIndex(index),
-            lastIndex,
-            FETCHES_PER_READ * stream.broker().tuning().fetchBytes(),
-            true);
-    List<Target> sources = new ArrayList<>(targets.sortForReading(replies.getHolders(index)));
-    if (lastIndex - index < SHORT_TAIL_ENTRIES) {
-      List<Target> completeSources = targets.sortForReading(replies.getHolders(lastIndex));
-      sources.sort(Comparator.comparing(source -> !completeSources.contains(source)));
+    readFromNext();
+  }
+
+  private void cancelReads() {
+    pendingReads.values().forEach(Cancellable::cancel);
+    pendingReads.clear();
+    askedTargetIds.clear();
+  }
+
+  private void hedgeLateRead() {
+    if (!pendingReads.isEmpty()
+        && stream.broker().clock().hasElapsed(timeouts.slowNanos(), lastReadNanos)) {
+      pendingReads.keySet().forEach(targetId -> targets.getTarget(targetId).reportSlowRead());
+      // A hung read of such a member would outlast this owner's grace period.
+      for (String targetId : List.copyOf(pendingReads.keySet())) {
+        if (isKnownUnreadable(targets.getTarget(targetId))) {
+          Objects.requireNonNull(pendingReads.remove(targetId)).cancel();
+          replies.markDamaged(targetId);
+        }
+      }
+      readFromNext();
     }
-    readFromNext(sources.iterator(), request);
+  }
+
+  private boolean isKnownUnreadable(Target target) {
+    return (target.isReachable() && !target.isReadable())
+        || stream.broker().metadata().isLost(target.getId());
   }
 
   private void checkRecoveredLog() {
@@ -169,36 +217,61 @@ public final class TailRecovery implements LogRecovery {
     }
   }
 
-  private void readFromNext(Iterator<Target> sources, ReadEntries request) {
-    if (!sources.hasNext()) {
+  /** Asks one more member for the next entries. Starts again if every member has failed. */
+  private void readFromNext() {
+    // A warm follower continues after its own entries. Any other broker starts at the checkpoint.
+    long index = Math.max(log.getLastIndex() + 1, checkpointIndex);
+    var request =
+        new ReadEntries(
+            stream.getStreamId(),
+            segment.segmentId(),
+            LogPosition.atIndex(index),
+            lastIndex,
+            FETCHES_PER_READ * stream.broker().tuning().fetchBytes(),
+            true);
+    Target source = findNextSource(index).orElse(null);
+    if (source != null) {
+      askedTargetIds.add(source.getId());
+      lastReadNanos = stream.broker().clock().getTimeNanos();
+      pendingReads.put(
+          source.getId(),
+          SegmentReader.read(source, request, result -> handleRead(source, result)));
+    } else if (pendingReads.isEmpty()) {
       LOG.warn("No target returned {}; fencing again", request);
       cancel();
       log.discardUncommitted();
       replies.clear();
       fencing = true;
+    }
+  }
+
+  private Optional<Target> findNextSource(long index) {
+    List<Target> sources = new ArrayList<>(targets.sortForReading(replies.getHolders(index)));
+    if (lastIndex - index < SHORT_TAIL_ENTRIES) {
+      List<Target> completeSources = targets.sortForReading(replies.getHolders(lastIndex));
+      sources.sort(
+          Comparator.comparing(Target::isSlowToRead)
+              .thenComparing(source -> !completeSources.contains(source)));
+    }
+    return sources.stream().filter(source -> !askedTargetIds.contains(source.getId())).findFirst();
+  }
+
+  private void handleRead(Target source, Result result) {
+    pendingReads.remove(source.getId());
+    if (result instanceof EntriesRead(ByteBuf entries)) {
+      appendEntries(entries);
+      readTail();
       return;
     }
-    Target source = sources.next();
-    pendingRead =
-        SegmentReader.read(
-            source,
-            request,
-            result -> {
-              if (result instanceof EntriesRead(ByteBuf entries)) {
-                appendEntries(entries);
-                readTail();
-                return;
-              }
-              if (result instanceof Failure failure
-                  && failure.code() == ErrorCode.ENTRY_NOT_FOUND) {
-                replies.markDamaged(source.getId());
-              }
-              readFromNext(sources, request);
-            });
+    if ((result instanceof Failure failure && failure.code() == ErrorCode.ENTRY_NOT_FOUND)
+        || isKnownUnreadable(source)) {
+      replies.markDamaged(source.getId());
+    }
+    readFromNext();
   }
 
   private void appendEntries(ByteBuf entries) {
-    while (entries.isReadable()) {
+    while (entries.isReadable() && log.getLastIndex() < lastIndex) {
       Entry entry = Entry.read(entries);
       if (entry.getIndex() == checkpointIndex) {
         log.installCheckpoint(entry);

@@ -27,6 +27,24 @@ class FenceRepliesTest {
   }
 
   @Test
+  void dropsTailThatAllOtherRunningMembersLack() {
+    replies.add("a", createRunningReply(100));
+    replies.add("b", createRunningReply(7));
+    replies.add("c", createRunningReply(9));
+
+    assertThat(replies.getLastIndex()).isEqualTo(9);
+  }
+
+  @Test
+  void keepsTailThatRestartedMemberMayHaveLost() {
+    replies.add("a", createRunningReply(100));
+    replies.add("b", createRunningReply(7));
+    replies.add("c", createReply(DISK_ID, true, 9));
+
+    assertThat(replies.getLastIndex()).isEqualTo(100);
+  }
+
+  @Test
   void acceptsOneOfTwoMembersThatStillRuns() {
     FenceReplies pair = createReplies("a", "b");
     pair.add("b", createRunningReply(7));
@@ -69,10 +87,10 @@ class FenceRepliesTest {
   @Test
   void countsLostMemberAsOneBadDisk() {
     FenceReplies replies = createReplies("a", "b", LOST_ID);
-    SegmentStatus restarted = new SegmentStatus(DISK_ID, BOOT_ID + 1, true, 5, 0, 0);
+    SegmentStatus restarted = new SegmentStatus(DISK_ID, BOOT_ID + 1, true, 5, 0, 0, 0);
     replies.add("a", restarted);
     assertThat(replies.isSufficient()).isFalse();
-    replies.add("b", new SegmentStatus(DISK_ID + 1, BOOT_ID + 1, true, -1, -1, -1));
+    replies.add("b", new SegmentStatus(DISK_ID + 1, BOOT_ID + 1, true, -1, -1, -1, 0));
     assertThat(replies.isSufficient()).isFalse();
     replies.add("b", restarted);
     assertThat(replies.isSufficient()).isTrue();
@@ -85,10 +103,10 @@ class FenceRepliesTest {
   }
 
   private static SegmentStatus createRunningReply(long lastIndex) {
-    return new SegmentStatus(DISK_ID, BOOT_ID, true, lastIndex, 0, 0);
+    return new SegmentStatus(DISK_ID, BOOT_ID, true, lastIndex, 0, 0, 0);
   }
 
   private static SegmentStatus createReply(long diskId, boolean intact, long lastIndex) {
-    return new SegmentStatus(diskId, OTHER_ID, intact, lastIndex, 0, 0);
+    return new SegmentStatus(diskId, OTHER_ID, intact, lastIndex, 0, 0, 0);
   }
 }

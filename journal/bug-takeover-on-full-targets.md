@@ -1,0 +1,16 @@
+# A takeover on full targets waits for an operator
+
+A model found it in the simulation, and [left it open](upload-handover.md). A tail that one target held did not fit on the other two, and the stream stayed unavailable
+after the object store returned. It is now fixed in part.
+
+| Cause | Fix |
+|---|---|
+| The takeover kept a tail that two running members lacked. | It [drops such a tail](bug-takeover-waits-for-throttled-target.md). If the last member has less than 64 MiB free, it waits up to 100 ms for that reply. |
+| It sent the tail at once, which a WAL rejected although spill had space. | After `NO_SPACE`, the next attempt keeps 64 KiB in flight to each member. |
+| Each rejected attempt kept its space until the next epoch. | The owner discards it. |
+
+**Still open.** After a restart of the targets, nothing proves that the tail is uncommitted, so it must fit on two of them, beside the entries after the last checkpoint.
+Offload cannot free those: a watermark must be a checkpoint or a header, and neither can be committed before the tail. The three fixes did not change this case.
+More space on one full target ends it, now for a tail of 2.5 MiB on a WAL of 3.75 MiB too.
+
+**Test.** `RecoveryReserveTest`. Its `resumesWithLargeTailAfterRestartOfFullTargets` is expected to fail.

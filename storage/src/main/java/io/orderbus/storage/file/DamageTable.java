@@ -1,0 +1,90 @@
+package io.orderbus.storage.file;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+
+/** The current {@link Damage}. */
+public final class DamageTable {
+  private static final int MAX_BOOT_ID_COUNT = 16;
+
+  private final Runnable onChange;
+  private final Map<Integer, Set<Long>> segmentIdsByStreamId = new TreeMap<>();
+  private final Deque<Long> laterBootIds;
+  private int lastIncompleteRun;
+
+  DamageTable(Damage recorded, int lastDamagedRun, Runnable onChange) {
+    this.onChange = onChange;
+    lastIncompleteRun = Math.max(lastDamagedRun, recorded.lastIncompleteRun());
+    laterBootIds = new ArrayDeque<>(recorded.laterBootIds());
+    recorded.segments().forEach(key -> addSegment(key.streamId(), key.segmentId()));
+  }
+
+  /** See {@link Damage#lastIncompleteRun}. */
+  public int getLastIncompleteRun() {
+    return lastIncompleteRun;
+  }
+
+  /** Records that entries of {@code runNumber} may be lost. */
+  public void recordIncompleteRun(int runNumber) {
+    if (runNumber > lastIncompleteRun) {
+      lastIncompleteRun = runNumber;
+      laterBootIds.clear();
+      onChange.run();
+    }
+  }
+
+  /** Records the boot id of this run. */
+  public void recordBootId(long bootId) {
+    if (lastIncompleteRun > 0) {
+      laterBootIds.add(bootId);
+      if (laterBootIds.size() > MAX_BOOT_ID_COUNT) {
+        laterBootIds.remove();
+      }
+      onChange.run();
+    }
+  }
+
+  /** Returns whether {@code bootId} is known to be that of a run after the last incomplete one. */
+  public boolean isLaterRun(long bootId) {
+    return laterBootIds.contains(bootId);
+  }
+
+  public void recordSegment(int streamId, long segmentId) {
+    addSegment(streamId, segmentId);
+    onChange.run();
+  }
+
+  public boolean containsSegment(int streamId, long segmentId) {
+    return segmentIdsByStreamId.getOrDefault(streamId, Set.of()).contains(segmentId);
+  }
+
+  /** Does not run {@code onChange}, since the record of an obsolete segment has no effect. */
+  public void removeSegments(int streamId, Predicate<Long> isObsolete) {
+    segmentIdsByStreamId.computeIfPresent(
+        streamId,
+        (_, segmentIds) -> {
+          segmentIds.removeIf(isObsolete);
+          return segmentIds.isEmpty() ? null : segmentIds;
+        });
+  }
+
+  Damage toDamage() {
+    List<Damage.SegmentKey> segments = new ArrayList<>();
+    segmentIdsByStreamId.forEach(
+        (streamId, segmentIds) ->
+            segmentIds.forEach(
+                segmentId -> segments.add(new Damage.SegmentKey(streamId, segmentId))));
+    return new Damage(segments, lastIncompleteRun, List.copyOf(laterBootIds));
+  }
+
+  private void addSegment(int streamId, long segmentId) {
+    segmentIdsByStreamId.computeIfAbsent(streamId, _ -> new TreeSet<>()).add(segmentId);
+  }
+}
