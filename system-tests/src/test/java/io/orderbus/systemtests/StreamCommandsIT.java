@@ -151,7 +151,8 @@ class StreamCommandsIT {
     produceRecords(BINARY_RECORDS, "--format=length16").assertSuccess();
     for (String option : List.of("--format=length16", "--format=length32", "--format=json")) {
       Result records = cluster.runCommand("consume", stream, "--count=3", option).assertSuccess();
-      assertThat(produceRecords(records.stdout(), option).stderr()).contains("records 1 to 3");
+      assertThat(produceRecords(records.stdout(), option).stderr())
+          .contains(option.endsWith("json") ? "lines 1 to 3" : "records 1 to 3");
     }
 
     assertThat(cluster.runCommand("consume", stream, "--format=length16").stdout())
