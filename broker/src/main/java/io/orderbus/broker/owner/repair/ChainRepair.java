@@ -50,6 +50,7 @@ public final class ChainRepair {
   private final TickClock clock;
   private final ChainAudit audit;
   private final GapMonitor gapMonitor;
+  private final ChainCompactor compactor;
   private final ReplacedDisks replacedDisks = new ReplacedDisks();
   private final Cancellable problemSource;
   private final Backoff urgentAuditBackoff;
@@ -75,6 +76,7 @@ public final class ChainRepair {
   public ChainRepair(StreamContext stream, ChangeProposer proposer) {
     this.audit = new ChainAudit(stream, new AuditListener());
     this.gapMonitor = new GapMonitor(stream, proposer);
+    this.compactor = new ChainCompactor(stream, proposer);
     this.problemSource = stream.broker().problems().addSource(this::reportProblems);
     this.stream = stream;
     this.targets = stream.broker().targets();
@@ -88,6 +90,7 @@ public final class ChainRepair {
 
   public void update() {
     gapMonitor.update();
+    compactor.update();
     StreamMetadata metadata = stream.getMetadata();
     if (metadata.offloadedIndex() != offloadedIndex && metadata.chain().size() == 1) {
       auditNanos = clock.getTimeNanos();
@@ -116,6 +119,7 @@ public final class ChainRepair {
   }
 
   public void handleSynced(Target target, Synced synced) {
+    compactor.handleSynced(target, synced);
     if (copy != null && copy.getSegment().segmentId() == synced.segmentId()) {
       copy.handleSynced(target, synced.syncedIndex());
     }
@@ -125,6 +129,7 @@ public final class ChainRepair {
     problemSource.cancel();
     audit.cancel();
     gapMonitor.cancel();
+    compactor.cancel();
     cancelCopy();
   }
 
