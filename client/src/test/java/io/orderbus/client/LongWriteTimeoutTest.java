@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.SuspendReason;
+import java.nio.ByteBuffer;
 import java.time.Duration;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -12,6 +14,20 @@ class LongWriteTimeoutTest extends SimulatedClientTestBase {
   @Override
   Duration getWriteTimeout() {
     return Duration.ofMinutes(5);
+  }
+
+  @Test
+  void transmitsALargeBatchOnceThroughASlowLink() {
+    Producer producer = openProducer();
+    stream.holdBatches();
+
+    producer.tryAppendRecord(ByteBuffer.allocate(1 << 20), 0);
+    // The transfer time at 8 Mbit/s. The simulated network cannot deliver a part of a frame.
+    runForMillis(1050);
+    stream.releaseBatches(1);
+    runForMillis(3000);
+
+    assertThat(brokers.stream().mapToInt(broker -> broker.receivedBatches.size()).sum()).isOne();
   }
 
   @ParameterizedTest

@@ -71,7 +71,8 @@ public final class StorageNode implements Node, AutoCloseable {
     this.store = store;
     problems.addSource(store::reportCorruption);
     this.info = config.createNodeInfo(Role.STORAGE, store.getDiskId(), eventLoop.getRandom());
-    this.listener = network.listen(config.listen(), new TargetService(store, info.bootId()));
+    this.listener =
+        network.listen(config.listen(), new TargetService(eventLoop, store, info.bootId()));
     this.controllers =
         new ControllerClient(config, eventLoop, network, metadata, new ControllerListener());
     this.diskProbes =

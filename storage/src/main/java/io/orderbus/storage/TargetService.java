@@ -28,6 +28,7 @@ import io.orderbus.storage.index.StoredStream;
 import io.orderbus.storage.wal.WalWriter;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
+import io.orderbus.transport.EventLoop;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -38,13 +39,15 @@ final class TargetService implements ConnectionHandler {
   private static final Logger LOG = LoggerFactory.getLogger(TargetService.class);
 
   private final SegmentStore store;
+  private final DeferredEntries deferredEntries;
   private final long bootId;
   private boolean hadSpace = true;
 
-  TargetService(SegmentStore store, long bootId) {
+  TargetService(EventLoop eventLoop, SegmentStore store, long bootId) {
     this.store = store;
     this.bootId = bootId;
     store.recordBootId(bootId);
+    this.deferredEntries = new DeferredEntries(eventLoop, store.getWriter(), this::handleEntry);
   }
 
   @Override
@@ -56,12 +59,8 @@ final class TargetService implements ConnectionHandler {
   public void handleMessage(Connection connection, Message message) {
     switch (message) {
       case StoreEntry request -> {
-        RejectReason reason = storeEntry(connection, request);
-        if (reason != null) {
-          connection.send(new StoreRejected(request.streamId(), request.segmentId(), reason));
-        } else if (!store.hasSpace()) {
-          connection.send(new SpaceLow(store.getSpaceLevel()));
-        }
+        checkEntry(request);
+        deferredEntries.submitEntry(connection, request);
       }
       case ResumeSegment request -> resumeSegment(connection, request);
       case Request(long requestId, PingTarget _) ->
@@ -103,6 +102,7 @@ final class TargetService implements ConnectionHandler {
   @Override
   public void handleClose(Connection connection, String reason, boolean timedOut) {
     LOG.debug("A connection closed: {}", reason);
+    deferredEntries.dropEntries(connection);
     store.getIndex().removeWatcher(connection);
     store.getReadQueue(true).cancelReads(connection);
     store.getReadQueue(false).cancelReads(connection);
@@ -121,13 +121,25 @@ final class TargetService implements ConnectionHandler {
     }
   }
 
-  /** Returns null if the entry is queued or was accepted before, and otherwise why it is not. */
-  private @Nullable RejectReason storeEntry(Connection connection, StoreEntry request) {
+  private static void checkEntry(StoreEntry request) {
     long index = request.entry().verify().getIndex();
     if (request.firstIndex() < 0 || index < request.firstIndex() || index == Long.MAX_VALUE) {
       throw new MalformedDataException(
           "entry index=%d is invalid with firstIndex=%d".formatted(index, request.firstIndex()));
     }
+  }
+
+  private void handleEntry(Connection connection, StoreEntry request) {
+    RejectReason reason = storeEntry(connection, request);
+    if (reason != null) {
+      connection.send(new StoreRejected(request.streamId(), request.segmentId(), reason));
+    } else if (!store.hasSpace()) {
+      connection.send(new SpaceLow(store.getSpaceLevel()));
+    }
+  }
+
+  /** Returns null if the entry is queued or was accepted before, and otherwise why it is not. */
+  private @Nullable RejectReason storeEntry(Connection connection, StoreEntry request) {
     if (request.targetBootId() != bootId) {
       return RejectReason.WRONG_BOOT_ID;
     }

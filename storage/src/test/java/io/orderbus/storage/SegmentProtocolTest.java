@@ -219,7 +219,36 @@ class SegmentProtocolTest {
   }
 
   @Test
-  void rejectsEntriesBeyondWriteQueue() {
+  void storesEntriesBeyondWriteQueue() {
+    restartWithLargeWal();
+
+    target.sendEntries(segment, 10, 4000);
+    target.runForMillis(1000);
+
+    assertThat(target.notices).hasOnlyElementsOfType(Synced.class);
+    assertThat(target.findMissingIndexes(segment, 10, 4000)).isEmpty();
+  }
+
+  @Test
+  void fencesEntriesThatWaitForWriteQueue() {
+    restartWithLargeWal();
+    FenceSegment fence =
+        new FenceSegment(segment.streamId(), segment.getEpoch() + 1, segment.segmentId());
+
+    target.sendEntries(segment, 10, 4000);
+    SegmentStatus status = (SegmentStatus) target.call(fence);
+    target.runForMillis(1000);
+
+    assertThat(status.lastIndex())
+        .isBetween(2000L, 3000L)
+        .isEqualTo(target.getSyncedIndex(segment));
+    assertThat(target.call(fence)).isEqualTo(status);
+    assertThat(target.notices)
+        .contains(new StoreRejected(1, segment.segmentId(), RejectReason.FENCED));
+    assertThat(target.findMissingIndexes(segment, 10, status.lastIndex())).isEmpty();
+  }
+
+  private void restartWithLargeWal() {
     target.config =
         new StorageConfig(
             TargetFixture.NODE,
@@ -229,13 +258,6 @@ class SegmentProtocolTest {
             StorageConfig.NO_SPILL_LIMIT,
             TargetFixture.FILE_BYTES);
     target.restart();
-    target.sendEntries(segment, 10, 4000);
-    SegmentStatus status = target.getStatus(segment);
-
-    assertThat(target.notices.getFirst())
-        .isEqualTo(new StoreRejected(1, segment.segmentId(), RejectReason.NO_SPACE));
-    assertThat(status.lastIndex()).isBetween(2000L, 3000L);
-    assertThat(target.findMissingIndexes(segment, 10, status.lastIndex())).isEmpty();
   }
 
   @Test

@@ -23,6 +23,11 @@ public final class LogCursor implements Cancellable {
      * after it. May cancel the cursor, which ends the validity of the entry.
      */
     boolean visit(Entry entry);
+
+    /** Returns false to pause the cursor before the next entry, and before its fetch. */
+    default boolean prepareVisit() {
+      return true;
+    }
   }
 
   /** How much a background step reads before it lets the event loop do other work. */
@@ -171,6 +176,13 @@ public final class LogCursor implements Cancellable {
         queueStep();
         break;
       }
+      if (!visitor.prepareVisit()) {
+        paused = true;
+        if (fetchedEntries.isReadable()) {
+          restartPauseTimer();
+        }
+        break;
+      }
       Entry entry =
           fetchedEntries.isReadable() ? Entry.read(fetchedEntries) : log.findEntry(position);
       if (entry == null) {
@@ -187,8 +199,7 @@ public final class LogCursor implements Cancellable {
       if (!fetchedEntries.isReadable()) {
         releaseFetchedEntries();
       } else if (paused) {
-        pauseTimer.cancel();
-        pauseTimer = reader.schedule(PAUSE_TIMEOUT_NANOS, this::handlePauseTimeout);
+        restartPauseTimer();
       }
     }
     if (visitedBytes > 0 && chargedBytes > 0 && !reader.getFetchBudget().hasCapacity(paused)) {
@@ -242,6 +253,11 @@ public final class LogCursor implements Cancellable {
   private void endFetch() {
     fetching = false;
     queueStep();
+  }
+
+  private void restartPauseTimer() {
+    pauseTimer.cancel();
+    pauseTimer = reader.schedule(PAUSE_TIMEOUT_NANOS, this::handlePauseTimeout);
   }
 
   private void handlePauseTimeout() {

@@ -24,6 +24,7 @@ import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.MessageBatcher;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
@@ -91,8 +92,11 @@ public final class ClientConnection {
     }
   }
 
+  /** Resumes the subscriptions in turn, since the first can fill the connection again. */
   public void handleWritable() {
-    subscriptions.values().forEach(Subscription::deliver);
+    subscriptions.values().stream()
+        .sorted(Comparator.comparingLong(Subscription::getLastSendNanos))
+        .forEach(Subscription::deliver);
   }
 
   /** Removes and returns the requests that wait for one of {@code changedStreams}. */

@@ -20,7 +20,7 @@ import io.orderbus.transport.Connection;
 import java.util.concurrent.TimeUnit;
 
 /** Delivers one stream's committed entries to one reader, as far as its credit allows. */
-final class Subscription {
+final class Subscription implements LogCursor.Visitor {
   /** A fetch that takes longer makes the subscription unavailable. */
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -38,6 +38,8 @@ final class Subscription {
   private final boolean startsCold;
   private long creditBytes;
   private SubscriptionState state = SubscriptionState.UNAVAILABLE;
+  private long lastSendNanos = Long.MIN_VALUE;
+  private boolean isBlocked;
   private boolean hasRead;
   private boolean hasReachedEnd;
 
@@ -64,16 +66,16 @@ final class Subscription {
     this.startsCold = reader.isCold(start.offset());
     this.cursor =
         reader.openCursor(
-            WorkClass.CATCH_UP,
-            start,
-            this::visitEntry,
-            this::handleExpiry,
-            this::handleUnreadable);
+            WorkClass.CATCH_UP, start, this, this::handleExpiry, this::handleUnreadable);
     clients.addSubscription(this);
   }
 
   Subscribe getRequest() {
     return request;
+  }
+
+  long getLastSendNanos() {
+    return lastSendNanos;
   }
 
   void addCredit(int bytes) {
@@ -156,7 +158,19 @@ final class Subscription {
         && log.findEntry(position) == null;
   }
 
-  private boolean visitEntry(Entry entry) {
+  /** Other subscriptions can fill the connection between {@link #deliver} and a background step. */
+  @Override
+  public boolean prepareVisit() {
+    if (isBlocked) {
+      // The wait for the connection does not count toward the next fetch.
+      fetchDeadlineNanos = clock.getTimeNanos() + FETCH_TIMEOUT_NANOS;
+    }
+    isBlocked = !connection.isWritable();
+    return !isBlocked;
+  }
+
+  @Override
+  public boolean visit(Entry entry) {
     if (!hasRead && reader.isExpired(start)) {
       handleExpiry();
       return false;
@@ -208,6 +222,7 @@ final class Subscription {
   private void sendEntry(Entry entry) {
     connection.send(new Deliver(subscriptionId, entry));
     creditBytes -= entry.getLength();
+    lastSendNanos = clock.getTimeNanos();
     reportedEndOffset = Math.max(reportedEndOffset, entry.getEndOffset());
   }
 

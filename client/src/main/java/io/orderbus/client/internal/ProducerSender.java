@@ -1,6 +1,7 @@
 package io.orderbus.client.internal;
 
 import io.orderbus.client.RejectReason;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.DeferredTask;
@@ -20,6 +21,12 @@ import java.util.function.Consumer;
 final class ProducerSender implements BrokerSelector.Sessions {
   /** A selected session that gives no acknowledgement for this long is replaced. */
   private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
+  /**
+   * How long a batch of 1 MiB or more may be in transit, which the socket's buffers hide. A smaller
+   * one gets its fraction. A stalled broker is still left within the 5 s of a failover.
+   */
+  private static final long MAX_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final int MAX_STALL_TIMEOUT_FACTOR = 16;
 
@@ -248,8 +255,12 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   /** The first timeout leaves half of the write timeout to the next session. */
   private long getStallTimeoutNanos() {
-    return stallTimeoutFactor
-        * Math.min(route.getDelayFactor() * MIN_STALL_TIMEOUT_NANOS, writeTimeoutNanos / 2);
+    long transferNanos =
+        Math.min(
+            MAX_TRANSFER_NANOS,
+            MAX_TRANSFER_NANOS * pipeline.getOldestBatchLength() / Limits.MAX_RECORD_BYTES);
+    long timeoutNanos = Math.max(route.getDelayFactor() * MIN_STALL_TIMEOUT_NANOS, transferNanos);
+    return stallTimeoutFactor * Math.min(timeoutNanos, writeTimeoutNanos / 2);
   }
 
   /** Asks often enough that a right which has returned fails no write and no heartbeat. */

@@ -107,6 +107,14 @@ final class WritePipeline {
     return transmittedWrites;
   }
 
+  /** Returns the length of the oldest unacknowledged batch, or 0. */
+  int getOldestBatchLength() {
+    return !transmittedBatches.isEmpty()
+            && batchReader.reset(transmittedBatches.getFirstChunk()).nextBatch()
+        ? batchReader.getLength()
+        : 0;
+  }
+
   SendWindow getWindow() {
     return window;
   }

@@ -120,6 +120,11 @@ public final class WalWriter implements Closeable {
     }
   }
 
+  /** Returns whether {@link #appendEntry} must wait for a write, however much space is free. */
+  public boolean isQueueFull() {
+    return queuedGroups.size() >= MAX_QUEUED_GROUPS;
+  }
+
   /** Returns whether a write has just failed, so that entries are rejected. */
   public boolean isFailed() {
     return failed;
