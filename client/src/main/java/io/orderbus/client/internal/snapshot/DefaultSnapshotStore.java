@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
 
 /**
  * The {@link SnapshotStore}: validates arguments, and gives each operation a channel. Thread-safe.
@@ -56,7 +57,16 @@ public final class DefaultSnapshotStore implements SnapshotStore {
       Producer producer, long offset, ByteBuffer content) {
     UploadHandle upload = createUpload(producer, offset);
     ByteBuffer view = content.duplicate();
-    return client.submit(() -> upload.storeContentAsync(view).thenApply(DownloadHandle::toInfo));
+    CompletableFuture<SnapshotInfo> result =
+        client.submit(() -> upload.storeContentAsync(view).thenApply(DownloadHandle::toInfo));
+    // The failure can be the application's cancellation, which the upload does not see.
+    result.whenComplete(
+        (info, failure) -> {
+          if (failure != null) {
+            upload.abort();
+          }
+        });
+    return result;
   }
 
   @Override
@@ -68,10 +78,10 @@ public final class DefaultSnapshotStore implements SnapshotStore {
   public CompletableFuture<Optional<SnapshotReader>> openSnapshotAsync(
       String streamName, String producerName) {
     Limits.checkName("producer name", producerName);
-    return client.submitToStream(
+    return submitWithChannel(
         streamName,
-        stream ->
-            findSnapshot(stream, producerName)
+        (stream, channel) ->
+            findSnapshot(stream, channel, producerName)
                 .thenApply(found -> found.map(snapshot -> createReader(stream, snapshot))));
   }
 
@@ -82,10 +92,10 @@ public final class DefaultSnapshotStore implements SnapshotStore {
 
   @Override
   public CompletableFuture<List<SnapshotInfo>> listSnapshotsAsync(String streamName) {
-    return client.submitToStream(
+    return submitWithChannel(
         streamName,
-        stream ->
-            requestSnapshots(stream)
+        (stream, channel) ->
+            requestSnapshots(stream, channel)
                 .thenApply(snapshots -> snapshots.stream().map(DownloadHandle::toInfo).toList()));
   }
 
@@ -97,11 +107,11 @@ public final class DefaultSnapshotStore implements SnapshotStore {
   @Override
   public CompletableFuture<Boolean> deleteSnapshotAsync(String streamName, String producerName) {
     Limits.checkName("producer name", producerName);
-    return client.submitToStream(
+    return submitWithChannel(
         streamName,
-        stream ->
-            findSnapshot(stream, producerName)
-                .thenCompose(found -> requestDeletion(stream, found)));
+        (stream, channel) ->
+            findSnapshot(stream, channel, producerName)
+                .thenCompose(found -> requestDeletion(stream, channel, found)));
   }
 
   /** Closes the connections of all transfers. Call it on the event loop. */
@@ -127,8 +137,8 @@ public final class DefaultSnapshotStore implements SnapshotStore {
   }
 
   private CompletableFuture<Optional<Snapshot>> findSnapshot(
-      StreamBrokers stream, String producerName) {
-    return requestSnapshots(stream)
+      StreamBrokers stream, BrokerChannel channel, String producerName) {
+    return requestSnapshots(stream, channel)
         .thenApply(
             snapshots ->
                 snapshots.stream()
@@ -136,29 +146,44 @@ public final class DefaultSnapshotStore implements SnapshotStore {
                     .findFirst());
   }
 
-  private CompletableFuture<List<Snapshot>> requestSnapshots(StreamBrokers stream) {
-    return callBroker(stream, new ListSnapshots(stream.streamId()), SnapshotsListed.class)
+  private CompletableFuture<List<Snapshot>> requestSnapshots(
+      StreamBrokers stream, BrokerChannel channel) {
+    return callBroker(channel, new ListSnapshots(stream.streamId()), SnapshotsListed.class)
         .thenApply(SnapshotsListed::snapshots);
   }
 
   private CompletableFuture<Boolean> requestDeletion(
-      StreamBrokers stream, Optional<Snapshot> snapshot) {
+      StreamBrokers stream, BrokerChannel channel, Optional<Snapshot> snapshot) {
     if (snapshot.isEmpty()) {
       return CompletableFuture.completedFuture(false);
     }
     return callBroker(
-            stream,
+            channel,
             new DeleteSnapshot(stream.streamId(), snapshot.get().getId()),
             Result.Done.class)
         .thenApply(done -> true);
   }
 
   private <R extends Result> CompletableFuture<R> callBroker(
-      StreamBrokers stream, Command command, Class<R> resultType) {
-    BrokerChannel channel = openChannel(stream);
-    return channel
-        .call(command, resultType, timeouts.requestNanos())
-        .whenComplete((result, failure) -> channel.close());
+      BrokerChannel channel, Command command, Class<R> resultType) {
+    return channel.call(command, resultType, timeouts.requestNanos());
+  }
+
+  /** Runs {@code action} with a channel that closes at its result, or at a cancellation. */
+  private <T> CompletableFuture<T> submitWithChannel(
+      String streamName, BiFunction<StreamBrokers, BrokerChannel, CompletableFuture<T>> action) {
+    CompletableFuture<BrokerChannel> opened = new CompletableFuture<>();
+    CompletableFuture<T> result =
+        client.submitToStream(
+            streamName,
+            stream -> {
+              BrokerChannel channel = openChannel(stream);
+              opened.complete(channel);
+              return action.apply(stream, channel);
+            });
+    result.whenComplete(
+        (value, failure) -> opened.thenAcceptAsync(BrokerChannel::close, eventLoop::execute));
+    return result;
   }
 
   private BrokerChannel openChannel(StreamBrokers stream) {

@@ -91,7 +91,7 @@ final class UploadHandle {
     return client.submit(() -> Objects.requireNonNull(upload).commit(encoder));
   }
 
-  private CompletableFuture<Void> abort() {
+  CompletableFuture<Void> abort() {
     return client.submit(
         () -> {
           isAborted = true;
