@@ -9,4 +9,4 @@ also continued.
 **Fix.** No attempt starts once the operation's future is complete. An open that is in flight is awaited, and its epoch is closed.
 A thread that is already interrupted sends nothing, and an interrupt that comes after the result returns that result.
 
-**Test.** `CancellationTest`.
+**Test.** `CancellationTest`. A cancelled store or deletion of a snapshot had the same mistake: `SnapshotCancellationTest`.
