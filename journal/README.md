@@ -121,3 +121,136 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [A deployment from the docs alone](deployment-trial.md)
 - [The known faults of 0.1.0, and their tests](known-faults.md)
 - [Obstacles for a new user](new-user-obstacles.md)
+
+## Bugs
+
+Each entry records one bug: its symptom, cause, fix and test.
+
+### Producers and sessions
+
+- [An attach above the last sequence suppressed acknowledgements](bug-attach-ahead-suppresses-acks.md)
+- [A listener that blocks hangs its client (open)](bug-blocked-listener-hangs-client.md)
+- [A cancelled open fenced the next producer](bug-cancelled-open-fences.md)
+- [A close left a new epoch open](bug-close-leaves-epoch-open.md)
+- [The next writes of evicted producers were rejected](bug-evicted-writes-rejected.md)
+- [An append that threw hung all producers](bug-failed-append-blocks-client.md)
+- [A large batch in transit is sent again (partly open)](bug-large-batch-sent-again.md)
+- [A cold acknowledgement stalled its producer for the whole write timeout](bug-long-write-timeout-stall.md)
+- [Rejected writes stopped the session timers](bug-no-space-stops-session-timeouts.md)
+- [A null argument stopped the whole client](bug-null-options-stop-client.md)
+- [Overload ended live sessions](bug-overload-drops-heartbeats.md)
+- [An overload limit outlasted any idle time](bug-overload-limit-outlives-overload.md)
+- [Queues exhausted direct memory, and the client stopped](bug-producers-exhaust-direct-memory.md)
+- [A queue took twice its size in memory](bug-queue-memory-doubles.md)
+- [A write was denied after its right had returned](bug-restored-right-still-denied.md)
+- [A burst was refused at 8 MiB of a 64 MiB queue](bug-ring-refuses-burst.md)
+- [A session timer counted a whole tick](bug-session-timer-counts-whole-tick.md)
+- [A session timer ran before its open had committed](bug-session-timer-precedes-open.md)
+- [A short pause counted as overload](bug-short-pause-starts-overload.md)
+- [A client with many streams never left a stalled broker in time](bug-stall-timeout-exceeds-write-timeout.md)
+- [A write that raced its stream's end got no result](bug-stream-end-drops-result.md)
+- [Unknown stream ids froze a broker](bug-unknown-stream-ids.md)
+- [An unreachable owner ended live sessions](bug-unreachable-owner-ends-sessions.md)
+- [A write id answered for another write](bug-write-id-reused.md)
+
+### Readers
+
+- [Acknowledgements wait behind the same client's readers (open)](bug-catch-up-readers-delay-acks.md)
+- [Subscriptions behind the cache exhausted a broker's memory](bug-cold-subscriptions-memory.md)
+- [`isEpochOfProducer` expired for a retained record](bug-epoch-check-expires.md)
+- [A reader silently skipped the expired events at `start_offset`](bug-expired-events-skipped.md)
+- [A lagging follower kept its readers](bug-lagging-follower-reports-caught-up.md)
+- [Reader 4,097 broke all connections of its client](bug-reader-limit-stops-client.md)
+- [A reader returned to a broker that could not fetch](bug-reader-returns-to-stuck-broker.md)
+- [A reader stayed on a broker's slow link](bug-slow-broker-link-keeps-readers.md)
+- [A reader that waited for its first record had no lag](bug-stuck-cold-reader-has-no-lag.md)
+- [A `Subscribe` with a wrong index was reported as lost history](bug-subscribe-index-false-unreadable.md)
+- [A reader from a time skipped all records after a reset of the timestamps](bug-time-reader-skips-records.md)
+
+### Storage targets
+
+- [A dead file system counted as a copy](bug-dead-file-system-counts-as-copy.md)
+- [A hung spill volume stopped offload](bug-hung-spill-volume-stops-offload.md)
+- [Idle streams pinned WAL files](bug-idle-streams-pin-wal-files.md)
+- [Intact data of an unknown format was discarded as corrupt](bug-intact-data-discarded.md)
+- [The copies of a lost target were not reported](bug-lost-target-not-reported.md)
+- [A repair's copy filled two targets](bug-repair-copy-fills-targets.md)
+- [Repaired corruption blocked a later restart](bug-repaired-corruption-blocks-restart.md)
+- [`replica_damaged` never ended for a corrupt copy](bug-replica-damaged-never-ends.md)
+- [A single copy waited for the periodic audit](bug-single-copy-waits-for-audit.md)
+- [A takeover on full targets waits for an operator](bug-takeover-on-full-targets.md)
+- [An unreadable sector prevented a start](bug-unreadable-sector-prevents-start.md)
+- [An unreadable tail made a takeover loop](bug-unreadable-tail-loops-takeover.md)
+- [A full write queue was reported as a full disk](bug-write-queue-reports-no-space.md)
+
+### The object store, snapshots and restore
+
+- [`accept-loss` waited for a refused deletion](bug-accept-loss-waits-for-deletion.md)
+- [`accept-loss` waited for an archived object](bug-accept-loss-waits-for-old-object.md)
+- [An adoption never expired](bug-adoption-never-expires.md)
+- [An endpoint that alternates between the bucket and a copy splits the objects](bug-alternating-copy.md)
+- [Watermarks passed objects in a second server](bug-alternating-servers.md)
+- [A snapshot store that committed was reported as refused](bug-committed-snapshot-reported-refused.md)
+- [An empty object was reported as an outage](bug-empty-object-reported-as-outage.md)
+- [An expiry rule deleted an idle stream's state](bug-idle-stream-expires.md)
+- [One damaged stream blocked a restore](bug-restore-blocked-by-one-stream.md)
+- [`restore` accepted a claimed `cluster_id`](bug-restore-claimed-cluster-id.md)
+- [A restore drill reported expired objects as gaps](bug-restore-drill-false-gaps.md)
+- [`restore` took refused and deleted snapshots](bug-restore-takes-refused-snapshot.md)
+- [A restore ignored the origins of an unreadable descriptor](bug-restore-without-descriptor.md)
+- [A load of a restored snapshot expired at its replacement](bug-restored-snapshot-expires-early.md)
+- [An empty second server made intact records unreadable](bug-second-server-false-unreadable.md)
+- [A short listing page was reported as missing objects](bug-short-page-false-unreadable.md)
+- [Short listing pages stopped the watermark](bug-short-page-stops-offload.md)
+- [A commit with a wrong checksum replaces a good snapshot](bug-snapshot-checksum-unverified.md)
+- [An expiry rule deleted a snapshot](bug-snapshot-expires.md)
+- [A sole broker claimed a wrong bucket](bug-sole-broker-claims-bucket.md)
+- [A deletion waited for the first broker](bug-tombstone-waits-for-broker.md)
+- [Refused deletions blocked later tombstones](bug-tombstone-waits-for-sweeps.md)
+- [A truncated response was reported as a corrupt object](bug-truncated-body-reported-as-corrupt.md)
+- [`verify` reported a pending upload as a gap](bug-verify-pending-upload.md)
+
+### Controllers, metadata and failover
+
+- [Rolls without offload grew the metadata past one frame](bug-chains-outgrow-frame.md)
+- [A creation that timed out revived a deleted stream](bug-delayed-creation-revives-stream.md)
+- [A deposed idle owner kept its clients](bug-deposed-owner-keeps-clients.md)
+- [`drain` and `declare-lost` undid each other](bug-drain-and-loss-undo-each-other.md)
+- [A second process spoke for a controller](bug-duplicate-controller.md)
+- [A broker with a target's id replaced that target](bug-duplicate-replaces-target.md)
+- [Controllers on old directories forked the nodes' metadata](bug-forked-metadata.md)
+- [One recorded gap made the controllers commit without end](bug-gap-proposal-loop.md)
+- [Heartbeats stayed on a stalled path](bug-heartbeats-use-stalled-path.md)
+- [One start of 0.1.0 truncated all three controller logs](bug-log-truncated-by-earlier-release.md)
+- [A new leader forgot the pause of balancing](bug-new-leader-balances-at-once.md)
+- [`accept-older-metadata` reused stream ids and entry indexes](bug-older-metadata-reuses-ids.md)
+- [`HEALTHY` with one usable broker](bug-one-active-broker-healthy.md)
+- [A reply counted for whichever target had the address](bug-reused-address.md)
+- [A stream returned to a throttled zone](bug-stream-returns-to-throttled-zone.md)
+- [A takeover waited for a throttled target](bug-takeover-waits-for-throttled-target.md)
+- [Targets forgot the metadata version that they had seen](bug-target-forgets-metadata-version.md)
+- [A throttled controller stayed the leader](bug-throttled-leader-delays-commits.md)
+- [A throttled owner looked busy](bug-throttled-owner-looks-busy.md)
+- [A command that timed out overrode a later, confirmed one](bug-unchanged-command-not-ordered.md)
+- [An unreachable owner kept its streams](bug-unreachable-owner-keeps-streams.md)
+
+### Commands, configuration and examples
+
+- [`produce` committed a file of the JDK](bug-closed-standard-input.md)
+- [A retention past the limit broke `stream list`](bug-command-limits.md)
+- [`consume` ignored its timeouts during a stuck cold read](bug-consume-timeouts-cold-read.md)
+- [`node drain` reported a target as drained that still had records](bug-drain-reports-drained.md)
+- [An evicted example matcher stayed active, and matched nothing](bug-evicted-matcher-stays-active.md)
+- [The example gateway dropped a report if its handler threw](bug-gateway-drops-report.md)
+- [An interrupted `snapshot store` stopped all matching](bug-interrupted-store-stops-matchers.md)
+- [`produce` dropped any JSON object with `event_id`](bug-json-event-id-dropped.md)
+- [The resume recipe duplicated records of JSON input](bug-json-resume-duplicates.md)
+- [A copy in the line format changed records](bug-line-copy-changes-records.md)
+- [A moved local cluster refused its bucket](bug-local-port-move.md)
+- [`local stop` stopped nothing after a clock step](bug-local-stop-after-clock-step.md)
+- [The example matcher decoded its snapshot on the client's thread](bug-matcher-decodes-on-event-loop.md)
+- [`outcome --count` called a range committed that starts before its epoch](bug-outcome-range-before-epoch.md)
+- [Commands exited with 0 when their output was lost](bug-output-error-ignored.md)
+- [`produce` withheld a failure until its next input](bug-produce-failure-waits-for-input.md)
+- [A typing error printed the object store's secret](bug-secret-in-configuration-error.md)
+- [A certificate that cannot work was checked and reloaded](bug-unusable-certificate.md)
