@@ -202,6 +202,9 @@ final class SegmentStore implements Closeable {
     RejectReason reason = writer.appendEntry(segment, request);
     if (reason == null) {
       reserve.addEntry(request);
+      if (!request.soleSegment() && hasSpace() && pool.getAvailableBytes() <= 0) {
+        segment.reportWalNearlyFull();
+      }
     }
     return reason;
   }

@@ -76,6 +76,7 @@ public final class Target {
   private long roundTripNanos;
   private int connectionCount;
   private long freeBytes;
+  private boolean spaceLowSinceProbe;
 
   Target(
       NodeMetadata node,
@@ -183,7 +184,12 @@ public final class Target {
 
   /** See {@link TargetStatus#freeBytes}. */
   public long getFreeBytes() {
-    return isFull() ? 0 : freeBytes;
+    return freeBytes;
+  }
+
+  /** Returns whether the WAL is full or nearly so, although spill may have space. */
+  public boolean isWalNearlyFull() {
+    return spaceLowSinceProbe || isFull();
   }
 
   /** Returns the level that the target last reported; {@code AVAILABLE} if it is unreachable. */
@@ -316,6 +322,7 @@ public final class Target {
       }
       health.recordProgress();
       freeBytes = probed.freeBytes();
+      spaceLowSinceProbe = false;
       // Every write changes freeBytes, which is no change of health.
       setStatus(probed.withSpace(probed.spaceLevel(), 0));
     } else if (probeLatencyNanos < timeouts.failedNanos()) {
@@ -325,6 +332,7 @@ public final class Target {
   }
 
   private void setSpaceLevel(SpaceLevel level) {
+    spaceLowSinceProbe = true;
     if (status != null) {
       setStatus(status.withSpace(level, 0));
     }

@@ -47,7 +47,7 @@ public sealed interface TargetMessage extends Message {
 
   /**
    * Target to owner: it stored an entry at a {@code level} other than {@code AVAILABLE}. The next
-   * probe would report that too late.
+   * probe would report that too late. With {@code AVAILABLE}, it asks a repair to wait for spill.
    */
   @TypeId(43)
   record SpaceLow(SpaceLevel level) implements TargetMessage {}

@@ -10,6 +10,7 @@ import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.Write;
 import io.orderbus.transport.Cancellable;
+import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -111,6 +112,31 @@ final class RepairSpaceTest {
     runForSeconds(5);
 
     venue.verifyAckLatency(venue.getProducers(), runForSeconds(25), LoadedCluster.STALL_LIMIT);
+  }
+
+  @Test
+  void acceptsWritesWhileCopyWaitsForSpill() {
+    venue.setObjectStoreDown(true);
+    venue.getTarget("c").kill();
+    venue.waitForEnsembleSize(2);
+    long segmentId = venue.getMetadata().getOpenSegmentId();
+    venue.commitBulkData(8);
+    venue.getTarget("c").start();
+    venue.waitForEnsembleSize(3);
+    venue.getTarget("b").kill();
+    SimulatedDisk disk = venue.getTarget("c").getDisk();
+    long usedBytes = disk.getUsedBytes();
+    cluster.waitUntil(
+        "the copy spills", ofSeconds(20), () -> disk.getUsedBytes() > usedBytes + (1 << 20));
+    long startNanos = venue.getTimeNanos();
+
+    disk.setHungThreads("spill"::equals);
+    venue.runFor(Duration.ofMillis(50));
+    disk.setHungThreads(_ -> false);
+    runForSeconds(3);
+
+    assertThat(venue.getMetadata().chain()).noneMatch(segment -> segment.segmentId() == segmentId);
+    venue.verifyAckLatency(venue.getProducers(), startNanos, ofSeconds(1));
   }
 
   private void stopTargetBWithSpaceForHalfOfBacklog() {

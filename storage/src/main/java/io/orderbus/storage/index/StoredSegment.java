@@ -2,7 +2,9 @@ package io.orderbus.storage.index;
 
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Segment;
@@ -120,6 +122,13 @@ public final class StoredSegment {
         watcher.send(synced);
       }
       connection.send(synced);
+    }
+  }
+
+  /** Tells the segment's writer that one more WAL file would make the level {@code LOW}. */
+  public void reportWalNearlyFull() {
+    if (connection != null) {
+      connection.send(new SpaceLow(SpaceLevel.AVAILABLE));
     }
   }
 

@@ -115,6 +115,8 @@ public final class ChainRepair {
       cancelCopy();
     } else if (copy.isComplete()) {
       proposer.propose(new ReplaceSegment(replacedSegmentId, copy.getSegment()));
+    } else {
+      copy.resumeIfReady();
     }
   }
 

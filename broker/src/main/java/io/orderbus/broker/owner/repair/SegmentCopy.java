@@ -15,6 +15,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 
 /** Writes the entries of a closed segment to a new segment, on every member of its ensemble. */
 final class SegmentCopy {
@@ -59,8 +60,19 @@ final class SegmentCopy {
   boolean exceedsSpace() {
     return sentIndex < lastIndex
         && sentBytes >= stream.broker().tuning().fetchBytes()
-        && segment.ensemble().stream()
-            .anyMatch(member -> stream.broker().targets().getTarget(member.targetId()).isFull());
+        && hasTarget(target -> target.isFull() && target.getFreeBytes() == 0);
+  }
+
+  /** Sends the next entries, once the last are synced and spill keeps up on every member. */
+  void resumeIfReady() {
+    if (unsyncedBytes > 0
+        && getSyncedIndex() == sentIndex
+        && sentIndex < lastIndex
+        && (unsyncedBytes < stream.broker().tuning().fetchBytes()
+            || !hasTarget(Target::isWalNearlyFull))) {
+      unsyncedBytes = 0;
+      cursor.resumeLater();
+    }
   }
 
   boolean isComplete() {
@@ -78,10 +90,7 @@ final class SegmentCopy {
   void handleSynced(Target target, long syncedIndex) {
     syncedIndexes.replace(target.getId(), syncedIndex);
     progressNanos = stream.broker().clock().getTimeNanos();
-    if (getSyncedIndex() == sentIndex && sentIndex < lastIndex && !exceedsSpace()) {
-      unsyncedBytes = 0;
-      cursor.resumeLater();
-    }
+    resumeIfReady();
   }
 
   void cancel() {
@@ -121,6 +130,12 @@ final class SegmentCopy {
     unsyncedBytes += entry.getLength();
     // Few bytes are sent and not yet synced, so that a copy yields to appends.
     return sentIndex < lastIndex && unsyncedBytes < stream.broker().tuning().fetchBytes();
+  }
+
+  private boolean hasTarget(Predicate<Target> condition) {
+    return segment.ensemble().stream()
+        .map(member -> stream.broker().targets().getTarget(member.targetId()))
+        .anyMatch(condition);
   }
 
   private long getSyncedIndex() {
