@@ -47,13 +47,14 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 
 /**
- * An {@link ObjectStore} on the S3 API. Uploads, reads and deletions have separate threads, so that
- * none starves another. The constructor takes about a second: call it before the event loop has
- * work.
+ * An {@link ObjectStore} on the S3 API. Uploads, reads, listings and deletions have separate
+ * threads, so that none starves another. The constructor takes about a second: call it before the
+ * event loop has work.
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int UPLOAD_THREAD_COUNT = 48;
   private static final int READ_THREAD_COUNT = 288;
+  private static final int LISTING_THREAD_COUNT = 288;
   private static final int DELETION_THREAD_COUNT = 16;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
@@ -88,6 +89,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private final S3Client client;
   private final RequestPool uploads;
   private final RequestPool reads;
+  private final RequestPool listings;
   private final RequestPool deletions;
   private final boolean isPlaintext;
 
@@ -108,6 +110,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     this.kmsKeyId = config.kmsKeyId();
     this.uploads = new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, callbackExecutor);
     this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, callbackExecutor);
+    this.listings = new RequestPool("s3-list-", LISTING_THREAD_COUNT, callbackExecutor);
     this.deletions = new RequestPool("s3-delete-", DELETION_THREAD_COUNT, callbackExecutor);
     this.isPlaintext = config.endpoint() != null && "http".equals(config.endpoint().getScheme());
     this.client = createClient(config);
@@ -143,7 +146,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       int maxKeyCount,
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
-    reads.submitRequest(() -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
+    listings.submitRequest(() -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
   }
 
   @Override
@@ -168,6 +171,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   public void close() {
     uploads.close();
     reads.close();
+    listings.close();
     deletions.close();
     client.close();
   }
@@ -361,7 +365,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .putAuthScheme(new UnsignedPayloadAuthScheme())
             .httpClientBuilder(
                 Apache5HttpClient.builder()
-                    .maxConnections(UPLOAD_THREAD_COUNT + READ_THREAD_COUNT + DELETION_THREAD_COUNT)
+                    .maxConnections(
+                        UPLOAD_THREAD_COUNT
+                            + READ_THREAD_COUNT
+                            + LISTING_THREAD_COUNT
+                            + DELETION_THREAD_COUNT)
                     .connectionTimeout(CONNECT_TIMEOUT)
                     .connectionMaxIdleTime(IDLE_TIMEOUT)
                     .expectContinueEnabled(false))
