@@ -38,12 +38,16 @@ final class BrokerChannel {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   /**
-   * An attempt gets this fraction of its call's timeout, so that one broker of each zone is tried.
+   * The consecutive attempts at one broker get this fraction of its call's timeout, so that one
+   * broker of each zone is tried.
    */
   private static final int ATTEMPT_TIMEOUT_DIVISOR = 3;
 
   /** One failed request to the object store should not move a transfer to another zone. */
   private static final int ATTEMPTS_PER_BROKER = 2;
+
+  /** Never reached: a call's own timers, which progress restarts, end it first. */
+  private static final long LINK_TIMEOUT_NANOS = TimeUnit.DAYS.toNanos(365);
 
   private final EventLoop eventLoop;
   private final Network network;
@@ -88,6 +92,7 @@ final class BrokerChannel {
     }
     Call<R> call = new Call<>(commands, isRetriable, resultType, timeoutNanos);
     calls.add(call);
+    call.restartBrokerTimer();
     call.startAttempt();
     return call.future;
   }
@@ -139,7 +144,9 @@ final class BrokerChannel {
     private final Predicate<ErrorCode> isRetriable;
     private final Class<R> resultType;
     private final long attemptTimeoutNanos;
-    private final Cancellable deadlineTimer;
+    private final long timeoutNanos;
+    private Cancellable deadlineTimer;
+    private Cancellable brokerTimer = Cancellable.NONE;
     private final Map<Integer, Failure> failuresByIndex = new TreeMap<>();
     private Cancellable attempt = Cancellable.NONE;
     private int brokerIndex = preferredIndex;
@@ -155,6 +162,7 @@ final class BrokerChannel {
       this.isRetriable = isRetriable;
       this.resultType = resultType;
       this.attemptTimeoutNanos = timeoutNanos / ATTEMPT_TIMEOUT_DIVISOR;
+      this.timeoutNanos = timeoutNanos;
       this.deadlineTimer = eventLoop.schedule(timeoutNanos, this::handleDeadline);
     }
 
@@ -179,25 +187,54 @@ final class BrokerChannel {
       future.completeExceptionally(cause);
     }
 
+    void restartBrokerTimer() {
+      brokerTimer.cancel();
+      brokerTimer = eventLoop.schedule(attemptTimeoutNanos, this::handleBrokerTimeout);
+    }
+
+    /** The time that this call waited behind another of the same connection does not count. */
+    void handleProgress(int answeredIndex) {
+      if (answeredIndex == brokerIndex) {
+        restartBrokerTimer();
+        deadlineTimer.cancel();
+        deadlineTimer = eventLoop.schedule(timeoutNanos, this::handleDeadline);
+      }
+    }
+
+    private void handleBrokerTimeout() {
+      attempt.cancel();
+      failuresByIndex.putIfAbsent(
+          brokerIndex,
+          Failure.createUnavailable(addresses.get(brokerIndex) + ": request timed out"));
+      selectNextBroker();
+      startAttempt();
+    }
+
+    private void selectNextBroker() {
+      brokerIndex = (brokerIndex + 1) % addresses.size();
+      restartBrokerTimer();
+    }
+
     private Link getLink() {
       return linksByIndex.computeIfAbsent(brokerIndex, BrokerChannel.this::openLink);
     }
 
     private void sendCommand() {
       isConnecting = false;
-      attempt = getLink().call(commands.get(), attemptTimeoutNanos, this::handleResult);
+      attempt = getLink().call(commands.get(), LINK_TIMEOUT_NANOS, this::handleResult);
     }
 
     private void handleResult(Result result) {
       if (resultType.isInstance(result)) {
         preferredIndex = brokerIndex;
         finish();
+        calls.forEach(call -> call.handleProgress(brokerIndex));
         future.complete(resultType.cast(copyBuffers(result)));
       } else if (result instanceof Failure failure
           && (failure.code() == ErrorCode.UNAVAILABLE || isRetriable.test(failure.code()))) {
         failuresByIndex.put(brokerIndex, failure);
         if (++failureCount % ATTEMPTS_PER_BROKER == 0 || !getLink().isConnected()) {
-          brokerIndex = (brokerIndex + 1) % addresses.size();
+          selectNextBroker();
         }
         attempt = eventLoop.schedule(RETRY_DELAY_NANOS, this::startAttempt);
       } else {
@@ -222,6 +259,7 @@ final class BrokerChannel {
 
     private void finish() {
       calls.remove(this);
+      brokerTimer.cancel();
       deadlineTimer.cancel();
       attempt.cancel();
     }
