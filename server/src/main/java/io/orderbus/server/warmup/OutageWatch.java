@@ -16,8 +16,8 @@ import java.util.List;
 
 /**
  * Tells a node that has not registered yet when the cluster may need it, so that a warm-up does not
- * prolong an outage. That is when the cluster has streams, and a node of another zone is not up.
- * Confined to the event loop.
+ * prolong an outage. That is when the cluster has streams, and a node of another zone is not up, or
+ * when a takeover is incomplete. Confined to the event loop.
  */
 public final class OutageWatch implements Cancellable {
   private final ClusterMetadata metadata = new ClusterMetadata();
@@ -53,6 +53,10 @@ public final class OutageWatch implements Cancellable {
   }
 
   static boolean hasOutageOutside(String zone, ClusterMetadata metadata) {
+    if (metadata.getStreams().stream()
+        .anyMatch(stream -> stream.epoch() > 0 && !stream.isTakeoverComplete())) {
+      return true;
+    }
     return !metadata.getStreams().isEmpty()
         && metadata.getNodes().stream()
             .anyMatch(node -> node.status() != NodeStatus.UP && !node.info().zone().equals(zone));

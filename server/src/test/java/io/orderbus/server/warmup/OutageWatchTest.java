@@ -11,6 +11,7 @@ import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -36,5 +37,17 @@ class OutageWatchTest {
             hasStream ? List.of(stream) : List.of()));
 
     assertThat(OutageWatch.hasOutageOutside("a", metadata)).isEqualTo(expected);
+  }
+
+  @Test
+  void needsTheTargetThatATakeoverWaitsFor() {
+    var info = new NodeInfo("storage-a", Role.STORAGE, "a", new Address("127.0.0.1", 7000), 1, 1);
+    var stream = new StreamMetadata(1, "orders", 2, "broker-b", 1, List.of(), 0, 0, 1);
+    ClusterMetadata metadata = new ClusterMetadata();
+    metadata.apply(
+        new MetadataUpdate(
+            0, 1, List.of(new NodeMetadata(info, NodeStatus.DOWN, 1)), List.of(stream)));
+
+    assertThat(OutageWatch.hasOutageOutside("a", metadata)).isTrue();
   }
 }
