@@ -18,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Rates are in bytes per second of simulated time, and the disks' throughput is the capacity. */
 final class OverloadTest {
@@ -185,6 +186,34 @@ final class OverloadTest {
     assertNoAcceptedWriteFailed(load);
     assertThat(WriteStatistics.of(load.producers).backpressureCount()).isPositive();
     assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
+  }
+
+  @Test
+  @ExpectedToFail("The client accepts more writes than can commit within their timeout")
+  void failsNoAcceptedWriteFarAboveLimitOnUncommittedBytes() {
+    var load = new OverloadCluster(CONFIG.withTuning(createTuning(512 << 10)), 6, 6);
+    load.setDiskThroughput(CAPACITY);
+    load.setTotalRate(4 * CAPACITY);
+    long startNanos = load.runForSeconds(3);
+    long endNanos = load.runForSeconds(3);
+    load.cluster.verifyHistories();
+
+    LongSummaryStatistics shares = getShares(load.producers, startNanos, endNanos);
+    assertNoAcceptedWriteFailed(load);
+    assertThat(shares.getMax()).isLessThan(2 * shares.getMin());
+  }
+
+  @Test
+  @ExpectedToFail("The client accepts more writes than can commit within their timeout")
+  void failsNoAcceptedWriteAtSuddenLossOfCapacity() {
+    var load = new OverloadCluster(CONFIG, 1, 3);
+    load.setTotalRate(5 * CAPACITY);
+    load.runForSeconds(1);
+    load.setDiskThroughput(CAPACITY / 2);
+    load.runForSeconds(7);
+    load.cluster.verifyHistories();
+
+    assertNoAcceptedWriteFailed(load);
   }
 
   /** Pauses both remaining targets under a load of 70% of {@link #CAPACITY}. */

@@ -61,8 +61,8 @@ final class SharedSearches {
     } else if (runningSearch != null) {
       runningSearch.callback.accept(Failure.createUnavailable("the search is still running"));
       runningSearch.callback = callback;
-    } else if (runningSearches.size() == MAX_RUNNING_COUNT) {
-      callback.accept(Failure.createUnavailable("too many searches are running"));
+    } else if (runningSearches.size() == MAX_RUNNING_COUNT && !tryCancelSearch()) {
+      callback.accept(createLimitFailure());
     } else {
       Search search = new Search(query, callback);
       runningSearches.put(query, search);
@@ -72,5 +72,27 @@ final class SharedSearches {
 
   void close() {
     runningSearches.values().forEach(search -> search.step.cancel());
+  }
+
+  /**
+   * Cancels the oldest search of the newer half, so that searches which wait for the object store
+   * cannot block a short one. The older half always completes.
+   */
+  private boolean tryCancelSearch() {
+    Search cancelled =
+        runningSearches.values().stream()
+            .skip(MAX_RUNNING_COUNT / 2)
+            .filter(search -> !search.step.equals(Cancellable.NONE))
+            .findFirst()
+            .orElse(null);
+    if (cancelled != null) {
+      cancelled.step.cancel();
+      cancelled.complete(createLimitFailure());
+    }
+    return cancelled != null;
+  }
+
+  private static Failure createLimitFailure() {
+    return Failure.createUnavailable("too many searches are running");
   }
 }
