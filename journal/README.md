@@ -124,7 +124,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 
 ## Bugs
 
-Each entry records one bug: its symptom, cause, fix and test.
+Each entry records one bug: its symptom, cause, fix and test. [Known issues](../README.md#known-issues) lists what is open.
 
 ### Producers and sessions
 
@@ -139,6 +139,7 @@ Each entry records one bug: its symptom, cause, fix and test.
 - [Rejected writes stopped the session timers](bug-no-space-stops-session-timeouts.md)
 - [A null argument stopped the whole client](bug-null-options-stop-client.md)
 - [Overload ended live sessions](bug-overload-drops-heartbeats.md)
+- [Overload fails accepted writes (open)](bug-overload-fails-accepted-writes.md)
 - [An overload limit outlasted any idle time](bug-overload-limit-outlives-overload.md)
 - [Queues exhausted direct memory, and the client stopped](bug-producers-exhaust-direct-memory.md)
 - [A queue took twice its size in memory](bug-queue-memory-doubles.md)
@@ -156,6 +157,7 @@ Each entry records one bug: its symptom, cause, fix and test.
 ### Readers
 
 - [Acknowledgements wait behind the same client's readers (open)](bug-catch-up-readers-delay-acks.md)
+- [Cold readers stopped their broker's offload](bug-cold-readers-stop-offload.md)
 - [Subscriptions behind the cache exhausted a broker's memory](bug-cold-subscriptions-memory.md)
 - [`isEpochOfProducer` expired for a retained record](bug-epoch-check-expires.md)
 - [A reader silently skipped the expired events at `start_offset`](bug-expired-events-skipped.md)
@@ -204,6 +206,8 @@ Each entry records one bug: its symptom, cause, fix and test.
 - [Short listing pages stopped the watermark](bug-short-page-stops-offload.md)
 - [A commit with a wrong checksum replaces a good snapshot](bug-snapshot-checksum-unverified.md)
 - [An expiry rule deleted a snapshot](bug-snapshot-expires.md)
+- [A snapshot transfer stayed with its zone's stuck brokers](bug-snapshot-never-leaves-zone.md)
+- [A snapshot transfer timed out behind its own window](bug-snapshot-slow-link.md)
 - [A sole broker claimed a wrong bucket](bug-sole-broker-claims-bucket.md)
 - [A deletion waited for the first broker](bug-tombstone-waits-for-broker.md)
 - [Refused deletions blocked later tombstones](bug-tombstone-waits-for-sweeps.md)
@@ -213,6 +217,8 @@ Each entry records one bug: its symptom, cause, fix and test.
 ### Controllers, metadata and failover
 
 - [Rolls without offload grew the metadata past one frame](bug-chains-outgrow-frame.md)
+- [Abandoned cold queries blocked all outcome queries](bug-cold-queries-block-hot.md)
+- [The documents contradicted each other](bug-contradictory-documents.md)
 - [A creation that timed out revived a deleted stream](bug-delayed-creation-revives-stream.md)
 - [A deposed idle owner kept its clients](bug-deposed-owner-keeps-clients.md)
 - [`drain` and `declare-lost` undid each other](bug-drain-and-loss-undo-each-other.md)
@@ -231,8 +237,10 @@ Each entry records one bug: its symptom, cause, fix and test.
 - [Targets forgot the metadata version that they had seen](bug-target-forgets-metadata-version.md)
 - [A throttled controller stayed the leader](bug-throttled-leader-delays-commits.md)
 - [A throttled owner looked busy](bug-throttled-owner-looks-busy.md)
+- [Transfers that make progress are aborted (open)](bug-transfer-timeouts-waste-link.md)
 - [A command that timed out overrode a later, confirmed one](bug-unchanged-command-not-ordered.md)
 - [An unreachable owner kept its streams](bug-unreachable-owner-keeps-streams.md)
+- [The last target's warm-up prolonged a total outage](bug-warm-up-prolongs-outage.md)
 
 ### Commands, configuration and examples
 
