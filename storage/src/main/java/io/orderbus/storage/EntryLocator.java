@@ -86,7 +86,7 @@ final class EntryLocator implements AutoCloseable {
     pendingReadCount++;
     thread.execute(
         () -> {
-          try (FileWindow.Reader reader = window.openSalvagingReader(access)) {
+          try (FileWindow.Reader reader = window.openReader(access)) {
             source.readEntries(reader, start, first);
           }
         },

@@ -121,7 +121,7 @@ final class ReadQueue implements AutoCloseable {
         .thread()
         .execute(
             () -> {
-              try (FileWindow.Reader reader = worker.window().openSalvagingReader(access)) {
+              try (FileWindow.Reader reader = worker.window().openReader(access)) {
                 source.readEntries(reader, read.request().position(), collector);
               }
             },

@@ -6,6 +6,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.Disk;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result.Failure;
 import java.io.IOException;
 import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
@@ -127,17 +130,15 @@ class DamageScopeTest {
     assertThatThrownBy(target::start).hasMessageContaining("cannot read " + file);
   }
 
-  /** A takeover waits for a member that is unavailable, and not for one that is damaged. */
+  /** A takeover drops an entry that no member can find, and a failed read may recover. */
   @Test
-  void answersReadOfUnreadableBlockAsCorruption() throws IOException {
+  void answersFailedReadAsUnavailable() throws IOException {
     storeSegments();
     addUnreadableBlock(damaged, 25);
 
-    assertThat(target.findMissingIndexes(damaged, 0, 29))
-        .contains(25L)
-        .allMatch(index -> index >= 20);
-    assertThat(target.getStatus(damaged).intact()).isFalse();
-    assertThat(target.findMissingIndexes(earlier, 0, 9)).isEmpty();
+    assertThat(target.call(damaged.createRead(LogPosition.atIndex(25), 29, 1 << 20)))
+        .isInstanceOfSatisfying(
+            Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
   }
 
   private void storeSegments() {

@@ -1,6 +1,7 @@
 package io.orderbus.simulation.random;
 
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -337,7 +338,10 @@ final class RandomRun {
 
   private void recordMessage(String sourceHost, String destinationHost, Message message) {
     RarePath.findPath(message).ifPresent(rarePaths::add);
-    reachedSpillLimit |= message instanceof SpaceLow && hasSpillLimit();
+    reachedSpillLimit |=
+        message instanceof SpaceLow(SpaceLevel level)
+            && level != SpaceLevel.AVAILABLE
+            && hasSpillLimit();
     traceHash =
         31 * traceHash
             + Objects.hash(

@@ -164,21 +164,24 @@ final class UnreadableCopyTest {
   }
 
   @Test
-  void takesOverWithoutTailThatOnlyUnreadableTargetHas() {
-    Cancellable cut =
-        venue.network.cutOneWay(
-            venue.getOwner()::equals, host -> host.equals(targetB) || host.equals(targetC));
-    venue.appendWrites();
+  void waitsForHungTargetWithOnlyCopyOfAcknowledgedTail() {
+    SimulatedDisk.Snapshot snapshot = targetB.getDisk().takeSnapshot();
+    Cancellable cut = venue.network.cutOneWay(venue.getOwner()::equals, targetC::equals);
+    List<Write> writes = venue.appendWrites();
     venue.runFor(ofMillis(20));
+    assertThat(writes).allMatch(Write::isCommitted);
     venue.cluster.getServers(BROKER).forEach(ServerHost::kill);
-    cut.cancel();
-    // A restarted target cannot prove that the tail is uncommitted.
-    LoadedCluster.restartHost(targetB);
+    targetB.kill();
+    targetB.getDisk().restore(snapshot);
+    targetB.start();
     targetA.getDisk().setHungThreads(name -> name.startsWith("read-"));
     venue.runFor(ofSeconds(4));
+    cut.cancel();
 
     venue.cluster.getServers(BROKER).forEach(ServerHost::start);
 
+    venue.verifyWritesAreRefused(ofSeconds(5));
+    targetA.getDisk().setHungThreads(_ -> false);
     venue.verifyWritesResume();
     venue.setObjectStoreDown(false);
     venue.cluster.verifyHistories();

@@ -99,8 +99,16 @@ public final class FileWindow {
     }
 
     private boolean fillWindow(int position, long end) throws IOException {
+      try {
+        return fillWindow(position, end, access.windowBytes().applyAsInt(position));
+      } catch (IOException e) {
+        // A bad block of the window may lie outside the requested range.
+        return fillWindow(position, end, BLOCK_BYTES);
+      }
+    }
+
+    private boolean fillWindow(int position, long end, int alignment) throws IOException {
       DiskFile input = openFile();
-      int alignment = access.windowBytes().applyAsInt(position);
       int start = position - position % alignment;
       long length = Math.ceilDiv(end, alignment) * alignment - start;
       // The size check keeps a corrupt length from allocating a large buffer.

@@ -198,9 +198,12 @@ public final class TailRecovery implements LogRecovery {
     }
   }
 
+  /**
+   * Only an operator can tell that failing reads will not recover. Until then the member may have
+   * the only copy of a committed entry, so the takeover waits for it.
+   */
   private boolean isKnownUnreadable(Target target) {
-    return (target.isReachable() && !target.isReadable())
-        || stream.broker().metadata().isLost(target.getId());
+    return stream.broker().metadata().isLost(target.getId());
   }
 
   private void checkRecoveredLog() {
