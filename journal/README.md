@@ -182,7 +182,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A single copy waited for the periodic audit](bug-single-copy-waits-for-audit.md)
 - [A takeover on full targets waits for an operator](bug-takeover-on-full-targets.md)
 - [An unreadable sector prevented a start](bug-unreadable-sector-prevents-start.md)
-- [An unreadable tail made a takeover loop](bug-unreadable-tail-loops-takeover.md)
+- [An unreadable tail makes a takeover wait](bug-unreadable-tail-loops-takeover.md)
 - [A full write queue was reported as a full disk](bug-write-queue-reports-no-space.md)
 
 ### The object store, snapshots and restore
