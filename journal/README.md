@@ -12,6 +12,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Evicting producer rows](producer-eviction.md)
 - [Cluster time](cluster-time.md)
 - [A broker that has missed the end of a stream](stale-brokers.md)
+- [What the fixes cost on the append path](cost-of-fixes.md)
 
 ## Storage targets
 

@@ -73,10 +73,10 @@ public interface OrderbusClient extends AutoCloseable {
   CompletableFuture<Long> getEndOffsetAsync(String streamName);
 
   /**
-   * Returns the final outcome of a write, from any process and at any time. Unless the write is
-   * committed, this ends its producer epoch, so that it never will be. A later epoch of the
-   * producer is not affected. Fails with {@code STREAM_NOT_FOUND} if the stream of {@link
-   * WriteId#streamId} was deleted.
+   * Returns the final outcome of a write, from any process with its producer's append right, while
+   * the write is retained. Unless the write is committed, this ends its producer epoch, so that it
+   * never will be. A later epoch of the producer is not affected. Fails with {@code
+   * STREAM_NOT_FOUND} if the stream of {@link WriteId#streamId} was deleted.
    */
   AppendResult.Outcome getAppendOutcome(WriteId writeId);
 

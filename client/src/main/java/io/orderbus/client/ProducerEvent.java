@@ -41,7 +41,7 @@ public record ProducerEvent(
 
     /** {@link OrderbusClient#getAppendOutcome} named an uncommitted write of the epoch. */
     OUTCOME_QUERY,
-    /** The cluster was restored from its bucket while the epoch was open. */
+    /** The cluster was restored, or a loss was accepted, while the epoch was open. */
     RESTORE,
 
     /**

@@ -8,7 +8,8 @@ public interface RecordHandler {
   /**
    * Handles the record at {@code offset}.
    *
-   * @param timestampMicros when the record was ordered, since 1970; never decreases in a stream
+   * @param timestampMicros when the record was ordered, since 1970; decreases only at a reset of
+   *     the timestamps
    * @param payload the bytes from its position to its limit; read-only, big-endian, and valid only
    *     until this method returns
    */

@@ -21,6 +21,6 @@ public enum RejectReason {
   FENCED,
   /** The stream was deleted, or an operator accepted a loss of its records. The producer closes. */
   STREAM_ENDED,
-  /** The client stopped before it transmitted the write. */
+  /** The client stopped after an internal error, before it transmitted the write. */
   CLOSED
 }

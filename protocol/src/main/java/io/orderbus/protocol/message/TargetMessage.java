@@ -87,7 +87,7 @@ public sealed interface TargetMessage extends Message {
     WRONG_BOOT_ID,
     /** The entry's index is above the segment's next index. */
     GAP,
-    /** The target's write queue or disk is full, including the reserve. */
+    /** The target's WAL or disk is full, including the reserve. */
     NO_SPACE,
     DISK_FAILED
   }

@@ -1,0 +1,12 @@
+# What the fixes cost on the append path
+
+`hot-stream.yaml` for 15 s without TLS, on an idle machine with 32 cores. 68925da and 62d2a6c ran alternately, three times each.
+Every run passed, with no rejection and no change of owner. The figures are for all fixes together, not for each.
+
+| | Ack p50, ms | p99, ms | p99.99, ms | Server cores |
+|---|---|---|---|---|
+| 68925da | 2.18, 2.09, 2.15 | 5.14, 5.29, 5.23 | 10.0, 9.5, 8.3 | 7.41, 7.42, 7.44 |
+| 62d2a6c | 2.17, 2.14, 2.19 | 5.46, 4.91, 5.60 | 11.9, 8.9, 32.2 | 7.47, 7.48, 7.50 |
+
+The median p99 is 4% higher, with overlapping ranges, and the servers use under 1% more CPU time. In the run with 32.2 ms, the
+machine's CPUs waited 7.6 s for the host, against 1.0 to 4.0 s in the others. Venue peak and TLS were not measured.
