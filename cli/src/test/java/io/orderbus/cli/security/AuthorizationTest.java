@@ -118,8 +118,10 @@ class AuthorizationTest {
         assertThat(socket.readCloseReason()).as(nodeId).startsWith("permission denied");
       }
     }
-    // An announcement needs no right, and changes nothing on a broker.
-    if (!SESSION_MESSAGES.contains(type) && type != Message.AnnounceIncarnation.class) {
+    // An announcement or a ping needs no right, and changes nothing on a broker.
+    if (!SESSION_MESSAGES.contains(type)
+        && type != Message.AnnounceIncarnation.class
+        && type != Command.PingBroker.class) {
       assertRefused("unlisted", "broker-a", type);
       assertRefused("other-desk", "broker-b", type);
     }
