@@ -104,7 +104,13 @@ class OperatorCommandTest {
   }
 
   private void assertRefused(OperatorCommand command) {
+    var nodes = List.copyOf(state.getMetadata().getNodes());
+    var streams = List.copyOf(state.getMetadata().getStreams());
     state.applyChange(new ApplyCommandInOrder(command));
+    assertThat(state.getMetadata().getNodes())
+        .usingRecursiveFieldByFieldElementComparatorOnFields("info", "status", "mode")
+        .containsExactlyElementsOf(nodes);
+    assertThat(state.getMetadata().getStreams()).containsExactlyElementsOf(streams);
     assertThat(state.isEffective(new ApplyCommandInOrder(command))).isFalse();
     assertThat(((Result.Failure) state.findResult(command).orElseThrow()).code())
         .isEqualTo(ErrorCode.PRECONDITION_FAILED);

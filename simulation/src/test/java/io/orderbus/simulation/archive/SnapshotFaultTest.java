@@ -37,6 +37,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SnapshotFaultTest {
   private static final byte[] FIRST = createContent(1, 2 * PART_BYTES + 7);
@@ -232,25 +233,43 @@ final class SnapshotFaultTest {
   /** The listing of the parts succeeds, so only the bucket check after the manifest can fail. */
   @Test
   void manifestInAnotherBucketDoesNotCommit() {
-    snapshots.storeSnapshot(producer, 0, FIRST);
     AtomicBoolean isMisrouted = new AtomicBoolean();
+    failStoreWithMisroutedManifest(isMisrouted);
+
+    isMisrouted.set(false);
+    assertThat(snapshots.loadContent()).isEqualTo(FIRST);
+  }
+
+  @Test
+  @ExpectedToFail("A part that the wrong bucket lacks is reported as UNREADABLE")
+  void reportsWrongBucketDuringLoadAsUnavailable() {
+    AtomicBoolean isMisrouted = new AtomicBoolean();
+    failStoreWithMisroutedManifest(isMisrouted);
+    isMisrouted.set(false);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    isMisrouted.set(true);
+
+    assertFailure(Code.UNAVAILABLE, "wrong bucket", snapshots::loadContent);
+  }
+
+  /** Until the store fails, each upload of a manifest sets {@code isMisrouted}. */
+  private void failStoreWithMisroutedManifest(AtomicBoolean isMisrouted) {
+    snapshots.storeSnapshot(producer, 0, FIRST);
+    AtomicBoolean isFaultEnabled = new AtomicBoolean(true);
     InMemoryObjectStore otherBucket = cluster.createObjectStore();
     for (ServerHost broker : cluster.getServers(Role.BROKER)) {
       broker.setObjectStoreRouter(
           store ->
               interceptManifestPuts(
                   createEndpoint(store, otherBucket.connect(broker.getEventLoop()), isMisrouted),
-                  _ -> isMisrouted.set(true)));
+                  _ -> isMisrouted.set(isFaultEnabled.get())));
     }
     venue.restartBrokers();
 
     assertFailure(
         Code.UNAVAILABLE, "wrong bucket", () -> snapshots.storeSnapshot(producer, 0, SECOND));
-
-    // The broker's last attempt must end first, or its manifest would misroute the load too.
-    cluster.runFor(Duration.ofSeconds(1));
-    isMisrouted.set(false);
-    assertThat(snapshots.loadContent()).isEqualTo(FIRST);
+    isFaultEnabled.set(false);
   }
 
   @Test

@@ -168,8 +168,15 @@ final class FailoverTest {
     venue.appendWrites();
     owner.setPaused(true);
     venue.network.cutBothWays(owner::equals, hasRole(CONTROLLER));
-    AtomicInteger rejectionCount =
-        venue.messages.countMessages(hasRole(STORAGE), StoreRejected.class::isInstance);
+    AtomicInteger rejectionCount = new AtomicInteger();
+    cluster
+        .getNetwork()
+        .addObserver(
+            (_, destination, message) -> {
+              if (message instanceof StoreRejected && destination.equals(owner.getName())) {
+                rejectionCount.incrementAndGet();
+              }
+            });
     venue.verifyWritesResume();
     owner.setPaused(false);
     venue.runFor(ofSeconds(1));

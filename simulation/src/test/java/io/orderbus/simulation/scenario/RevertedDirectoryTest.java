@@ -4,6 +4,7 @@ import static io.orderbus.protocol.metadata.Role.BROKER;
 import static io.orderbus.protocol.metadata.Role.CONTROLLER;
 import static io.orderbus.protocol.metadata.Role.STORAGE;
 import static io.orderbus.simulation.cluster.ServerHost.DATA_DIRECTORY;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -160,6 +161,9 @@ final class RevertedDirectoryTest {
 
     venue.setObjectStoreDown(false);
     operator.waitUntilHealthy();
+    var producer = cluster.startClient("a").openProducer(venue.stream, "after-acceptance");
+    venue.verifyWritesResume(
+        List.of(producer.startLoad(ofMillis(20), 1, 200)), venue.getTimeNanos());
     cluster.verifyHistories();
     assertThat(cluster.getServers(STORAGE))
         .noneMatch(target -> target.getDisk().exists(acceptanceFile));

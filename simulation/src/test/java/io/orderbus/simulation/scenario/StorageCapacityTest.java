@@ -30,7 +30,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -99,10 +98,7 @@ final class StorageCapacityTest {
     venue.cluster.verifyHistories();
   }
 
-  /**
-   * Until the next probe, a burst could use up the reserve that the checkpoint needs. In a few
-   * seeds, a probe's reply reports the level just before the first {@link SpaceLow}.
-   */
+  /** Until the next probe, a burst could use up the reserve that the checkpoint needs. */
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
   void ordersCheckpointAsSoonAsTargetReportsLowSpace(long seed) {
@@ -111,24 +107,17 @@ final class StorageCapacityTest {
     venue.setObjectStoreDown(true);
     venue.setWriteInterval(ofMillis(5));
     disk.setCapacityBytes(disk.getUsedBytes());
-    AtomicLong checkpointNanos = new AtomicLong();
-    venue
-        .cluster
-        .getNetwork()
-        .addObserver(
-            (source, _, message) -> {
-              if (message instanceof StoreEntry store
-                  && store.entry().getType() == EntryType.CHECKPOINT
-                  && venue.cluster.getHost(source).getRole() == BROKER) {
-                checkpointNanos.set(venue.cluster.getTimeNanos());
-              }
-            });
     venue.messages.waitForMessage(hasRole(STORAGE), SpaceLow.class::isInstance);
-    long reportNanos = venue.cluster.getTimeNanos();
+    AtomicInteger checkpointCount =
+        venue.messages.countMessages(
+            hasRole(BROKER),
+            message ->
+                message instanceof StoreEntry store
+                    && store.entry().getType() == EntryType.CHECKPOINT);
 
     venue.runFor(ofMillis(2));
 
-    assertThat(checkpointNanos).hasValueGreaterThan(reportNanos - ofMillis(1).toNanos());
+    assertThat(checkpointCount).hasPositiveValue();
   }
 
   /** A roll back to it copies the uncommitted tail, which could fill it again at once. */

@@ -21,6 +21,7 @@ import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -178,11 +179,21 @@ final class StreamOperationsTest {
 
     assertThat(waitForResult(staleClient.getAppendOutcomeAsync(currentId)))
         .isEqualTo(new AppendResult.Committed(0));
-    assertThatThrownBy(() -> waitForResult(client.getAppendOutcomeAsync(deletedId)))
-        .cause()
-        .isInstanceOfSatisfying(
-            OrderbusException.class,
-            failure -> assertThat(failure.getCode()).isEqualTo(Code.STREAM_NOT_FOUND));
+    // Differs from currentId only in streamId.
+    WriteId collidingId =
+        new WriteId(
+            deletedId.streamName(),
+            deletedId.streamId(),
+            deletedId.producerName(),
+            currentId.producerEpoch(),
+            deletedId.sequence());
+    for (WriteId writeId : List.of(deletedId, collidingId)) {
+      assertThatThrownBy(() -> waitForResult(client.getAppendOutcomeAsync(writeId)))
+          .cause()
+          .isInstanceOfSatisfying(
+              OrderbusException.class,
+              failure -> assertThat(failure.getCode()).isEqualTo(Code.STREAM_NOT_FOUND));
+    }
   }
 
   @Test

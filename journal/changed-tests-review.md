@@ -1,0 +1,50 @@
+# Review of the tests that changed after 68925da
+
+A model that wrote none of the changes read the removed and changed lines of the existing tests, generators, checkers, planted bugs and `spec/`, up to 744635c.
+It ran the old form of the four tests marked "ran". The other verdicts on old forms come from reading. It ran neither Spin nor the planted bugs, and did not decode `schema-golden.txt`.
+
+## Weaker, and now strict again
+
+| Test | Change | Verdict |
+|---|---|---|
+| `StorageCapacityTest` | Accepted a checkpoint from before `SpaceLow` | Ran: the old form passes. Restored, with the three seeds. A probe's reply can precede `SpaceLow` in other seeds, according to the change's author. |
+| `SnapshotFaultTest` | Waited 1 s before the load | Ran: the old form fails, since a late manifest upload triggers the test's fault again. The test now disables the trigger and loads at once. The failure also showed the defect below. |
+| `RevertedDirectoryTest` | No longer required that writes resume | `DATA_LOST` for the old clients is intended. A new producer must now get an acknowledgement within the old limit. |
+| `StreamOperationsTest` | The two write ids differed in their epoch too | It also queries an id that differs only in `streamId`. |
+| `OperatorCommandTest` | Applied a refused command before it asserted that the command has no effect | A refusal is now recorded. The test requires unchanged streams, and unchanged identity, status and mode of each node. |
+| `FailoverTest` | Counted rejections from before the takeover | Ran: the old form counts none, since targets now notify the owner at the fence. No defect. Only rejections to the old owner count now. |
+
+## Open defect
+
+If the endpoint starts to lead to another bucket between two bucket checks, the load of an intact snapshot fails with `UNREADABLE`, not `UNAVAILABLE`.
+The broker takes a part that the wrong bucket lacks for a lost one. No fix was tried.
+`SnapshotFaultTest.reportsWrongBucketDuringLoadAsUnavailable` is expected to fail.
+
+## Changed with the intended behavior
+
+| Test | Verdict |
+|---|---|
+| `ProducerEvictionTest` | Ran: the old form fails, with 42 entries in 20 s at a retention of 1 s. It forbids the refresh that [protects an idle stream](bug-idle-stream-expires.md). The new form still requires 20 s without an offload. |
+| `NodeOperationsTest` | A controller at an unknown address is `DOWN` with `duplicate_node`, not `JOINING`. The stall limit is the same. |
+| `RecoveryTest` (storage) | Offloaded damage is now forgotten, so the test recycles the file by a spill. The assertions are the same. |
+| `SegmentProtocolTest` | A full write queue defers entries instead of rejecting them. The old bounds moved to the fence test. |
+| `ClusterStateTest` | A copy of a segment's last entries is now valid, and the old input has its own test. |
+| `BucketGateTest` | An election needs a second broker. A sole broker has its own test. |
+| `CheckpointTest`, `TargetDiskTest`, `SnapshotTest`, `SnapshotCluster` | The key filters and indexes allow for new objects. The bounds are the same. |
+| Format, handshake, fixture and command tests, `PackageDependencyTest`, planted bugs | They follow new versions, fields, messages, package order and context lines. |
+
+## As strict, or stricter
+
+| Test | Verdict |
+|---|---|
+| `RecoveryReserveTest` | Keeps all old cases, and adds larger ones and an expected failure. |
+| `MissingDataTest`, `AdmissionControlTest` | Additions only. |
+| `TargetFixture` | Only the scripted controller's name changed. |
+| `StreamHistory` | An epoch is no longer an index, so the same bound applies to the index of its open entry. |
+| `ReadTrace`, `BucketFaults`, `ObjectDamage`, `OperatorDriver`, `ClientHost` | Each lost an exemption or a retry. |
+| `SnapshotRandomFaultTest`, `WalFuzzTest`, `LogFormatTest`, `LogFormatFuzzTest` | More seeds and no load of any refused version; intact but invalid frames are refused, not dropped. |
+| `RandomRun`, `FaultSchedule` | The timeouts are the same, and the new exemptions cover only new faults. New draws change the run of every seed. |
+| `spec/` | More behaviors and cases, with the same invariants and bounds. |
+
+The new faults have gaps. Clients in a throttled zone need not progress, no fault starts at a duplicate process,
+and the end of a bandwidth limit resets the busy connections, which would hide a stall that only a reconnect ends.
