@@ -12,6 +12,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Evicting producer rows](producer-eviction.md)
 - [Cluster time](cluster-time.md)
 - [A broker that has missed the end of a stream](stale-brokers.md)
+- [Review of the tests that the fixes changed](changed-tests-review.md)
 - [What the fixes cost on the append path](cost-of-fixes.md)
 
 ## Storage targets
@@ -207,6 +208,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Short listing pages stopped the watermark](bug-short-page-stops-offload.md)
 - [A commit with a wrong checksum replaces a good snapshot](bug-snapshot-checksum-unverified.md)
 - [An expiry rule deleted a snapshot](bug-snapshot-expires.md)
+- [A load from a wrong bucket reports an intact snapshot as unreadable (open)](bug-snapshot-load-from-wrong-bucket.md)
 - [A snapshot transfer stayed with its zone's stuck brokers](bug-snapshot-never-leaves-zone.md)
 - [A snapshot transfer timed out behind its own window](bug-snapshot-slow-link.md)
 - [A sole broker claimed a wrong bucket](bug-sole-broker-claims-bucket.md)

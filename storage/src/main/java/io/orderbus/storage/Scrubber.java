@@ -134,7 +134,7 @@ final class Scrubber implements AutoCloseable {
     file.pin();
     thread.execute(
         () -> {
-          try (FileWindow.Reader reader = window.openSalvagingReader(access)) {
+          try (FileWindow.Reader reader = window.openReader(access)) {
             for (ExtentCheck check : checks) {
               check.verifyEntries(reader);
             }

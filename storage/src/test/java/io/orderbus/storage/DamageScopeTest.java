@@ -14,6 +14,7 @@ import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Corruption and bad sectors affect only the segments that had them, also after a restart. */
 class DamageScopeTest {
@@ -54,6 +55,7 @@ class DamageScopeTest {
   }
 
   @Test
+  @ExpectedToFail("An unreadable block of a data file prevents the start")
   void distrustsOnlySegmentsThatEndBeforeUnreadableWalBlock() throws IOException {
     storeSegments();
     addUnreadableBlock(damaged, 10);
@@ -81,6 +83,7 @@ class DamageScopeTest {
   }
 
   @Test
+  @ExpectedToFail("An unreadable block of a data file prevents the start")
   void keepsSegmentsAfterUnreadableSpillFooterIntact() throws IOException {
     target.storeEntries(damaged, 0, 2000);
     target.storeEntries(later, 0, 9);
@@ -107,6 +110,7 @@ class DamageScopeTest {
   }
 
   @Test
+  @ExpectedToFail("An unreadable block of a data file prevents the start")
   void ignoresUnreadableBlocksInUnusedSpace() {
     storeSegments();
     target
@@ -126,6 +130,16 @@ class DamageScopeTest {
     for (int position = 0; position < TargetFixture.FILE_BYTES; position += Disk.BLOCK_BYTES) {
       target.disk.addUnreadableBlock(file, position);
     }
+
+    assertThatThrownBy(target::start).hasMessageContaining("cannot read " + file);
+  }
+
+  /** The reads may recover, and the entry may be acknowledged. */
+  @Test
+  void refusesToStartRatherThanTakeUnreadableTailForTornWrite() throws IOException {
+    storeSegments();
+    target.stop(true);
+    Path file = addUnreadableBlock(later, 9);
 
     assertThatThrownBy(target::start).hasMessageContaining("cannot read " + file);
   }

@@ -11,17 +11,13 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Reads ranges of one file at a time through a reused, aligned buffer. Blocking; used by one thread
  * at a time.
  */
 public final class FileWindow {
-  private static final Logger LOG = LoggerFactory.getLogger(FileWindow.class);
 
   private final Disk disk;
   private ByteBuffer buffer = Disk.allocateAligned(BLOCK_BYTES);
@@ -33,27 +29,17 @@ public final class FileWindow {
 
   /** Returns a reader of one file. The previous reader must be closed. */
   public Reader openReader(FileAccess access) {
-    return new Reader(access, /* salvaging= */ false);
-  }
-
-  /**
-   * Like {@link #openReader}, but an unreadable block reads as zeros, which fail the checksum that
-   * covers them. A read still fails if the file has no readable block: its device may return.
-   */
-  public Reader openSalvagingReader(FileAccess access) {
-    return new Reader(access, /* salvaging= */ true);
+    return new Reader(access);
   }
 
   /** Reads one file, which it opens on first use. */
   public final class Reader implements Closeable {
     private final FileAccess access;
-    private final boolean salvaging;
     private @Nullable DiskFile file;
     private int windowStart;
     private int windowEnd;
 
-    private Reader(FileAccess access, boolean salvaging) {
-      this.salvaging = salvaging;
+    private Reader(FileAccess access) {
       this.access = access;
     }
 
@@ -133,43 +119,8 @@ public final class FileWindow {
       try {
         return input.read(destination, position);
       } catch (IOException e) {
-        if (!salvaging || !isDeviceReadable(input)) {
-          throw new IOException(
-              "cannot read %s at position=%d: %s".formatted(getPath(), position, e.getMessage()),
-              e);
-        }
-        return salvageRange(input, destination.clear(), position);
-      }
-    }
-
-    private int salvageRange(DiskFile input, ByteBuffer destination, int position)
-        throws IOException {
-      int length = (int) Math.min(destination.capacity(), input.getSize() - position);
-      for (int offset = 0; offset < length; offset += BLOCK_BYTES) {
-        if (!tryReadBlock(
-            input, destination.slice(offset, BLOCK_BYTES), (long) position + offset)) {
-          LOG.error("{} has an unreadable block at position={}", getPath(), position + offset);
-          destination.put(offset, new byte[BLOCK_BYTES]);
-        }
-      }
-      return length;
-    }
-
-    /** Tries the first, middle and last block. A file of one block has nothing to compare. */
-    private static boolean isDeviceReadable(DiskFile input) throws IOException {
-      long blockCount = Math.ceilDiv(input.getSize(), BLOCK_BYTES);
-      ByteBuffer block = Disk.allocateAligned(BLOCK_BYTES);
-      return blockCount <= 1
-          || LongStream.of(0, blockCount / 2, blockCount - 1)
-              .anyMatch(blockIndex -> tryReadBlock(input, block.clear(), blockIndex * BLOCK_BYTES));
-    }
-
-    private static boolean tryReadBlock(DiskFile input, ByteBuffer block, long position) {
-      try {
-        input.read(block, position);
-        return true;
-      } catch (IOException e) {
-        return false;
+        throw new IOException(
+            "cannot read %s at position=%d: %s".formatted(getPath(), position, e.getMessage()), e);
       }
     }
   }

@@ -57,7 +57,7 @@ public final class SpillStore implements AutoCloseable {
     for (SpillRecord record : catalog.getSpillFiles()) {
       SpillFile file = trackFile(record);
       listedPaths.add(file.getPath());
-      try (FileWindow.Reader reader = window.openSalvagingReader(file.getReadAccess())) {
+      try (FileWindow.Reader reader = window.openReader(file.getReadAccess())) {
         for (SpillFormat.Section section : SpillFormat.readSections(reader, record)) {
           SpillFormat.SegmentSummary summary = section.segment();
           StoredStream stream = index.getOrCreateStream(summary.streamId());

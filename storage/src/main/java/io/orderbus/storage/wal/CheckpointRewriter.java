@@ -119,7 +119,7 @@ public final class CheckpointRewriter implements AutoCloseable {
     file.pin();
     thread.execute(
         () -> {
-          try (FileWindow.Reader reader = window.openSalvagingReader(access)) {
+          try (FileWindow.Reader reader = window.openReader(access)) {
             for (Rewrite rewrite : rewrites) {
               rewrite.entries.readEntries(reader, rewrite.position, rewrite);
             }

@@ -81,7 +81,7 @@ final class WalRecovery {
     WalRecord record = file.getRecord();
     int windowBytes = Math.max(limit, BLOCK_BYTES);
     try (FileWindow.Reader reader =
-        window.openSalvagingReader(
+        window.openReader(
             new FileAccess(file.getPath(), Disk.Mode.DIRECT_READ, _ -> windowBytes))) {
       long size = reader.getSize();
       if (size < record.sizeBytes()) {
