@@ -196,6 +196,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Watermarks passed objects in a second server](bug-alternating-servers.md)
 - [A snapshot store that committed was reported as refused](bug-committed-snapshot-reported-refused.md)
 - [An empty object was reported as an outage](bug-empty-object-reported-as-outage.md)
+- [An expiry rule deletes a restored snapshot and the records that it holds](bug-expiry-rule-deletes-restored-snapshot.md)
+- [A read from a time after an idle stream's last record fails with `EXPIRED`](bug-idle-stream-expires-time-reader.md)
 - [An expiry rule deleted an idle stream's state](bug-idle-stream-expires.md)
 - [One damaged stream blocked a restore](bug-restore-blocked-by-one-stream.md)
 - [`restore` accepted a claimed `cluster_id`](bug-restore-claimed-cluster-id.md)
@@ -203,6 +205,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [`restore` took refused and deleted snapshots](bug-restore-takes-refused-snapshot.md)
 - [A restore ignored the origins of an unreadable descriptor](bug-restore-without-descriptor.md)
 - [A load of a restored snapshot expired at its replacement](bug-restored-snapshot-expires-early.md)
+- [A second election gives an empty server the claim, and watermarks pass its objects](bug-second-election-splits-objects.md)
 - [An empty second server made intact records unreadable](bug-second-server-false-unreadable.md)
 - [A short listing page was reported as missing objects](bug-short-page-false-unreadable.md)
 - [Short listing pages stopped the watermark](bug-short-page-stops-offload.md)

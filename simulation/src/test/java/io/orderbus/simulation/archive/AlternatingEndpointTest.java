@@ -14,6 +14,8 @@ import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -71,9 +73,56 @@ final class AlternatingEndpointTest {
     assertThat(archive.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "A second election gives an empty server the claim too",
+      withExceptions = AssertionError.class)
+  void passesNoObjectThatOnlyASecondElectedServerGot() {
+    ArchiveCluster venue = ArchiveCluster.startWithoutStream();
+    InMemoryObjectStore secondStore = venue.cluster.createObjectStore();
+    AtomicBoolean isMisrouted = new AtomicBoolean();
+    routeRequests(venue, secondStore, isMisrouted::get);
+    isMisrouted.set(true);
+    venue.cluster.runFor(ofSeconds(25));
+    isMisrouted.set(false);
+    venue.createStream(ArchiveCluster.STREAM);
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+
+    appendWhileAlternating(venue, secondStore, /* hasRetention= */ false);
+
+    assertThat(
+            secondStore.getObjects().keySet().stream()
+                .flatMap(text -> ObjectKey.parse(text).stream()))
+        .filteredOn(
+            key ->
+                key.start().index()
+                    <= venue
+                        .cluster
+                        .getMetadata()
+                        .findStream(key.streamId())
+                        .orElseThrow()
+                        .offloadedIndex())
+        .filteredOn(key -> !hasEntry(venue, key.streamId(), key.start().index()))
+        .as("objects below a watermark that only the second server has")
+        .isEmpty();
+  }
+
+  private static void routeRequests(
+      ArchiveCluster archive, InMemoryObjectStore other, BooleanSupplier isOtherSelected) {
+    for (ServerHost broker : archive.cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store -> other.shareEndpoint(store, broker.getEventLoop(), isOtherSelected));
+    }
+    archive.restartBrokers();
+  }
+
   private boolean hasRetainedStart(int streamId) {
     long index =
         cluster.getMetadata().findStream(streamId).orElseThrow().getRetainedStart().index();
+    return hasEntry(archive, streamId, index);
+  }
+
+  private static boolean hasEntry(ArchiveCluster archive, int streamId, long index) {
     return archive.getObjects().keySet().stream()
         .flatMap(text -> ObjectKey.parse(text).stream())
         .anyMatch(
@@ -83,15 +132,15 @@ final class AlternatingEndpointTest {
                     && index < key.end().index());
   }
 
-  /** Appends to new streams for 60 s of the fault and 10 s after it, and waits for the offload. */
   private void appendWhileAlternating(boolean hasRetention) {
-    for (ServerHost broker : cluster.getServers(Role.BROKER)) {
-      broker.setObjectStoreRouter(
-          store ->
-              other.shareEndpoint(
-                  store, broker.getEventLoop(), () -> isAlternating && random.nextBoolean()));
-    }
-    archive.restartBrokers();
+    waitForOffload(appendWhileAlternating(archive, other, hasRetention));
+  }
+
+  /** Appends to new streams for 60 s of the fault and 10 s after it. */
+  private List<Producer> appendWhileAlternating(
+      ArchiveCluster archive, InMemoryObjectStore other, boolean hasRetention) {
+    SimulatedCluster cluster = archive.cluster;
+    routeRequests(archive, other, () -> isAlternating && random.nextBoolean());
     isAlternating = true;
     List<Producer> producers = new ArrayList<>();
     for (int index = 0; index < STREAM_COUNT; index++) {
@@ -107,6 +156,10 @@ final class AlternatingEndpointTest {
       producers.forEach(producer -> archive.waitForResult(producer.appendRecordAsync(new byte[1])));
       cluster.runFor(ofSeconds(1));
     }
+    return producers;
+  }
+
+  private void waitForOffload(List<Producer> producers) {
     for (Producer producer : producers) {
       cluster.waitUntil(
           "offload",

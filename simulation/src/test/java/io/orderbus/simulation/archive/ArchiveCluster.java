@@ -65,6 +65,11 @@ final class ArchiveCluster {
     this.client = clientHost.getClient();
   }
 
+  static ArchiveCluster startWithoutStream() {
+    return new ArchiveCluster(
+        new SimulatedCluster(1, CONFIG, created -> created.setClusterId("old")));
+  }
+
   static List<String> listRecords(String clusterId, long startOffset, long endOffset) {
     return LongStream.range(startOffset, endOffset)
         .mapToObj(offset -> clusterId + " " + offset)

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.role.BrokerTuning;
+import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import java.util.IdentityHashMap;
@@ -13,6 +14,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bucket deletes every object, markers included, that is older than twice the retention. */
 final class ExpiryRuleTest {
@@ -78,7 +80,28 @@ final class ExpiryRuleTest {
         .isEqualTo(10);
   }
 
-  private void runUnderRule() {
+  @Test
+  @ExpectedToFail(
+      value = "Objects under the origin's prefix are not renewed",
+      withExceptions = OrderbusException.class)
+  void keepsRestoredSnapshotAndTheRecordsAfterIt() {
+    byte[] content = SnapshotCluster.createContent(1, 100);
+    Producer matcher = venue.openProducer(SnapshotCluster.MATCHER);
+    venue.appendRecords(matcher, 10);
+    new SnapshotCluster(venue).storeSnapshot(matcher, 5, content);
+    venue.appendObjects(matcher, 1);
+    ArchiveCluster restored = venue.restoreAs("new", GapPolicy.FAIL);
+    var snapshots = new SnapshotCluster(restored);
+    assertThat(snapshots.loadContent()).isEqualTo(content);
+
+    applyRule(restored);
+
+    restored.restartBrokers();
+    assertThat(snapshots.loadContent()).isEqualTo(content);
+    assertThat(restored.readRecords(5)).isEqualTo(ArchiveCluster.listRecords("old", 5, 20));
+  }
+
+  private static void applyRule(ArchiveCluster venue) {
     venue.setRetention(ofSeconds(RETENTION_SECONDS));
     // Each put or copy stores a new array.
     IdentityHashMap<byte[], Integer> agesByContent = new IdentityHashMap<>();
@@ -90,6 +113,10 @@ final class ExpiryRuleTest {
           .removeIf(
               content -> agesByContent.merge(content, 1, Integer::sum) > 2 * RETENTION_SECONDS);
     }
+  }
+
+  private void runUnderRule() {
+    applyRule(venue);
     assertThat(venue.waitForResult(venue.client.getAdmin().getClusterStatusAsync()).problems())
         .isEmpty();
     assertThat(venue.verifyBucket())

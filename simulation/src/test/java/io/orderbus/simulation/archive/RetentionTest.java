@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.client.AppendResult;
+import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.StreamDescription;
@@ -24,6 +25,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
   private final ArchiveCluster venue = new ArchiveCluster();
@@ -163,6 +165,23 @@ class RetentionTest {
         .contains("is 10");
     assertThat(venue.readRecords(openReader(ReaderOptions.fromTime(after).withProducerEvents())))
         .isEqualTo(listRecords("old", 10, 20));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A time in the idle period is reported as EXPIRED",
+      withExceptions = OrderbusException.class)
+  void startsAtATimeAfterTheLastExpiredRecordOfAnIdleStream() {
+    venue.setRetention(ofSeconds(1));
+    venue.appendRecords(producer, 1);
+    cluster.waitUntil("expiry", TIMEOUT, () -> venue.getStartOffset() == 1);
+    Instant startTime = getTime();
+    cluster.runFor(ofSeconds(20));
+    venue.waitForResult(venue.client.getAdmin().clearRetentionAsync(STREAM));
+    venue.appendRecords(producer, 1);
+
+    assertThat(venue.readRecords(openReader(ReaderOptions.fromTime(startTime))))
+        .containsExactly("old 1");
   }
 
   @Test
