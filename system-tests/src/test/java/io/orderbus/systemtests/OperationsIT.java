@@ -116,6 +116,11 @@ class OperationsIT {
       for (long recordCount = 0; ; recordCount++) {
         AppendResult result = producer.appendRecordAsync(payload).join();
         if (!(result instanceof AppendResult.Committed)) {
+          // A write that was transmitted before the suspension arrived is unknown at first.
+          if (result instanceof AppendResult.Unknown unknown) {
+            assertThat(unknown.outcome()).succeedsWithin(TIMEOUT);
+            result = unknown.outcome().join();
+          }
           assertThat(result).isEqualTo(new AppendResult.Rejected(RejectReason.NO_SPACE));
           return recordCount;
         }
