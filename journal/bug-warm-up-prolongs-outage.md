@@ -8,4 +8,7 @@ while every takeover waited for it.
 **Fix.** An incomplete takeover counts too. The cost is that an unrelated move during a warm-up can end it early. A stream that
 stalls without a takeover, as with a full disk in another zone, still does not end it.
 
+**What failed.** The incomplete takeover alone did not help on real processes: no takeover starts while the ensemble cannot be fenced. So an
+owner that is down or has restarted counts too. Only the real-process reproduction covers that condition.
+
 **Test.** `OutageWatchTest.needsTheTargetThatATakeoverWaitsFor`. It fails without the fix.

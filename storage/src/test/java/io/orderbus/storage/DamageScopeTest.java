@@ -153,6 +153,7 @@ class DamageScopeTest {
     assertThat(target.call(damaged.createRead(LogPosition.atIndex(25), 29, 1 << 20)))
         .isInstanceOfSatisfying(
             Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+    assertThat(target.findMissingIndexes(earlier, 0, 9)).isEmpty();
   }
 
   private void storeSegments() {

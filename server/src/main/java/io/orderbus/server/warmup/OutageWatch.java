@@ -6,6 +6,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.ExpectedPeer;
@@ -54,12 +55,21 @@ public final class OutageWatch implements Cancellable {
 
   static boolean hasOutageOutside(String zone, ClusterMetadata metadata) {
     if (metadata.getStreams().stream()
-        .anyMatch(stream -> stream.epoch() > 0 && !stream.isTakeoverComplete())) {
+        .anyMatch(stream -> stream.epoch() > 0 && needsTakeover(stream, metadata))) {
       return true;
     }
     return !metadata.getStreams().isEmpty()
         && metadata.getNodes().stream()
             .anyMatch(node -> node.status() != NodeStatus.UP && !node.info().zone().equals(zone));
+  }
+
+  /** The controllers assign no new owner while it could not fence the ensemble. */
+  private static boolean needsTakeover(StreamMetadata stream, ClusterMetadata metadata) {
+    return !stream.isTakeoverComplete()
+        || metadata
+            .findNode(stream.ownerId())
+            .filter(owner -> stream.isOwnedBy(owner.info()) && owner.status() != NodeStatus.DOWN)
+            .isEmpty();
   }
 
   private void requestMetadata() {
