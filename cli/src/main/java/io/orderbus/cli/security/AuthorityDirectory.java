@@ -81,6 +81,10 @@ final class AuthorityDirectory {
     return Files.exists(getFile(signingGeneration - 1)) ? Phase.SWITCHED : Phase.STABLE;
   }
 
+  boolean hasStartedRotation() {
+    return signingGeneration > 1 || getPhase() != Phase.STABLE;
+  }
+
   CertificateAuthority readSigningAuthority() throws IOException {
     Path file = getFile(signingGeneration);
     X509Certificate certificate = PemFiles.readCertificates(file).getFirst();

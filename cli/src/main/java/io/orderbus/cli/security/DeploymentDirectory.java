@@ -13,6 +13,7 @@ import io.orderbus.transport.tls.Credentials;
 import io.orderbus.transport.tls.IdentityUri;
 import io.orderbus.transport.tls.PemFiles;
 import java.io.IOException;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -128,11 +129,30 @@ final class DeploymentDirectory {
 
   /** Appends a client that the rights file does not list yet. */
   void addRights(String name, ClientRights rights) throws IOException {
-    PrivateFiles.writeFile(
-        getRightsFile(),
-        Files.readString(getRightsFile()).stripTrailing()
-            + "\n"
-            + RightsFile.formatClient(name, rights));
+    PrivateFiles.writeFile(getRightsFile(), formatExtendedRights(name, rights));
+  }
+
+  /** Throws if {@link #addRights} would leave an invalid file, as it would in YAML's flow style. */
+  void checkRightsCanBeAdded(String name, ClientRights rights) throws IOException {
+    Path candidate = Files.createTempFile(directory, ".", ".tmp");
+    try {
+      Files.writeString(candidate, formatExtendedRights(name, rights));
+      RightsFile.read(candidate);
+    } catch (CommandException | CharacterCodingException _) {
+      throw new CommandException(
+          ExitCode.INVALID_INPUT,
+          ("cannot append %s to %s: that needs UTF-8, unindented client names and no end marker."
+                  + " Repeat the command without rights, and add the rights to that file.")
+              .formatted(name, getRightsFile()));
+    } finally {
+      Files.delete(candidate);
+    }
+  }
+
+  private String formatExtendedRights(String name, ClientRights rights) throws IOException {
+    return Files.readString(getRightsFile()).stripTrailing()
+        + "\n"
+        + RightsFile.formatClient(name, rights);
   }
 
   X509Certificate readCertificate(String name) throws IOException {

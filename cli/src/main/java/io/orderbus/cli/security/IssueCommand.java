@@ -102,6 +102,9 @@ final class IssueCommand implements Callable<Void> {
             "%s already lists %s; edit its rights there"
                 .formatted(deployment.getRightsFile(), name));
       }
+      if (hasRights) {
+        deployment.checkRightsCanBeAdded(name, rights);
+      }
     }
     for (String name : distinctNames) {
       deployment.issueCertificate(name, role, certifiedHosts, expiry);

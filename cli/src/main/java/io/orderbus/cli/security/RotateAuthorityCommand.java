@@ -37,6 +37,8 @@ final class RotateAuthorityCommand implements Callable<Void> {
   public Void call() throws IOException, GeneralSecurityException {
     DeploymentDirectory deployment = options.openDirectory();
     List<String> names = deployment.listCertifiedNames();
+    boolean repeatsRemoval =
+        step.equals("remove") && deployment.getAuthorities().getPhase() == Phase.STABLE;
     String nextStep =
         switch (step) {
           case "add" -> addAuthority(deployment);
@@ -51,8 +53,9 @@ final class RotateAuthorityCommand implements Callable<Void> {
     }
     output.printResult(
         new Result(step, nextStep, names),
-        "Copy each of the %d directories in %s to its node or client.%s"
+        "%sCopy each of the %d directories in %s to its node or client.%s"
             .formatted(
+                repeatsRemoval ? "No rotation is in progress, so no authority was removed. " : "",
                 names.size(),
                 options.directory.resolve(DeploymentDirectory.CREDENTIALS_DIRECTORY),
                 nextStep.isEmpty() ? "" : " Only then run: rotate-ca " + nextStep));
@@ -90,6 +93,9 @@ final class RotateAuthorityCommand implements Callable<Void> {
   private static String removeAuthority(DeploymentDirectory deployment, List<String> names)
       throws IOException {
     AuthorityDirectory authorities = deployment.getAuthorities();
+    if (!authorities.hasStartedRotation()) {
+      throw createOrderError("add");
+    }
     CertificateAuthority signing = authorities.readSigningAuthority();
     for (String name : names) {
       if (authorities.getPhase() == Phase.ADDED

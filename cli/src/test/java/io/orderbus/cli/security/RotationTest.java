@@ -73,10 +73,14 @@ class RotationTest {
   @Test
   void refusesStepsOutOfOrder() {
     assertStepIsRefused("switch", "add");
+    assertStepIsRefused("remove", "add");
     deployment.runSuccessfully("certificate rotate-ca add");
     assertStepIsRefused("remove", "switch");
     deployment.runSuccessfully("certificate rotate-ca switch");
     assertStepIsRefused("add", "remove");
+    deployment.runSuccessfully("certificate rotate-ca remove");
+    assertThat(deployment.runSuccessfully("certificate rotate-ca remove"))
+        .startsWith("No rotation is in progress");
   }
 
   @Test

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The files that the commands write, and what a node does when they are wrong. */
 class SecurityFilesTest {
@@ -234,6 +235,19 @@ class SecurityFilesTest {
     }
     deployment.runSuccessfully("certificate issue gateway --read orders");
     assertThat(RightsFile.read(deployment.getRightsFile())).containsOnlyKeys("admin", "gateway");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "admin: {monitor: true}\n...\n",
+        "{admin: {monitor: true}}",
+        "  admin:\n    monitor: true\n"
+      })
+  void issuesNothingIfAppendedRightsWouldInvalidateTheFile(String content) throws IOException {
+    Files.writeString(deployment.getRightsFile(), content);
+
+    invalidCommandChangesNothing("certificate issue gateway --read orders", "add the rights");
   }
 
   @ParameterizedTest

@@ -74,6 +74,9 @@ final class ConfigSection {
                   e.getProblemMark()
                       .map(mark -> " at column " + (mark.getColumn() + 1))
                       .orElse("")));
+    } catch (StackOverflowError _) {
+      // The parser is recursive, and has no limit on the depth.
+      throw createError(file, Optional.empty(), "lists or mappings are nested too deeply");
     } catch (NoSuchFileException _) {
       throw createError(file, Optional.empty(), "file does not exist");
     } catch (YamlEngineException | IOException e) {

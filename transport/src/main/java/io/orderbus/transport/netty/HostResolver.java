@@ -7,44 +7,60 @@ import io.orderbus.transport.EventLoop;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.UnknownHostException;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
  * Resolves host names outside the event loop, on daemon threads that exit when they are idle. Of a
  * name's IP addresses, it selects the first that has not failed, or else the one that failed
- * earliest. So repeated dials try all of them, in whatever order DNS lists them.
+ * earliest. So repeated dials try all of them, in whatever order DNS lists them. Each address has
+ * at most one lookup, on a thread of its own, so a hung one delays no other.
  */
 final class HostResolver {
-  private static final int THREAD_COUNT = 4;
-  private static final int MAX_QUEUED_LOOKUPS = 1024;
+  private static final int MAX_QUEUED_LOOKUPS = 65_536;
   private static final int MAX_FAILED_ADDRESSES = 1024;
 
   private final EventLoop eventLoop;
+  private final Function<Address, List<InetSocketAddress>> nameService;
   private final ThreadPoolExecutor executor;
+
+  /** The dials that wait for each running lookup. Only the event loop uses it. */
+  private final Map<Address, Queue<Consumer<InetSocketAddress>>> callbacksByAddress =
+      new HashMap<>();
 
   /** In the order of their latest failure. Only the event loop uses it. */
   private final List<InetSocketAddress> failedAddresses = new ArrayList<>();
 
   HostResolver(String threadName, EventLoop eventLoop) {
+    this(threadName, eventLoop, HostResolver::lookUpAddresses);
+  }
+
+  HostResolver(
+      String threadName,
+      EventLoop eventLoop,
+      Function<Address, List<InetSocketAddress>> nameService) {
+    this.nameService = nameService;
     this.eventLoop = eventLoop;
     this.executor =
         new ThreadPoolExecutor(
-            THREAD_COUNT,
-            THREAD_COUNT,
+            0,
+            Integer.MAX_VALUE,
             1,
             TimeUnit.SECONDS,
-            new LinkedBlockingQueue<>(MAX_QUEUED_LOOKUPS),
-            new DefaultThreadFactory(threadName, /* daemon= */ true),
-            new ThreadPoolExecutor.DiscardOldestPolicy());
-    executor.allowCoreThreadTimeOut(true);
+            new SynchronousQueue<>(),
+            new DefaultThreadFactory(threadName, /* daemon= */ true));
   }
 
   /**
@@ -52,10 +68,23 @@ final class HostResolver {
    * task of the loop. A lookup can hang or be discarded, so the caller needs a timeout.
    */
   void resolve(Address address, Consumer<InetSocketAddress> callback) {
+    Queue<Consumer<InetSocketAddress>> callbacks =
+        callbacksByAddress.computeIfAbsent(address, unused -> new ArrayDeque<>());
+    callbacks.add(callback);
+    if (callbacks.size() > MAX_QUEUED_LOOKUPS) {
+      callbacks.remove();
+    }
+    if (callbacks.size() > 1) {
+      return;
+    }
     Runnable lookup =
         () -> {
-          List<InetSocketAddress> candidates = lookUpAddresses(address);
-          eventLoop.execute(() -> callback.accept(selectAddress(candidates)));
+          List<InetSocketAddress> candidates = nameService.apply(address);
+          eventLoop.execute(
+              () -> {
+                callbacksByAddress.remove(address);
+                callbacks.forEach(waiter -> waiter.accept(selectAddress(candidates)));
+              });
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
       lookup.run();

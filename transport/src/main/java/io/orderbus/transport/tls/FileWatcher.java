@@ -77,6 +77,20 @@ public final class FileWatcher<T> implements AutoCloseable {
   }
 
   private synchronized void pollFiles() {
+    try {
+      reloadIfChanged();
+    } catch (IOException | RuntimeException | Error e) {
+      // Retried at each poll: the cause can be the time or a file mode, which can change alone.
+      // The executor would silently end all polls after anything that escapes.
+      String error = Objects.requireNonNullElse(e.getMessage(), e.getClass().getSimpleName());
+      if (!error.equals(lastError)) {
+        LOG.warn("Keeping the previous {}: {}", description, error);
+      }
+      lastError = error;
+    }
+  }
+
+  private void reloadIfChanged() throws IOException {
     List<ByteBuffer> previousContents = polledContents;
     polledContents = readFiles();
     if (polledContents.equals(loadedContents)) {
@@ -87,20 +101,15 @@ public final class FileWatcher<T> implements AutoCloseable {
     if (!polledContents.equals(previousContents)) {
       return;
     }
-    try {
-      value = loader.load();
-    } catch (IOException | RuntimeException e) {
-      // Retried at each poll: the cause can be the time or a file mode, which can change alone.
-      String error = Objects.requireNonNullElse(e.getMessage(), e.getClass().getSimpleName());
-      if (!error.equals(lastError)) {
-        LOG.warn("Keeping the previous {}: {}", description, error);
-      }
-      lastError = error;
-      return;
+    T loadedValue = loader.load();
+    if (!polledContents.equals(readFiles())) {
+      return; // The loader may have seen other content than polledContents.
     }
+    value = loadedValue;
+    loadedContents = List.of(); // Until the listener has the value, any content needs a reload.
+    listener.accept(value);
     loadedContents = polledContents;
     lastError = "";
-    listener.accept(value);
     LOG.info("Reloaded the {}", description);
   }
 
