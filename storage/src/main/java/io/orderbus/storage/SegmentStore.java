@@ -149,6 +149,11 @@ final class SegmentStore implements Closeable {
     return catalog.getRunNumber();
   }
 
+  /** See {@link Catalog#setVersionListener}. */
+  void setVersionListener(Runnable listener) {
+    catalog.setVersionListener(listener);
+  }
+
   /** See {@link Catalog#getStreamVersion}. */
   long getStreamVersion() {
     return catalog.getStreamVersion();

@@ -75,6 +75,8 @@ public final class StorageNode implements Node, AutoCloseable {
         network.listen(config.listen(), new TargetService(eventLoop, store, info.bootId()));
     this.controllers =
         new ControllerClient(config, eventLoop, network, metadata, new ControllerListener());
+    // The controllers confirm a command only after that heartbeat.
+    store.setVersionListener(controllers::sendHeartbeat);
     this.diskProbes =
         Stream.of(storageConfig.dataDirectory(), storageConfig.spillDirectory())
             .map(directory -> new DiskProbe(disk, directory, eventLoop))

@@ -35,6 +35,8 @@ public final class Catalog implements AutoCloseable {
   private long sequence;
   private long lastGeneration;
   private long streamVersion;
+  private long durableStreamVersion;
+  private Runnable versionListener = () -> {};
   private final int lastDamagedRun;
   private final DamageTable damageTable;
   private boolean changed;
@@ -49,6 +51,7 @@ public final class Catalog implements AutoCloseable {
     this.writeTask = new DeferredTask(eventLoop, this::startWrite);
     this.runNumber = previous.runNumber() + 1;
     this.streamVersion = streamVersion;
+    this.durableStreamVersion = streamVersion;
     this.sequence = previous.sequence();
     this.lastGeneration = previous.lastGeneration();
     this.lastDamagedRun = previous.lastDamagedRun();
@@ -66,9 +69,14 @@ public final class Catalog implements AutoCloseable {
     return lastDamagedRun;
   }
 
-  /** Returns the last metadata version that this or an earlier run has seen. */
+  /** Returns the last metadata version that this or an earlier run has stored durably. */
   public long getStreamVersion() {
-    return streamVersion;
+    return durableStreamVersion;
+  }
+
+  /** Sets what runs after each change of {@link #getStreamVersion}. */
+  public void setVersionListener(Runnable listener) {
+    versionListener = listener;
   }
 
   /** Starts no write, since every watermark has a new {@code version}. */
@@ -147,7 +155,13 @@ public final class Catalog implements AutoCloseable {
     int callbackCount = callbacks.size();
     thread.execute(
         () -> files.write(manifest, writtenStreamVersion, damage),
-        () -> finishWrite(callbackCount),
+        () -> {
+          finishWrite(callbackCount);
+          if (durableStreamVersion != writtenStreamVersion) {
+            durableStreamVersion = writtenStreamVersion;
+            versionListener.run();
+          }
+        },
         this::handleWriteFailure);
   }
 
