@@ -19,6 +19,7 @@ import io.orderbus.transport.Connection;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -86,7 +87,11 @@ final class RandomRun {
   private final FaultInjector injector;
   private final StatusCheck statusCheck;
   private final Set<RarePath> rarePaths = EnumSet.noneOf(RarePath.class);
+  private final Set<String> targetsAtSpillLimit = new HashSet<>();
+  private final int sendQueueBytes;
   private long traceHash;
+
+  /** Whether a target has been at its spill limit since the previous recovery. */
   private boolean reachedSpillLimit;
 
   private RandomRun(long seed) {
@@ -94,7 +99,8 @@ final class RandomRun {
     cluster = new SimulatedCluster(seed, sampler.drawClusterConfig());
     LOG.info("seed={}, {}", seed, cluster.getConfig());
     cluster.getNetwork().addObserver(this::recordMessage);
-    cluster.getNetwork().setHighWatermarkBytes(sampler.drawLogUniform(1 << 10, 256 << 10));
+    sendQueueBytes = sampler.drawLogUniform(1 << 10, 256 << 10);
+    cluster.getNetwork().setHighWatermarkBytes(sendQueueBytes);
     workload = new Workload(cluster, sampler);
     if (sampler.drawBoolean(RETENTION_PROBABILITY)) {
       new RetentionWorkload(cluster, sampler, workload.getClients()).start();
@@ -155,12 +161,12 @@ final class RandomRun {
     injector.getClockFaults().correctAllClocks();
     statusCheck.verifyHealthy(!injector.getClockFaults().isWithinFaultModel());
     ObjectDamage.damageObject(cluster, sampler).ifPresent(statusCheck::verifyUnreadableHistory);
-    return new Summary(
-        traceHash,
-        cluster.getTimeNanos(),
-        cluster.getStreams().stream().mapToLong(StreamHistory::getKnownEndOffset).sum(),
-        cluster.getMetadata().getStreams().stream().mapToInt(StreamMetadata::epoch).sum(),
-        rarePaths);
+    long recordCount =
+        cluster.getStreams().stream().mapToLong(StreamHistory::getKnownEndOffset).sum();
+    int epochCount =
+        cluster.getMetadata().getStreams().stream().mapToInt(StreamMetadata::epoch).sum();
+    ResourceCheck.verifyNoBufferLeak(cluster, OFFLOAD_TIMEOUT);
+    return new Summary(traceHash, cluster.getTimeNanos(), recordCount, epochCount, rarePaths);
   }
 
   /** Requires that every stream can survive a fault again. */
@@ -211,6 +217,7 @@ final class RandomRun {
     verifyTailRead(
         description, sampler.drawElement(workload.getClients().stream().filter(majority).toList()));
     healFaults("after the promised fault", List.of(fault));
+    cluster.getNetwork().setHighWatermarkBytes(sendQueueBytes);
   }
 
   /**
@@ -295,6 +302,7 @@ final class RandomRun {
     cluster.runUntil(() -> findStalledProducers(startNanos, _ -> true).isEmpty(), RESUME_TIMEOUT);
     waitForAcks(
         description, startNanos, reachedSpillLimit ? OFFLOAD_TIMEOUT : RESUME_TIMEOUT, _ -> true);
+    reachedSpillLimit = !targetsAtSpillLimit.isEmpty();
   }
 
   private boolean isInFaultyObjectStore(StreamHistory stream, long offset) {
@@ -338,10 +346,14 @@ final class RandomRun {
 
   private void recordMessage(String sourceHost, String destinationHost, Message message) {
     RarePath.findPath(message).ifPresent(rarePaths::add);
-    reachedSpillLimit |=
-        message instanceof SpaceLow(SpaceLevel level)
-            && level != SpaceLevel.AVAILABLE
-            && hasSpillLimit();
+    if (message instanceof SpaceLow(SpaceLevel level) && hasSpillLimit()) {
+      if (level == SpaceLevel.AVAILABLE) {
+        targetsAtSpillLimit.remove(sourceHost);
+      } else {
+        targetsAtSpillLimit.add(sourceHost);
+        reachedSpillLimit = true;
+      }
+    }
     traceHash =
         31 * traceHash
             + Objects.hash(

@@ -18,10 +18,9 @@ final class RandomRunTest {
         LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(RandomRun::runSeed).toList();
 
     assertThat(summaries).allMatch(summary -> summary.recordCount() > 0);
-    // Only 2% of the runs report corruption, so these seeds may lack that path.
     assertThat(summaries)
         .flatMap(RandomRun.Summary::rarePaths)
-        .containsAll(EnumSet.complementOf(EnumSet.of(RarePath.CORRUPTION_REPORTED)));
+        .containsAll(EnumSet.allOf(RarePath.class));
   }
 
   /** A change of timing gives a seed another schedule, so the fixes also have directed tests. */

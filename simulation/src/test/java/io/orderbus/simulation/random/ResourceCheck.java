@@ -7,7 +7,9 @@ import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
+import io.orderbus.simulation.scenario.Operator;
 import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /** Requires that an idle cluster offloads and trims everything, and releases its buffers. */
 final class ResourceCheck {
@@ -16,6 +18,9 @@ final class ResourceCheck {
 
   /** The last checkpoint of each stream is never trimmed. */
   private static final long MAX_IDLE_SPILL_FILES_PER_STREAM = 2;
+
+  /** The initial capacity of a {@code MessageBatcher}. */
+  private static final long LINK_BUFFER_BYTES = 256;
 
   private ResourceCheck() {}
 
@@ -46,6 +51,37 @@ final class ResourceCheck {
               broker.getEventLoop().getAllocatedBytes()
                   <= cluster.getConfig().cacheBytes() + MAX_IDLE_BROKER_BYTES);
     }
+  }
+
+  /** Deletes every stream, after which servers may hold only the send buffers of their links. */
+  static void verifyNoBufferLeak(SimulatedCluster cluster, Duration timeout) {
+    cluster.getHosts().stream().filter(ClientHost.class::isInstance).forEach(Host::kill);
+    Operator operator = new Operator(cluster, SimulatedCluster.ZONES.getFirst());
+    for (String name :
+        cluster.getMetadata().getStreams().stream().map(StreamMetadata::name).toList()) {
+      operator.execute(admin -> admin.deleteStreamAsync(name));
+    }
+    cluster.getHosts().stream().filter(ClientHost.class::isInstance).forEach(Host::kill);
+    for (ServerHost server : cluster.getServers().stream().filter(Host::isRunning).toList()) {
+      LongSupplier allocatedBytes = server.getEventLoop()::getAllocatedBytes;
+      // A broker has a link to, and one from, each other broker.
+      long maxLinkBytes =
+          server.getRole() == Role.BROKER
+              ? 2 * LINK_BUFFER_BYTES * (cluster.getServers(Role.BROKER).size() - 1)
+              : 0;
+      cluster
+          .getViolations()
+          .check(
+              cluster.runUntil(
+                  () ->
+                      allocatedBytes.getAsLong() <= maxLinkBytes
+                          && allocatedBytes.getAsLong() % LINK_BUFFER_BYTES == 0,
+                  timeout),
+              () ->
+                  "%s holds %d bytes of buffers without a stream"
+                      .formatted(server, allocatedBytes.getAsLong()));
+    }
+    cluster.getViolations().throwFirstFailure();
   }
 
   /** A rollback of the disk can restore the other directories that {@link DirectoryFaults} made. */

@@ -63,6 +63,9 @@ final class RetentionWorkload {
   }
 
   private void checkExpiry() {
+    if (cluster.getMetadata().findStream(stream.getStreamName()).isEmpty()) {
+      return; // The run ends by deleting it.
+    }
     StreamMetadata previous = checkedMetadata;
     checkedMetadata = cluster.getMetadata(stream);
     LogPosition end = checkedMetadata.getRetainedStart();
