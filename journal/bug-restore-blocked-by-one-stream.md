@@ -9,3 +9,5 @@ A model tester deleted the only object of one stream. `restore` then failed for 
 **Cost.** None.
 
 **Test.** `DamagedStreamRestoreTest`.
+
+A model later found by reading that a last object or a descriptor in an archive tier did the same. That stream is now a finding too: `restoresOtherStreamsBesideAnArchivedOne`.

@@ -26,6 +26,7 @@ public final class Archive {
   private final String clusterId;
   private final EventLoop loop;
   private final MonitoredObjectStore store;
+  private final OriginCopyStore storeWithCopies;
   private final RetryScheduler retries;
   private final ObjectCatalog catalog;
   private final ObjectCache cache;
@@ -42,12 +43,15 @@ public final class Archive {
     this.clusterId = clusterId;
     this.loop = loop;
     this.store = new MonitoredObjectStore(objectStore, clusterId, loop);
+    IntFunction<OriginCopies> copies =
+        streamId -> OriginCopies.of(clusterId, streamId, origins.apply(streamId));
+    this.storeWithCopies = new OriginCopyStore(store, copies);
     this.retries = new RetryScheduler(loop);
-    this.catalog = new ObjectCatalog(clusterId, store, origins);
-    this.snapshots = new SnapshotArchive(clusterId, store, retries);
-    this.renewal = new ObjectRenewal(store, retries);
+    this.catalog = new ObjectCatalog(clusterId, storeWithCopies, origins);
+    this.snapshots = new SnapshotArchive(clusterId, storeWithCopies, retries, copies);
+    this.renewal = new ObjectRenewal(clusterId, loop, storeWithCopies, retries);
     this.cleaner = new ArchiveCleaner(clusterId, loop, store, retries, this);
-    this.cache = new ObjectCache(loop, store, catalog, CACHE_BYTES);
+    this.cache = new ObjectCache(loop, storeWithCopies, catalog, CACHE_BYTES);
   }
 
   public SnapshotArchive getSnapshots() {
@@ -103,9 +107,13 @@ public final class Archive {
   }
 
   /** Restarts the age of a stream's snapshots and entries, in the background. */
-  public void renewObjects(int streamId) {
-    renewal.renewObjects(streamId, SnapshotObjects.formatPrefix(clusterId, streamId));
-    renewal.renewObjects(streamId, ObjectKey.formatPrefix(clusterId, streamId));
+  public void renewObjects(StreamMetadata stream) {
+    renewal.renewObjects(stream);
+  }
+
+  /** Ends {@link #renewObjects}, and returns whether that was unfinished. */
+  public boolean cancelRenewal(int streamId) {
+    return renewal.cancelRenewal(streamId);
   }
 
   /** Stores {@code stream}, and deletes nothing. */
@@ -161,7 +169,7 @@ public final class Archive {
       LogPosition position,
       RangeCheck.Depth depth,
       Consumer<RangeCheck.Outcome> callback) {
-    new RangeCheck(store, clusterId, stream, position, depth, callback).listObjects();
+    new RangeCheck(storeWithCopies, clusterId, stream, position, depth, callback).listObjects();
   }
 
   /**
@@ -186,14 +194,16 @@ public final class Archive {
   public Cancellable estimateOffset(
       int streamId, long timestampMicros, OffsetRange range, Consumer<OffsetRange> onEstimate) {
     ObjectTimeSearch search =
-        new ObjectTimeSearch(catalog, store, retries, streamId, timestampMicros, range, onEstimate);
+        new ObjectTimeSearch(
+            catalog, storeWithCopies, retries, streamId, timestampMicros, range, onEstimate);
     search.startRound();
     return search;
   }
 
   /** Returns the message of a failure of the object store, or empty if it works. */
   public String getRecentFailure() {
-    return store.getFailure();
+    String failure = store.getFailure();
+    return failure.isEmpty() ? renewal.findFailure().orElse("") : failure;
   }
 
   /** Returns for how long this broker has been unable to upload, or 0 if it is not known to be. */

@@ -42,6 +42,27 @@ final class ArchiveCleaner {
 
   Cancellable applyDescriptor(StreamDescriptor stream, Runnable onFinished) {
     int streamId = stream.streamId();
+    if (stream.start().equals(LogPosition.FIRST)
+        || !OriginCopies.of(clusterId, streamId, stream.origins()).isRestored()) {
+      return applyToOwnObjects(stream, onFinished);
+    }
+    Selection expiredCopies =
+        OriginCopies.selectCopies(
+            clusterId,
+            streamId,
+            key ->
+                ObjectKey.parse(key)
+                    .filter(parsed -> parsed.end().index() <= stream.start().index())
+                    .isPresent());
+    return new StepSequence(
+        List.of(
+            onApplied -> applyToOwnObjects(stream, onApplied),
+            createSweep(streamId, expiredCopies)),
+        onFinished);
+  }
+
+  private Cancellable applyToOwnObjects(StreamDescriptor stream, Runnable onFinished) {
+    int streamId = stream.streamId();
     Step storeDescriptor = createDescriptorPut(stream);
     LogPosition start = stream.start();
     if (start.equals(LogPosition.FIRST)
@@ -102,6 +123,7 @@ final class ArchiveCleaner {
             createSweep(
                 streamId, Selection.ofDirectory(prefix, key -> ObjectKey.parse(key).isPresent())),
             archive.getSnapshots().createDeletedStreamSweep(streamId),
+            createSweep(streamId, OriginCopies.selectCopies(clusterId, streamId, _ -> true)),
             createDescriptorSweep(streamId, Optional.empty(), tombstoneKey)),
         onFinished);
   }

@@ -7,9 +7,11 @@ import io.orderbus.archive.StepSequence.Step;
 import io.orderbus.protocol.log.SnapshotPart;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.transport.Cancellable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
 import java.util.function.Predicate;
 
 /**
@@ -20,20 +22,32 @@ public final class SnapshotArchive {
   private final String clusterId;
   private final ObjectStore store;
   private final RetryScheduler retries;
+  private final IntFunction<OriginCopies> copies;
+  private final PartChecksums checksums;
 
-  SnapshotArchive(String clusterId, ObjectStore store, RetryScheduler retries) {
+  SnapshotArchive(
+      String clusterId,
+      ObjectStore store,
+      RetryScheduler retries,
+      IntFunction<OriginCopies> copies) {
     this.clusterId = clusterId;
     this.store = store;
     this.retries = retries;
+    this.copies = copies;
+    this.checksums = new PartChecksums(clusterId, store);
   }
 
   /** Stores {@code content}, which other threads read until a callback runs. */
   public void storePart(
       SnapshotPart part, ByteBuf content, Runnable onStored, Consumer<RuntimeException> onFailure) {
+    int checksum = SnapshotPart.readChecksum(content);
     store.put(
         SnapshotObjects.formatPartKey(clusterId, part),
         content::retainedDuplicate,
-        onStored,
+        () -> {
+          checksums.recordChecksum(part, checksum);
+          onStored.run();
+        },
         onFailure);
   }
 
@@ -64,6 +78,41 @@ public final class SnapshotArchive {
       IntConsumer onCounted,
       Consumer<RuntimeException> onFailure) {
     countPartsFrom(0, streamId, snapshot, onCounted, onFailure);
+  }
+
+  /** Passes on the CRC32C of the stored content of {@code snapshot}, maybe within this call. */
+  public void computeChecksum(
+      int streamId,
+      Snapshot snapshot,
+      IntConsumer onComputed,
+      Consumer<RuntimeException> onFailure) {
+    checksums.computeChecksum(streamId, snapshot, onComputed, onFailure);
+  }
+
+  /**
+   * Passes on whether a listing shows {@code part}. Under this cluster's prefix, that response also
+   * proves its bucket.
+   */
+  public void findPart(
+      String storingClusterId,
+      SnapshotPart part,
+      Consumer<Boolean> onListed,
+      Consumer<RuntimeException> onFailure) {
+    String key = SnapshotObjects.formatPartKey(storingClusterId, part);
+    String directory = SnapshotObjects.formatPrefix(storingClusterId, part.streamId());
+    String startAfter =
+        part.partIndex() <= 0
+            ? SnapshotObjects.formatPartPrefix(storingClusterId, part.streamId(), part.snapshotId())
+            : SnapshotObjects.formatPartKey(
+                storingClusterId,
+                new SnapshotPart(part.streamId(), part.snapshotId(), part.partIndex() - 1));
+    Consumer<ObjectStore.Page> onPage =
+        page -> onListed.accept(page.objects().stream().map(Summary::key).anyMatch(key::equals));
+    if (storingClusterId.equals(clusterId)) {
+      store.listProven(directory, startAfter, onPage, onFailure);
+    } else {
+      store.list(directory, startAfter, /* maxKeyCount= */ 1, onPage, onFailure);
+    }
   }
 
   public void storeManifest(
@@ -107,12 +156,20 @@ public final class SnapshotArchive {
    * Deletes the manifests, and then the parts, of the snapshot ids that satisfy {@code isObsolete}.
    */
   public Cancellable sweepSnapshots(int streamId, Predicate<Long> isObsolete, Runnable onFinished) {
-    return new StepSequence(
-        List.of(
-            createSweep(
-                streamId, SnapshotObjects.formatManifestPrefix(clusterId, streamId), isObsolete),
-            createSweep(streamId, SnapshotObjects.formatPrefix(clusterId, streamId), isObsolete)),
-        onFinished);
+    List<Step> steps = new ArrayList<>();
+    steps.add(
+        createSweep(
+            streamId, SnapshotObjects.formatManifestPrefix(clusterId, streamId), isObsolete));
+    steps.add(createSweep(streamId, SnapshotObjects.formatPrefix(clusterId, streamId), isObsolete));
+    if (copies.apply(streamId).isRestored()) {
+      Selection obsoleteCopies =
+          OriginCopies.selectCopies(
+              clusterId,
+              streamId,
+              key -> SnapshotObjects.parseSnapshotId(key).filter(isObsolete).isPresent());
+      steps.add(onSwept -> new ObjectSweep(store, retries, streamId, obsoleteCopies, onSwept));
+    }
+    return new StepSequence(steps, onFinished);
   }
 
   /** Returns the step that deletes all snapshots of a stream that the bucket shows as deleted. */

@@ -122,7 +122,7 @@ public final class SnapshotObjects {
   }
 
   /** Returns empty unless {@code key} is that of a part or a manifest. */
-  static Optional<Long> parseSnapshotId(String key) {
+  public static Optional<Long> parseSnapshotId(String key) {
     var fields = KEY_SYNTAX.matcher(key);
     return fields.matches() ? Optional.of(Long.parseLong(fields.group(1))) : Optional.empty();
   }

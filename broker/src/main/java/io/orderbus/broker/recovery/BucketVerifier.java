@@ -99,14 +99,17 @@ public final class BucketVerifier {
   }
 
   private long sumBytes(StoredStream stream) {
-    return stream.listObjects(bucket).mapToLong(object -> object.summary().sizeBytes()).sum();
+    return stream
+        .listObjects(new OriginCopyBucket(bucket, stream.descriptor()))
+        .mapToLong(object -> object.summary().sizeBytes())
+        .sum();
   }
 
-  private ObjectResult verifyObject(StoredObject object) {
+  private ObjectResult verifyObject(Bucket streamBucket, StoredObject object) {
     downloadPermits.acquireUninterruptibly();
     try {
       ArchivedObject.checkSize(object.summary().sizeBytes());
-      bucket.readObject(object.summary(), content -> verifyContent(object.key(), content));
+      streamBucket.readObject(object.summary(), content -> verifyContent(object.key(), content));
       return new ObjectResult(object, /* isPresent= */ true, Optional.empty());
     } catch (MalformedDataException e) {
       return new ObjectResult(
@@ -142,6 +145,7 @@ public final class BucketVerifier {
 
   /** The verification of one stream. Confined to one thread. */
   private final class StreamCheck {
+    private final Bucket streamBucket;
     private final Coverage coverage;
     private final SortedMap<String, Problem> problemsByKey = new TreeMap<>();
     private StoredStream stream;
@@ -151,6 +155,7 @@ public final class BucketVerifier {
 
     StreamCheck(StoredStream stream) {
       this.stream = stream;
+      this.streamBucket = new OriginCopyBucket(bucket, stream.descriptor());
       this.coverage = new Coverage(stream.descriptor());
       // The checkpoint at a retained start is stored before the start moves there.
       LogPosition start = stream.descriptor().start();
@@ -162,7 +167,7 @@ public final class BucketVerifier {
 
     /** Returns nothing if the stream was deleted meanwhile. */
     Optional<StreamReport> createReport() {
-      verifyObjects(stream.listObjects(bucket).map(this::extendEnd));
+      verifyObjects(stream.listObjects(streamBucket).map(this::extendEnd));
       for (int recheck = 0;
           recheck < MAX_RECHECK_COUNT && findProblems().size() > problemsByKey.size();
           recheck++) {
@@ -172,10 +177,10 @@ public final class BucketVerifier {
           return Optional.empty();
         }
         stream = reloaded.get();
-        verifyObjects(stream.listObjects(bucket).filter(this::canFillGap));
+        verifyObjects(stream.listObjects(streamBucket).filter(this::canFillGap));
       }
       StreamDescriptor descriptor = stream.descriptor();
-      var snapshots = new StoredSnapshots(bucket, descriptor);
+      var snapshots = new StoredSnapshots(streamBucket, descriptor);
       for (Snapshot snapshot : snapshots.verifyNewest(parallelism, downloadPermits)) {
         objectCount += snapshot.getPartCount();
         sizeBytes += snapshot.sizeBytes();
@@ -205,7 +210,8 @@ public final class BucketVerifier {
 
     private void verifyObjects(Stream<StoredObject> objects) {
       objects
-          .gather(Gatherers.mapConcurrent(parallelism, BucketVerifier.this::verifyObject))
+          .gather(
+              Gatherers.mapConcurrent(parallelism, object -> verifyObject(streamBucket, object)))
           .filter(ObjectResult::isPresent)
           .forEach(this::addResult);
     }

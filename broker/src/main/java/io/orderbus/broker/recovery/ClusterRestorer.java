@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ArchivedObject;
 import io.orderbus.archive.BucketMarkers;
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.archive.ObjectStore.Summary;
+import io.orderbus.archive.OriginCopies;
 import io.orderbus.archive.SnapshotObjects;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.log.Continuation;
@@ -131,7 +133,12 @@ public final class ClusterRestorer {
    */
   public List<StreamPlan> planStreams(GapPolicy policy) {
     omittedStreamsById.clear();
-    List<StoredStream> streams = StoredStream.listStreams(bucket, oldClusterId, PARALLELISM);
+    List<StoredStream> streams =
+        StoredStream.listStreams(
+            bucket,
+            oldClusterId,
+            PARALLELISM,
+            (streamId, failure) -> omitStream("", streamId, 0, failure));
     Map<Integer, String> names = assignNames(streams);
     return streams.stream()
         .gather(
@@ -180,17 +187,20 @@ public final class ClusterRestorer {
       return planCurrentStream(stream, names, policy);
     } catch (UnsupportedFormatException e) {
       throw e;
-    } catch (MalformedDataException e) {
+    } catch (MalformedDataException | ArchiveTierException e) {
       StreamDescriptor old = stream.descriptor();
-      long offset = old.start().offset();
-      var problem =
-          new Problem(Problem.Kind.CORRUPT, offset, offset, null, String.valueOf(e.getMessage()));
-      omittedStreamsById.put(
-          old.streamId(), new OmittedStream(old.name(), old.streamId(), problem));
+      omitStream(old.name(), old.streamId(), old.start().offset(), e);
       return Optional.empty();
     } finally {
       plannedStreamCount.incrementAndGet();
     }
+  }
+
+  private void omitStream(String name, int streamId, long offset, RuntimeException cause) {
+    Problem.Kind kind =
+        cause instanceof ArchiveTierException ? Problem.Kind.ARCHIVED : Problem.Kind.CORRUPT;
+    var problem = new Problem(kind, offset, offset, null, String.valueOf(cause.getMessage()));
+    omittedStreamsById.put(streamId, new OmittedStream(name, streamId, problem));
   }
 
   /**
@@ -224,11 +234,17 @@ public final class ClusterRestorer {
 
   private StreamPlan planStream(StoredStream stream, Map<Integer, String> names, GapPolicy policy) {
     StreamDescriptor old = stream.descriptor();
-    StreamEndSearch.Result end = new StreamEndSearch(bucket, stream).findEnd(policy);
+    var objects = new OriginCopyBucket(bucket, old);
+    StreamEndSearch.Result end = new StreamEndSearch(objects, stream).findEnd(policy);
+    // A stream that ends in an earlier origin cannot read the copies of the later clusters.
+    while (!findCopies(old, end).equals(objects.copies())) {
+      objects = new OriginCopyBucket(bucket, findCopies(old, end));
+      end = new StreamEndSearch(objects, stream).findEnd(policy);
+    }
     Continuation continuation =
         Continuation.create(old.streamId(), end.tail(), end.origins().getLast().getNextStart());
     String name = names.getOrDefault(old.streamId(), old.name());
-    var snapshots = new StoredSnapshots(bucket, old);
+    var snapshots = new StoredSnapshots(objects, old);
     List<Snapshot> restorable = snapshots.selectRestorable(end.origins().getLast().end());
     return new StreamPlan(
         new StreamDescriptor(newClusterId, old.streamId(), name, old.start(), end.origins()),
@@ -237,6 +253,10 @@ public final class ClusterRestorer {
         Math.max(0, end.listedEnd().offset() - continuation.end().offset()),
         restorable,
         Stream.concat(end.problems().stream(), snapshots.confirmProblems().stream()).toList());
+  }
+
+  private static OriginCopies findCopies(StreamDescriptor old, StreamEndSearch.Result end) {
+    return OriginCopies.of(end.origins().getLast().clusterId(), old.streamId(), end.origins());
   }
 
   /**

@@ -100,7 +100,7 @@ final class StoredSnapshots {
     Set<String> commitKeys = listMarkerKeys(Marker.COMMIT).collect(Collectors.toSet());
     Map<String, Long> deletedIdsByProducer =
         listMarkerKeys(Marker.DELETION)
-            .flatMap(key -> readManifest(key, commitKeys).stream())
+            .flatMap(key -> readDeletionMarker(key, commitKeys).stream())
             .collect(Collectors.toMap(Snapshot::getProducerName, Snapshot::getId, Math::max));
     return listManifests()
         .flatMap(manifest -> readManifest(manifest.key(), commitKeys).stream())
@@ -110,6 +110,24 @@ final class StoredSnapshots {
                     > deletedIdsByProducer.getOrDefault(snapshot.getProducerName(), 0L))
         .toList()
         .reversed();
+  }
+
+  /**
+   * The key of a damaged marker still names the snapshot, whose other objects name its producer.
+   */
+  private Optional<Snapshot> readDeletionMarker(String key, Set<String> commitKeys) {
+    return readManifest(key, commitKeys)
+        .or(
+            () ->
+                SnapshotObjects.parseSnapshotId(key).stream()
+                    .flatMap(
+                        id ->
+                            Stream.of(
+                                Marker.COMMIT.formatKey(stream.clusterId(), stream.streamId(), id),
+                                SnapshotObjects.formatManifestKey(
+                                    stream.clusterId(), stream.streamId(), id)))
+                    .flatMap(otherKey -> readManifest(otherKey, commitKeys).stream())
+                    .findFirst());
   }
 
   private Stream<String> listMarkerKeys(Marker marker) {

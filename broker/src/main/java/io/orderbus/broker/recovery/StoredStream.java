@@ -2,6 +2,7 @@ package io.orderbus.broker.recovery;
 
 import io.orderbus.archive.KeyRange;
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
@@ -14,6 +15,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -31,11 +33,35 @@ record StoredStream(StreamDescriptor descriptor, List<Problem> problems) {
 
   /** Returns the streams of {@code clusterId} that are not deleted, in the order of their ids. */
   static List<StoredStream> listStreams(Bucket bucket, String clusterId, int parallelism) {
+    return listStreams(
+        bucket,
+        clusterId,
+        parallelism,
+        (_, failure) -> {
+          throw failure;
+        });
+  }
+
+  /**
+   * The same, but passes the id of each stream with an archived descriptor to {@code onArchived}.
+   */
+  static List<StoredStream> listStreams(
+      Bucket bucket,
+      String clusterId,
+      int parallelism,
+      BiConsumer<Integer, ArchiveTierException> onArchived) {
     return findLastDescriptors(bucket, clusterId).entrySet().stream()
         .gather(
             Gatherers.mapConcurrent(
                 parallelism,
-                stream -> readStream(bucket, clusterId, stream.getKey(), stream.getValue())))
+                stream -> {
+                  try {
+                    return readStream(bucket, clusterId, stream.getKey(), stream.getValue());
+                  } catch (ArchiveTierException e) {
+                    onArchived.accept(stream.getKey(), e);
+                    return Optional.<StoredStream>empty();
+                  }
+                }))
         .flatMap(Optional::stream)
         .toList();
   }

@@ -16,9 +16,9 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.Optional;
 
 /**
- * One attempt to commit an upload: checks the producer, the watermark and the parts, stores the
- * manifest, confirms the bucket, and then records the snapshot in the controllers, which is the
- * commit point. The answer follows the commit marker.
+ * One attempt to commit an upload: checks the producer, the watermark, the parts and their
+ * checksum, stores the manifest, confirms the bucket, and then records the snapshot in the
+ * controllers, which is the commit point. The answer follows the commit marker.
  */
 final class SnapshotCommit {
   private final BrokerContext broker;
@@ -74,17 +74,33 @@ final class SnapshotCommit {
       archive.countParts(
           command.streamId(),
           snapshot,
-          partCount -> storeManifest(snapshot, partCount),
+          partCount -> checkParts(snapshot, partCount),
           request::handleStoreFailure);
     }
   }
 
-  private void storeManifest(Snapshot snapshot, int listedPartCount) {
+  private void checkParts(Snapshot snapshot, int listedPartCount) {
     if (listedPartCount < snapshot.getPartCount()) {
       request.fail(
           ErrorCode.UNREADABLE,
           "the bucket lacks partIndex=%d of snapshotId=%d: store the snapshot again"
               .formatted(listedPartCount, snapshot.getId()));
+      return;
+    }
+    archive.computeChecksum(
+        command.streamId(),
+        snapshot,
+        checksum -> storeManifest(snapshot, checksum),
+        request::handleStoreFailure);
+  }
+
+  private void storeManifest(Snapshot snapshot, int storedChecksum) {
+    if (storedChecksum != snapshot.checksum()) {
+      request.fail(
+          ErrorCode.INVALID_ARGUMENT,
+          "checksum=%08x is not that of the %d stored bytes of snapshotId=%d, which is %08x"
+              .formatted(
+                  snapshot.checksum(), snapshot.sizeBytes(), snapshot.getId(), storedChecksum));
       return;
     }
     archive.storeManifest(

@@ -68,16 +68,33 @@ public final class SnapshotService {
 
   private static void deleteSnapshot(
       SnapshotRequest request, StreamMetadata stream, long snapshotId) {
-    stream
-        .findKnownSnapshot(snapshotId)
+    Snapshot snapshot = stream.findKnownSnapshot(snapshotId).orElse(null);
+    if (snapshot == null) {
+      request.complete(new Result.Done());
+      return;
+    }
+    Runnable removeSnapshot =
+        () ->
+            request.applyChange(
+                new RemoveSnapshot(
+                    stream.version(), stream.streamId(), snapshotId, /* committed= */ true),
+                () -> request.completeAfterMarker(Marker.DELETION, snapshot, new Result.Done()));
+    // The commit of a store that has timed out can still arrive. A repeated deletion aborts
+    // nothing.
+    stream.getSnapshots().uploads().stream()
+        .filter(upload -> upload.producerName().equals(snapshot.getProducerName()))
+        .filter(_ -> stream.getSnapshots().findCommitted(snapshotId).isPresent())
+        .findFirst()
         .ifPresentOrElse(
-            snapshot ->
+            upload ->
                 request.applyChange(
                     new RemoveSnapshot(
-                        stream.version(), stream.streamId(), snapshotId, /* committed= */ true),
-                    () ->
-                        request.completeAfterMarker(Marker.DELETION, snapshot, new Result.Done())),
-            () -> request.complete(new Result.Done()));
+                        stream.version(),
+                        stream.streamId(),
+                        upload.snapshotId(),
+                        /* committed= */ false),
+                    removeSnapshot),
+            removeSnapshot);
   }
 
   private void beginUpload(SnapshotRequest request, BeginSnapshot begin) {
@@ -180,20 +197,50 @@ public final class SnapshotService {
             .findKnownSnapshot(read.snapshotId())
             .map(Snapshot::clusterId)
             .orElse(broker.config().clusterId());
+    var part = new SnapshotPart(read.streamId(), read.snapshotId(), read.partIndex());
     transfers.readPart(
         connection,
         clusterId,
-        new SnapshotPart(read.streamId(), read.snapshotId(), read.partIndex()),
+        part,
         request::complete,
-        failure -> handleReadFailure(request, read.snapshotId(), failure));
+        failure -> {
+          if (ObjectStore.isObjectFailure(failure)) {
+            broker
+                .bucket()
+                .confirmBucket(
+                    () -> confirmReadFailure(request, clusterId, part, failure),
+                    request::handleStoreFailure);
+          } else {
+            request.handleStoreFailure(failure);
+          }
+        });
   }
 
-  private static void handleReadFailure(
-      SnapshotRequest request, long snapshotId, RuntimeException failure) {
-    if (!ObjectStore.isObjectFailure(failure)) {
-      request.handleStoreFailure(failure);
+  /** Any server behind the endpoint can answer that a part does not exist. */
+  private void confirmReadFailure(
+      SnapshotRequest request, String clusterId, SnapshotPart part, RuntimeException failure) {
+    if (!(failure instanceof ObjectStore.NoSuchObjectException)) {
+      reportReadFailure(request, part.snapshotId(), failure);
       return;
     }
+    broker
+        .archive()
+        .getSnapshots()
+        .findPart(
+            clusterId,
+            part,
+            isListed -> {
+              if (isListed) {
+                request.handleStoreFailure(failure);
+              } else {
+                reportReadFailure(request, part.snapshotId(), failure);
+              }
+            },
+            request::handleStoreFailure);
+  }
+
+  private static void reportReadFailure(
+      SnapshotRequest request, long snapshotId, RuntimeException failure) {
     request.readMetadata(
         stream -> {
           String subject = "snapshotId=%d of stream \"%s\"".formatted(snapshotId, stream.name());

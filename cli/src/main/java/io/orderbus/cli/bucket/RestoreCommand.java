@@ -176,8 +176,10 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new CommandException(ExitCode.CORRUPT, CommandException.formatMessage(e));
     }
     if (plans.isEmpty() && !restorer.getOmittedStreams().isEmpty()) {
+      OmittedStream first = restorer.getOmittedStreams().getFirst();
       throw new CommandException(
-          ExitCode.CORRUPT, restorer.getOmittedStreams().getFirst().problem().message());
+          Finding.getExitCode(List.of(Finding.of(first.name(), first.streamId(), first.problem()))),
+          first.problem().message());
     }
     if (plans.isEmpty()) {
       throw session.createNotFoundError("no stream", oldClusterId);

@@ -2,6 +2,7 @@ package io.orderbus.protocol.log;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.MalformedDataException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
@@ -42,7 +43,40 @@ public record SnapshotPart(int streamId, long snapshotId, int partIndex) {
     return part.nioBuffer(part.readerIndex() + HEADER_BYTES, part.readableBytes() - HEADER_BYTES);
   }
 
+  /** Returns the checksum in the header at the start of {@code part}, without verifying it. */
+  public static int readChecksum(ByteBuf part) {
+    if (part.readableBytes() < HEADER_BYTES || part.getInt(part.readerIndex()) != MAGIC) {
+      throw new MalformedDataException(
+          "a snapshot part of %d bytes has no header".formatted(part.readableBytes()));
+    }
+    return part.getInt(part.readerIndex() + CHECKSUM);
+  }
+
+  /** Returns the CRC32C of a snapshot's content, from the checksums in its parts' headers. */
+  public static int combineChecksums(
+      int streamId, long snapshotId, long sizeBytes, int[] partChecksums) {
+    Crc32cShift fullShift = Crc32cShift.ofBytes(MAX_PAYLOAD_BYTES);
+    int checksum = 0;
+    for (int index = 0; (long) index * MAX_PAYLOAD_BYTES < sizeBytes; index++) {
+      long remainingBytes = sizeBytes - (long) index * MAX_PAYLOAD_BYTES;
+      Crc32cShift shift =
+          remainingBytes < MAX_PAYLOAD_BYTES
+              ? Crc32cShift.ofBytes((int) remainingBytes)
+              : fullShift;
+      // This replaces the part's ids with the earlier content, as what precedes the payload.
+      int idChecksum = (int) new SnapshotPart(streamId, snapshotId, index).checksumIds().getValue();
+      checksum = shift.shiftChecksum(checksum ^ idChecksum) ^ partChecksums[index];
+    }
+    return checksum;
+  }
+
   private int computeChecksum(ByteBuf part) {
+    CRC32C checksum = checksumIds();
+    checksum.update(getPayload(part));
+    return (int) checksum.getValue();
+  }
+
+  private CRC32C checksumIds() {
     CRC32C checksum = new CRC32C();
     checksum.update(
         ByteBuffer.allocate(2 * Integer.BYTES + Long.BYTES)
@@ -50,7 +84,6 @@ public record SnapshotPart(int streamId, long snapshotId, int partIndex) {
             .putLong(snapshotId)
             .putInt(partIndex)
             .flip());
-    checksum.update(getPayload(part));
-    return (int) checksum.getValue();
+    return checksum;
   }
 }

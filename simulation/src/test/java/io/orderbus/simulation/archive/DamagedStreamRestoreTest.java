@@ -12,6 +12,7 @@ import io.orderbus.broker.recovery.ClusterRestorer;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.recovery.ClusterRestorer.StreamPlan;
 import io.orderbus.broker.recovery.MapBucket;
+import io.orderbus.broker.recovery.Problem;
 import io.orderbus.client.Producer;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -19,6 +20,7 @@ import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class DamagedStreamRestoreTest {
   private final ArchiveCluster old = new ArchiveCluster();
@@ -35,6 +37,32 @@ final class DamagedStreamRestoreTest {
     assertThat(createRestorer().planStreams(policy))
         .extracting(StreamPlan::storedName)
         .containsExactly("trades");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old/0000000001/", "old/streams/0000000001-"})
+  void restoresOtherStreamsBesideAnArchivedOne(String archivedPrefix) {
+    old.createStream("trades");
+    old.appendObjects(producer, 1);
+    MapBucket bucket =
+        new MapBucket(old.getObjects()) {
+          @Override
+          public synchronized <T> T readObject(
+              ObjectStore.Summary object, Function<ByteBuf, T> decoder) {
+            if (object.key().startsWith(archivedPrefix)) {
+              throw new ObjectStore.ArchiveTierException(object.key());
+            }
+            return super.readObject(object, decoder);
+          }
+        };
+    var restorer = new ClusterRestorer(bucket, "old", "new");
+
+    assertThat(restorer.planStreams(GapPolicy.KEEP))
+        .extracting(StreamPlan::storedName)
+        .containsExactly("trades");
+    assertThat(restorer.getOmittedStreams())
+        .extracting(stream -> stream.problem().kind())
+        .containsExactly(Problem.Kind.ARCHIVED);
   }
 
   @Test

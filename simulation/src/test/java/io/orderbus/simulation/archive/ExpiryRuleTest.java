@@ -3,22 +3,30 @@ package io.orderbus.simulation.archive;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.archive.ObjectStore;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.broker.recovery.ClusterRestorer;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.recovery.MapBucket;
 import io.orderbus.broker.role.BrokerTuning;
-import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClusterConfig;
+import io.orderbus.simulation.cluster.ServerHost;
+import java.lang.reflect.Proxy;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bucket deletes every object, markers included, that is older than twice the retention. */
 final class ExpiryRuleTest {
   private static final int RETENTION_SECONDS = 12;
+  private static final byte[] CONTENT = SnapshotCluster.createContent(1, 100);
 
   private final ArchiveCluster venue =
       new ArchiveCluster(
@@ -81,42 +89,196 @@ final class ExpiryRuleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Objects under the origin's prefix are not renewed",
-      withExceptions = OrderbusException.class)
   void keepsRestoredSnapshotAndTheRecordsAfterIt() {
-    byte[] content = SnapshotCluster.createContent(1, 100);
-    Producer matcher = venue.openProducer(SnapshotCluster.MATCHER);
-    venue.appendRecords(matcher, 10);
-    new SnapshotCluster(venue).storeSnapshot(matcher, 5, content);
-    venue.appendObjects(matcher, 1);
-    ArchiveCluster restored = venue.restoreAs("new", GapPolicy.FAIL);
+    ArchiveCluster restored = restoreWithSnapshot();
     var snapshots = new SnapshotCluster(restored);
-    assertThat(snapshots.loadContent()).isEqualTo(content);
+    assertThat(snapshots.loadContent()).isEqualTo(CONTENT);
 
     applyRule(restored);
 
     restored.restartBrokers();
-    assertThat(snapshots.loadContent()).isEqualTo(content);
+    assertThat(snapshots.loadContent()).isEqualTo(CONTENT);
     assertThat(restored.readRecords(5)).isEqualTo(ArchiveCluster.listRecords("old", 5, 20));
+    assertThat(restored.getObjects().keySet()).noneMatch(key -> key.startsWith("old/"));
+    assertIntact(restored);
+  }
+
+  @Test
+  void keepsRestoredSnapshotThroughASecondRestore() {
+    ArchiveCluster first = restoreWithSnapshot();
+    applyRule(first);
+    ArchiveCluster second = first.restoreAs("third", GapPolicy.FAIL, /* seed= */ 3);
+    var snapshots = new SnapshotCluster(second);
+    assertThat(snapshots.loadContent()).isEqualTo(CONTENT);
+
+    applyRule(second);
+
+    second.restartBrokers();
+    assertThat(snapshots.loadContent()).isEqualTo(CONTENT);
+    assertThat(second.readRecords(5)).isEqualTo(ArchiveCluster.listRecords("old", 5, 20));
+    assertIntact(second);
+  }
+
+  @Test
+  void changesNoObjectOfTheOriginAndDeletesObsoleteCopies() {
+    ArchiveCluster restored = restoreWithSnapshot();
+    var originObjects = new TreeMap<>(restored.getObjects().subMap("old/", "old/~"));
+    var copies = restored.getObjects().subMap("new/origins/", "new/origins/~");
+    restored.setRetention(ofSeconds(RETENTION_SECONDS));
+    restored.cluster.runFor(ofSeconds(20));
+    assertThat(copies).isNotEmpty();
+
+    new SnapshotCluster(restored).storeSnapshot(appendObject(restored), 25, CONTENT);
+    restored.cluster.runFor(SnapshotCluster.SWEEP_TIMEOUT);
+
+    assertThat(copies).isEmpty();
+    // Arrays are compared by identity, and each copy stores a new one.
+    assertThat(restored.getObjects().subMap("old/", "old/~").equals(originObjects)).isTrue();
+  }
+
+  @Test
+  void deletesCopiesWithTheirStream() {
+    ArchiveCluster restored = restoreWithSnapshot();
+    var copies = restored.getObjects().subMap("new/origins/", "new/origins/~");
+    restored.setRetention(ofSeconds(RETENTION_SECONDS));
+    restored.cluster.runFor(ofSeconds(20));
+    assertThat(copies).isNotEmpty();
+
+    restored.waitForResult(restored.client.getAdmin().deleteStreamAsync(ArchiveCluster.STREAM));
+    restored.cluster.runFor(ofSeconds(30));
+
+    assertThat(copies).isEmpty();
+  }
+
+  @Test
+  void truncatedRestoreDoesNotRelyOnCopiesOfADroppedOrigin() {
+    venue.appendObjects(storeSnapshot(), 3);
+    ArchiveCluster first = venue.restoreAs("new", GapPolicy.FAIL);
+    applyRule(first);
+    String gapKey = venue.listKeys().get(venue.listKeys().size() - 2).toString();
+    assertThat(first.getObjects().remove("new/origins/0000000001/" + gapKey)).isNotNull();
+
+    var plans =
+        new ClusterRestorer(new MapBucket(first.getObjects()), "new", "third")
+            .planStreams(GapPolicy.TRUNCATE);
+
+    assertThat(plans.getFirst().continuation().end().offset()).isZero();
+    assertThat(plans.getFirst().snapshots()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 20})
+  void keepsSnapshotUnderARuleThatIsSlightlyLongerThanTheRetention(int offset) {
+    var snapshots = new SnapshotCluster(venue);
+    venue.setRetention(ofSeconds(60));
+    Producer matcher = venue.openProducer(SnapshotCluster.MATCHER);
+    venue.appendObjects(matcher, 2);
+    snapshots.storeSnapshot(matcher, offset, CONTENT);
+
+    applyRule(venue, /* ruleSeconds= */ 61, /* durationSeconds= */ 400);
+
+    venue.restartBrokers();
+    assertThat(snapshots.loadContent()).isEqualTo(CONTENT);
+    assertThat(venue.readRecords(offset)).isEqualTo(ArchiveCluster.listRecords("old", offset, 20));
+    assertThat(
+            venue
+                .restoreAs("new", GapPolicy.FAIL)
+                .openProducer(SnapshotCluster.MATCHER)
+                .getInitialPosition()
+                .lastSequence())
+        .isEqualTo(20);
+  }
+
+  @Test
+  void reportsARefusedRenewalAndRenewsTheOtherObjects() {
+    AtomicBoolean isRefused = new AtomicBoolean(true);
+    for (ServerHost broker : venue.cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(store -> refuseManifestCopies(broker, store, isRefused));
+    }
+    venue.restartBrokers();
+    storeSnapshot();
+    venue.setRetention(ofSeconds(RETENTION_SECONDS));
+    venue.cluster.runFor(ofSeconds(12));
+    assertThat(listProblemKinds(venue)).containsExactly("object_store_failing");
+
+    applyRule(venue);
+
+    assertThat(new SnapshotCluster(venue).loadContent()).isEqualTo(CONTENT);
+    assertThat(venue.readRecords(5)).isEqualTo(ArchiveCluster.listRecords("old", 5, 10));
+    isRefused.set(false);
+    venue.cluster.runFor(ofSeconds(15));
+    assertThat(listProblemKinds(venue)).isEmpty();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static ObjectStore refuseManifestCopies(
+      ServerHost broker, ObjectStore store, AtomicBoolean isRefused) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              if (isRefused.get()
+                  && method.getName().equals("copy")
+                  && arguments[0].toString().contains("/manifest-")) {
+                var onFailure = (Consumer<RuntimeException>) arguments[arguments.length - 1];
+                broker
+                    .getEventLoop()
+                    .execute(() -> onFailure.accept(new IllegalStateException("AccessDenied")));
+                return null;
+              }
+              return method.invoke(store, arguments);
+            });
+  }
+
+  private Producer storeSnapshot() {
+    Producer matcher = venue.openProducer(SnapshotCluster.MATCHER);
+    venue.appendRecords(matcher, 10);
+    new SnapshotCluster(venue).storeSnapshot(matcher, 5, CONTENT);
+    return matcher;
+  }
+
+  private ArchiveCluster restoreWithSnapshot() {
+    venue.appendObjects(storeSnapshot(), 1);
+    return venue.restoreAs("new", GapPolicy.FAIL);
+  }
+
+  private static Producer appendObject(ArchiveCluster venue) {
+    Producer matcher = venue.openProducer(SnapshotCluster.MATCHER);
+    venue.cluster.runFor(ofSeconds(2));
+    venue.appendObjects(matcher, 1);
+    return matcher;
   }
 
   private static void applyRule(ArchiveCluster venue) {
     venue.setRetention(ofSeconds(RETENTION_SECONDS));
+    applyRule(venue, 2 * RETENTION_SECONDS, /* durationSeconds= */ 140);
+  }
+
+  private static void applyRule(ArchiveCluster venue, int ruleSeconds, int durationSeconds) {
     // Each put or copy stores a new array.
     IdentityHashMap<byte[], Integer> agesByContent = new IdentityHashMap<>();
-    for (int second = 0; second < 140; second++) {
+    for (int second = 0; second < durationSeconds; second++) {
       venue.cluster.runFor(ofSeconds(1));
       venue
           .getObjects()
           .values()
-          .removeIf(
-              content -> agesByContent.merge(content, 1, Integer::sum) > 2 * RETENTION_SECONDS);
+          .removeIf(content -> agesByContent.merge(content, 1, Integer::sum) > ruleSeconds);
     }
+  }
+
+  private static List<String> listProblemKinds(ArchiveCluster venue) {
+    return venue.waitForResult(venue.client.getAdmin().getClusterStatusAsync()).problems().stream()
+        .map(problem -> problem.kind())
+        .toList();
   }
 
   private void runUnderRule() {
     applyRule(venue);
+    assertIntact(venue);
+  }
+
+  private static void assertIntact(ArchiveCluster venue) {
     assertThat(venue.waitForResult(venue.client.getAdmin().getClusterStatusAsync()).problems())
         .isEmpty();
     assertThat(venue.verifyBucket())

@@ -37,7 +37,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class SnapshotFaultTest {
   private static final byte[] FIRST = createContent(1, 2 * PART_BYTES + 7);
@@ -241,7 +240,6 @@ final class SnapshotFaultTest {
   }
 
   @Test
-  @ExpectedToFail("A part that the wrong bucket lacks is reported as UNREADABLE")
   void reportsWrongBucketDuringLoadAsUnavailable() {
     AtomicBoolean isMisrouted = new AtomicBoolean();
     failStoreWithMisroutedManifest(isMisrouted);
@@ -251,6 +249,33 @@ final class SnapshotFaultTest {
     isMisrouted.set(true);
 
     assertFailure(Code.UNAVAILABLE, "wrong bucket", snapshots::loadContent);
+  }
+
+  @Test
+  void loadsSnapshotWhosePartIsFirstRequestedFromAnotherServer() {
+    snapshots.storeSnapshot(producer, 0, FIRST);
+    AtomicBoolean isFaultEnabled = new AtomicBoolean(true);
+    InMemoryObjectStore otherBucket = cluster.createObjectStore();
+    for (ServerHost broker : cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store ->
+              (ObjectStore)
+                  Proxy.newProxyInstance(
+                      ObjectStore.class.getClassLoader(),
+                      new Class<?>[] {ObjectStore.class},
+                      (_, method, arguments) ->
+                          method.invoke(
+                              method.getName().equals("get")
+                                      && arguments[0].toString().contains("/part-")
+                                      && isFaultEnabled.getAndSet(false)
+                                  ? otherBucket.connect(broker.getEventLoop())
+                                  : store,
+                              arguments)));
+    }
+    venue.restartBrokers();
+
+    assertThat(snapshots.loadContent()).isEqualTo(FIRST);
+    assertThat(isFaultEnabled).isFalse();
   }
 
   /** Until the store fails, each upload of a manifest sets {@code isMisrouted}. */

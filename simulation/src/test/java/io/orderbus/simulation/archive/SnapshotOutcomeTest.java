@@ -7,6 +7,7 @@ import static io.orderbus.simulation.archive.SnapshotCluster.createContent;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.archive.SnapshotObjects.Marker;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;
@@ -21,8 +22,8 @@ import io.orderbus.simulation.cluster.CommandSender;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.util.concurrent.CompletableFuture;
+import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The result of a store or a deletion is true, and also holds after a restore. */
 final class SnapshotOutcomeTest {
@@ -115,7 +116,6 @@ final class SnapshotOutcomeTest {
   }
 
   @Test
-  @ExpectedToFail("A broker does not recompute the checksum of the whole content")
   void keepsSnapshotIfCommitDeclaresWrongChecksum() {
     var sender = new CommandSender(cluster.startClient("a"), cluster.getServer("broker-a1"));
     SnapshotInfo stored = snapshots.storeSnapshot(producer, 0, FIRST);
@@ -135,6 +135,65 @@ final class SnapshotOutcomeTest {
 
     assertThat(venue.getMetadata().getSnapshots().committed().getFirst().getId())
         .isEqualTo(stored.snapshotId());
+  }
+
+  @Test
+  void commitsPartsThatPassedThroughAnotherBroker() {
+    byte[] content = createContent(3, 2 * SnapshotCluster.PART_BYTES + 77);
+    var commit = uploadWithoutCommit(content);
+    venue.restartBrokers();
+
+    assertThat(sendCommand(commit)).isInstanceOf(Result.SnapshotCommitted.class);
+  }
+
+  @Test
+  void delayedCommitDoesNotFollowAConfirmedDeletion() {
+    snapshots.storeSnapshot(producer, 0, FIRST);
+    var commit = uploadWithoutCommit(SECOND);
+    var store = cluster.startClient("a").getClient().getSnapshotStore();
+    assertThat(venue.waitForResult(store.deleteSnapshotAsync(STREAM, MATCHER))).isTrue();
+
+    assertThat(sendCommand(commit)).isEqualTo(Result.Failure.createUploadEnded(MATCHER, 2));
+    assertThat(venue.getMetadata().getSnapshots().committed()).isEmpty();
+  }
+
+  @Test
+  void restoreOmitsSnapshotsWhoseDeletionMarkerIsCorrupt() {
+    snapshots.storeSnapshot(producer, 0, FIRST);
+    snapshots.storeSnapshot(producer, 0, SECOND);
+    venue.waitForResult(snapshots.getStore().deleteSnapshotAsync(STREAM, MATCHER));
+    venue.getObjects().get(Marker.DELETION.formatKey("old", 1, 2))[20] ^= 1;
+
+    assertThat(new SnapshotCluster(venue.restoreAs("new", GapPolicy.KEEP)).listSnapshots())
+        .isEmpty();
+  }
+
+  /** Leaves the client paused, and returns the command that it would send next. */
+  private Command.CommitSnapshot uploadWithoutCommit(byte[] content) {
+    snapshots.startStore(producer, 0, content);
+    int lastIndex = content.length / SnapshotCluster.PART_BYTES;
+    int earlierKeyCount = snapshots.listKeys().size();
+    cluster.waitUntil(
+        "all parts",
+        ArchiveCluster.TIMEOUT,
+        () -> snapshots.listKeys().size() > earlierKeyCount + lastIndex);
+    venue.clientHost.setPaused(true);
+    cluster.runFor(ofSeconds(10)); // A commit waits for the offload.
+    var checksum = new CRC32C();
+    checksum.update(content);
+    return new Command.CommitSnapshot(
+        producer.getStreamId(),
+        MATCHER,
+        producer.getInitialPosition().producerEpoch(),
+        venue.getMetadata().getSnapshots().uploads().getFirst().snapshotId(),
+        content.length,
+        (int) checksum.getValue());
+  }
+
+  private Result sendCommand(Command command) {
+    var sender = new CommandSender(cluster.startClient("a"), cluster.getServer("broker-a1"));
+    cluster.runFor(ofSeconds(1));
+    return venue.waitForResult(sender.sendCommand(command));
   }
 
   /** Leaves the client paused. */

@@ -54,12 +54,12 @@ public final class RetentionClock {
       startInterval();
     }
     checkpointRefresh.update();
+    snapshotRenewal.update();
     StreamLog log = stream.log();
     if (retention.maxAgeMillis() == Retention.FOREVER
         || isFullyExpired(log, metadata.getRetainedStart())) {
       return;
     }
-    snapshotRenewal.update();
     pageCopier.update();
     if (eventLoop.getTimeNanos() - nextProposalNanos >= 0) {
       proposal = createProposal(log);
@@ -72,6 +72,7 @@ public final class RetentionClock {
 
   public void close() {
     pageCopier.close();
+    snapshotRenewal.close();
   }
 
   private AdvanceRetentionClock createProposal(StreamLog log) {
