@@ -1,7 +1,6 @@
 package io.orderbus.simulation.archive;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ObjectStore.ArchiveTierException;
@@ -39,9 +38,10 @@ final class ArchiveTierTest {
     var restorer = new ClusterRestorer(createBucket(key), "old", "new");
 
     for (GapPolicy policy : GapPolicy.values()) {
-      assertThatThrownBy(() -> restorer.planStreams(policy))
-          .isInstanceOf(ArchiveTierException.class)
-          .hasMessageContaining(key);
+      assertThat(restorer.planStreams(policy)).isEmpty();
+      Problem problem = restorer.getOmittedStreams().getFirst().problem();
+      assertThat(problem.kind()).isEqualTo(Problem.Kind.ARCHIVED);
+      assertThat(problem.message()).contains(key);
     }
   }
 

@@ -100,8 +100,11 @@ final class SnapshotFaultTest {
     List<Runnable> heldCallbacks = new ArrayList<>();
     broker.setObjectStoreRouter(store -> holdManifestCallbacks(store, heldCallbacks));
     venue.restartBrokers();
+    // A commit that waits for the offload can move to a broker that holds no callback.
+    venue.appendObjects(producer, 1);
     CompletableFuture<SnapshotInfo> upload = snapshots.startStore(producer, 0, FIRST);
     snapshots.waitForNewKey("manifest");
+    assertThat(heldCallbacks).hasSize(1);
     cluster.getNetworkFaults().cutBothWays(venue.clientHost::equals, broker::equals);
     venue.waitForResult(cluster.startClient("a").getClient().openProducerAsync(STREAM, MATCHER));
     AtomicBoolean isRefused = new AtomicBoolean();
