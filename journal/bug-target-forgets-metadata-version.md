@@ -8,7 +8,12 @@
 **Fix.** `MetadataVersionRecorder` writes the whole metadata version at each update. Only watermarks wait, for up to 1 s. Their loss is
 harmless until a file is reused, which writes the manifest itself.
 
-**Cost.** Two synced blocks for each change, and at most once a second for watermarks. The write follows the commit, so a change that no
-target had written before all of them stopped can still be rolled back unnoticed.
+**Cost.** Two synced blocks for each change, and at most once a second for watermarks.
 
-**Test.** `OlderMetadataTest.reportsABackupThatLacksOnlyAChangeOfRetention`.
+The write follows the commit, so at first a confirmed change that no target had written could still be rolled back unnoticed; a model found that by reading. Now a heartbeat
+names only a durable version, and `RecordedVersions` delays a command's success until two zones have it. A zone counts only once all its running targets do, because
+any one target of a zone can confirm restarted controllers. That costs a command two synced blocks and a message. With targets down or hung in two zones, a command to a stream
+is applied, but times out. Deletions are exempt from waiting for targets that are down, since `DeletionFenceTest` requires them to complete without a path from targets to controllers.
+
+**Tests.** `OlderMetadataTest.reportsABackupThatLacksOnlyAChangeOfRetention`, `reportsABackupThatLacksAChangeConfirmedAtThePowerLoss` and
+`confirmsACommandWhileOneTargetCannotRecordIt`.

@@ -27,6 +27,7 @@ import java.util.Optional;
 final class InboundConnections implements ConnectionHandler {
   private final EventLoop eventLoop;
   private final StreamRegistry streams;
+  private final UnversionedCreations creations;
   private final RequestRouter requests;
   private final ClientAuthorizer authorizer;
   private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
@@ -36,7 +37,8 @@ final class InboundConnections implements ConnectionHandler {
     this.authorizer = new ClientAuthorizer(broker.eventLoop(), broker.metadata(), policy);
     this.eventLoop = broker.eventLoop();
     this.streams = streams;
-    this.requests = new RequestRouter(broker, streams);
+    this.creations = new UnversionedCreations(broker);
+    this.requests = new RequestRouter(broker, streams, creations);
   }
 
   int getClientCount() {
@@ -73,8 +75,10 @@ final class InboundConnections implements ConnectionHandler {
   @Override
   public void handleOpen(Connection connection) {
     switch (connection.getPeer().role()) {
-      case CLIENT ->
-          clients.put(connection, new ClientConnection(connection, eventLoop, streams::findStream));
+      case CLIENT -> {
+        clients.put(connection, new ClientConnection(connection, eventLoop, streams::findStream));
+        creations.handleOpen(connection);
+      }
       case BROKER -> {}
       case STORAGE, CONTROLLER -> connection.close("this address belongs to a broker");
     }
@@ -110,6 +114,7 @@ final class InboundConnections implements ConnectionHandler {
     ClientConnection client = clients.remove(connection);
     if (client != null) {
       client.handleClose();
+      creations.handleClose(connection);
     } else {
       streams.getOwners().forEach(owner -> owner.removeFollower(connection));
     }

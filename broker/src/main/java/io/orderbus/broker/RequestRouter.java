@@ -5,6 +5,7 @@ import io.orderbus.broker.snapshot.SnapshotService;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
+import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.GetCondition;
 import io.orderbus.protocol.message.Command.LookupStream;
@@ -38,9 +39,11 @@ import java.util.function.Consumer;
 final class RequestRouter {
   private final BrokerContext broker;
   private final StreamRegistry streams;
+  private final UnversionedCreations creations;
   private final SnapshotService snapshots;
 
-  RequestRouter(BrokerContext broker, StreamRegistry streams) {
+  RequestRouter(BrokerContext broker, StreamRegistry streams, UnversionedCreations creations) {
+    this.creations = creations;
     this.broker = broker;
     this.streams = streams;
     this.snapshots =
@@ -64,6 +67,7 @@ final class RequestRouter {
       case SnapshotCommand command -> snapshots.executeCommand(connection, command, callback);
       case ControllerCommand command ->
           new ControllerCommands(broker, streams).executeCommand(command, callback);
+      case CreateStream creation -> creations.executeCreation(connection, creation, callback);
       case AdminCommand command -> broker.controllers().call(command, callback);
       case GetCondition _ ->
           callback.accept(

@@ -8,8 +8,10 @@ import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
+import io.orderbus.protocol.message.Command.DeleteStream;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.OperatorCommand;
+import io.orderbus.protocol.message.Command.SetNodeMode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.Failure;
@@ -19,6 +21,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Executes admin commands through the leader, and retries them across an election. */
 final class AdminRequests {
@@ -33,6 +36,11 @@ final class AdminRequests {
     final long deadlineNanos;
     boolean attemptInFlight;
 
+    /** The result of an applied command, until the targets have recorded {@link #version}. */
+    @Nullable Result success;
+
+    long version;
+
     Request(AdminCommand command, Consumer<Result> callback, long deadlineNanos) {
       this.command = command;
       this.callback = callback;
@@ -46,6 +54,7 @@ final class AdminRequests {
   private final Consensus consensus;
   private final Proposer proposer;
   private final RollbackDetector rollbackDetector;
+  private final RecordedVersions recordedVersions;
   private final PeerLinks peers;
   private final ClusterInspector inspector;
   private final Set<Request> requests = new LinkedHashSet<>();
@@ -57,6 +66,7 @@ final class AdminRequests {
       Consensus consensus,
       Proposer proposer,
       RollbackDetector rollbackDetector,
+      RecordedVersions recordedVersions,
       PeerLinks peers,
       ClusterInspector inspector) {
     this.config = config;
@@ -65,6 +75,7 @@ final class AdminRequests {
     this.consensus = consensus;
     this.proposer = proposer;
     this.rollbackDetector = rollbackDetector;
+    this.recordedVersions = recordedVersions;
     this.peers = peers;
     this.inspector = inspector;
   }
@@ -105,17 +116,25 @@ final class AdminRequests {
     List.copyOf(requests).forEach(this::completeIfDecided);
   }
 
+  /** Returns whether a target's next heartbeat can complete a request. */
+  boolean isWaitingForTargets() {
+    return requests.stream().anyMatch(request -> request.success != null);
+  }
+
   void retryRequests() {
     for (Request request : List.copyOf(requests)) {
       if (eventLoop.getTimeNanos() - request.deadlineNanos >= 0) {
-        completeRequest(request, createUnavailable(describeTimeoutCause()));
+        completeRequest(request, createUnavailable(describeTimeoutCause(request)));
       } else {
         attemptRequest(request);
       }
     }
   }
 
-  private String describeTimeoutCause() {
+  private String describeTimeoutCause(Request request) {
+    if (request.success != null) {
+      return "has applied the command, but the storage targets of two zones have not recorded it";
+    }
     return consensus.findLeaderId().isEmpty() || rollbackDetector.mayChangeStreams()
         ? "reaches no leader with a quorum"
         : "has not heard storage targets of two zones that confirm its metadata";
@@ -123,19 +142,14 @@ final class AdminRequests {
 
   private void attemptRequest(Request request) {
     switch (request.command) {
-      case CreateStream create ->
-          readMetadata(
-              request,
-              new DescribeCluster(state.getMetadata().getVersion()),
-              described -> {
-                request.command = new CreateStreamInOrder(described.update().version(), create);
-                if (requests.contains(request)) {
-                  attemptRequest(request);
-                }
-              });
+      case CreateStream create -> {
+        // Any deletion of that name may have followed a request without a base version.
+        request.command = new CreateStreamInOrder(/* baseVersion= */ 0, create);
+        attemptRequest(request);
+      }
       case ControllerCommand command -> completeRequest(request, inspector.executeCommand(command));
       case OperatorCommand command -> {
-        if (hasVersion(command.baseVersion())) {
+        if (hasVersion(command.baseVersion()) && request.success == null) {
           proposer.proposeChange(new ApplyCommandInOrder(command));
           completeIfDecided(request);
         }
@@ -146,9 +160,27 @@ final class AdminRequests {
   }
 
   private void completeIfDecided(Request request) {
-    if (request.command instanceof OperatorCommand command && hasVersion(command.baseVersion())) {
-      state.findResult(command).ifPresent(result -> completeRequest(request, result));
+    if (request.success == null
+        && request.command instanceof OperatorCommand command
+        && hasVersion(command.baseVersion())) {
+      Result result = state.findResult(command).orElse(null);
+      if (result instanceof Failure) {
+        completeRequest(request, result);
+      } else {
+        request.success = result;
+        request.version = state.getLastCommandVersion();
+      }
     }
+    Result success = request.success;
+    if (success != null
+        && recordedVersions.isRecorded(request.version, needsDownTargets(request.command))) {
+      completeRequest(request, success);
+    }
+  }
+
+  /** These exceptions can end an outage of targets, and their reversal deletes no record. */
+  private static boolean needsDownTargets(AdminCommand command) {
+    return !(command instanceof SetNodeMode || command instanceof DeleteStream);
   }
 
   private boolean hasVersion(long version) {

@@ -90,6 +90,7 @@ public final class ControllerNode implements Node {
   private final ClusterInspector inspector;
   private final ZoneRegistrar zoneRegistrar;
   private final RollbackDetector rollbackDetector = new RollbackDetector(state);
+  private final RecordedVersions recordedVersions = new RecordedVersions(state);
   private final ConsensusMonitor monitor;
   private final Map<Connection, List<String>> reachableTargetIds = new HashMap<>();
 
@@ -115,7 +116,7 @@ public final class ControllerNode implements Node {
     clock = new ClusterClock(eventLoop);
     var countRequest = new CountRun(eventLoop.getRandom().nextLong());
     peerRuns = new PeerRuns(config, eventLoop, countRequest.runId());
-    duplicates = new DuplicateNodes(config, state.getMetadata());
+    duplicates = new DuplicateNodes(config, state);
     zoneWitnesses = new ZoneWitnesses(config, countRequest);
     peers =
         new PeerLinks(
@@ -140,7 +141,15 @@ public final class ControllerNode implements Node {
     inspector = new ClusterInspector(config, state, consensus, peers, problems, this::isDuplicate);
     adminRequests =
         new AdminRequests(
-            config, eventLoop, state, consensus, proposer, rollbackDetector, peers, inspector);
+            config,
+            eventLoop,
+            state,
+            consensus,
+            proposer,
+            rollbackDetector,
+            recordedVersions,
+            peers,
+            inspector);
     slowLeaderCheck = new SlowLeaderCheck(config, consensus, peers);
     gracefulStop = new GracefulStop(config.nodeId(), eventLoop, consensus, peers);
     monitor =
@@ -237,7 +246,8 @@ public final class ControllerNode implements Node {
   @Override
   public void drain(Runnable onDrained) {
     gracefulStop.start(
-        QUORUM_TIMEOUT, () -> consensus.stop(zoneWitnesses.selectCount(), onDrained));
+        QUORUM_TIMEOUT,
+        () -> consensus.stop(zoneWitnesses.selectCount(this::isDuplicate), onDrained));
   }
 
   private void handlePeerRunCount(String peerId, long count) {
@@ -271,9 +281,10 @@ public final class ControllerNode implements Node {
   /** Acts on whatever has changed: the state, the leader, the reports or the proposals. */
   private void reconcileState() {
     publisher.publishChanges(rollbackDetector::hasUnknownVersion);
-    adminRequests.completeDecidedRequests();
     List<HealthReport> reports =
         duplicates.removeDuplicates(detector.getReports(), detector.getRunningTimeNanos());
+    recordedVersions.updateReports(reports);
+    adminRequests.completeDecidedRequests();
     if (healthUpdateDue || proposer.isAboutToPlan()) {
       healthUpdateDue = false;
       planner.updateHealth(reports, detector.getRunningTimeNanos());
@@ -303,6 +314,8 @@ public final class ControllerNode implements Node {
         connection,
         heartbeat.withReachableTargetIds(reachableTargetIds.getOrDefault(connection, List.of())))) {
       reportTask.request();
+    } else if (node.role() == Role.STORAGE && adminRequests.isWaitingForTargets()) {
+      reconcileTask.request();
     }
   }
 

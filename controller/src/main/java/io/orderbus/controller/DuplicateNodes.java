@@ -2,6 +2,8 @@ package io.orderbus.controller;
 
 import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.controller.ownership.HealthReport.Observation;
+import io.orderbus.controller.state.ClusterState;
+import io.orderbus.controller.state.DiskHistory;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
 import io.orderbus.protocol.health.Problem;
@@ -25,7 +27,9 @@ import java.util.function.Consumer;
  *
  * <p>A run is a duplicate if the id belongs to another role, or if a running process matches the
  * registration better. A duplicate with another disk also stays one while the registered target
- * pauses or restarts, since its registration would make that target's copies count as lost.
+ * pauses or restarts, since its registration would make that target's copies count as lost. The
+ * exception is a disk that had the id earlier: the registered run is then the more likely
+ * duplicate.
  */
 final class DuplicateNodes implements NodeProblems.Source {
   /** Exceeds the time for which the controllers hear a run after it has ended. */
@@ -34,6 +38,7 @@ final class DuplicateNodes implements NodeProblems.Source {
   private static final int MAX_CONFIRMED_RUN_COUNT = 256;
 
   private final ClusterMetadata metadata;
+  private final DiskHistory diskHistory;
   private final Set<String> controllerIds;
   private final long maxOverlapNanos;
 
@@ -43,8 +48,9 @@ final class DuplicateNodes implements NodeProblems.Source {
   private Map<NodeInfo, Long> detectionNanosByRun = Map.of();
   private long nowNanos;
 
-  DuplicateNodes(NodeConfig config, ClusterMetadata metadata) {
-    this.metadata = metadata;
+  DuplicateNodes(NodeConfig config, ClusterState state) {
+    this.metadata = state.getMetadata();
+    this.diskHistory = state.getDiskHistory();
     this.controllerIds = config.controllers().keySet();
     this.maxOverlapNanos = getMaxRestartOverlapNanos(config);
   }
@@ -127,7 +133,7 @@ final class DuplicateNodes implements NodeProblems.Source {
     }
     return run.diskId() != registered.diskId()
         && !node.mode().isLost()
-        && (isConfirmed(run)
+        && ((isConfirmed(run) && !diskHistory.hasEarlierDisk(run))
             || runsWithId.stream().anyMatch(other -> other.diskId() == registered.diskId()));
   }
 

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 
 /** The brokers and targets of this controller's zone, and the counts that they gave to this run. */
 final class ZoneWitnesses {
@@ -40,8 +41,10 @@ final class ZoneWitnesses {
   }
 
   /** Returns the count of one witness, if possible of one that outlives a reboot of this host. */
-  OptionalLong selectCount() {
-    return witnesses.values().stream()
+  OptionalLong selectCount(Predicate<Connection> isDuplicate) {
+    return witnesses.entrySet().stream()
+        .filter(entry -> !isDuplicate.test(entry.getKey()))
+        .map(Map.Entry::getValue)
         .sorted(Comparator.comparing(Witness::sharesHost))
         .flatMapToLong(witness -> witness.count().stream())
         .findFirst();

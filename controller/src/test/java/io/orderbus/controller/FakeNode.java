@@ -65,7 +65,7 @@ final class FakeNode implements ControllerClient.Listener {
     return new Heartbeat(
         info,
         metadata.getVersion(),
-        /* recordedVersion= */ 0,
+        /* recordedVersion= */ info.role() == Role.STORAGE ? metadata.getVersion() : 0,
         /* acceptsOlderMetadata= */ false,
         draining,
         targetIds,

@@ -41,6 +41,7 @@ public final class InitialLog {
             incarnation,
             new MetadataUpdate(0, 1, List.of(), streams),
             Collections.nCopies(lastStreamId, 0L),
+            List.of(),
             List.of());
     List<LogRecord> records = List.of(new Vote(1, ""), new Snapshot(new LogId(1, 1), state));
     disk.createDirectories(directory);

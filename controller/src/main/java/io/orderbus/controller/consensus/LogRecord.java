@@ -39,7 +39,8 @@ public sealed interface LogRecord {
     Snapshot toSnapshot() {
       return new Snapshot(
           lastId,
-          new StateSnapshot(state.incarnation, state.metadata, state.creationNonces, List.of()));
+          new StateSnapshot(
+              state.incarnation, state.metadata, state.creationNonces, List.of(), List.of()));
     }
   }
 

@@ -34,12 +34,14 @@ public final class ClusterState {
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final List<Long> creationNonces = new ArrayList<>();
   private final VersionHistory history = new VersionHistory();
+  private final DiskHistory diskHistory = new DiskHistory();
   private final ChainBudget chainBudget = new ChainBudget();
   private final NodeTransitions nodeTransitions = new NodeTransitions(metadata);
   private final OperatorTransitions operatorTransitions =
       new OperatorTransitions(metadata, this::decideCreation);
 
   private long incarnation = Incarnation.UNKNOWN;
+  private long lastCommandVersion;
 
   /** Returns {@link Incarnation#UNKNOWN} until a change has been applied. */
   public long getIncarnation() {
@@ -72,6 +74,15 @@ public final class ClusterState {
     return history;
   }
 
+  public DiskHistory getDiskHistory() {
+    return diskHistory;
+  }
+
+  /** Returns a version that includes every operator's command, and if possible nothing later. */
+  public long getLastCommandVersion() {
+    return lastCommandVersion;
+  }
+
   /** Returns whether the metadata has or had {@code version}. */
   public boolean hasVersion(long version) {
     return version <= metadata.getVersion() && !history.isSkipped(version);
@@ -85,9 +96,17 @@ public final class ClusterState {
     computeUpdate(change)
         .ifPresent(
             update -> {
+              for (NodeMetadata node : update.nodes()) {
+                metadata
+                    .findNode(node.info().nodeId())
+                    .ifPresent(previous -> diskHistory.recordChange(previous, node));
+              }
               metadata.apply(update);
               update.streams().forEach(chainBudget::putStream);
               recordSkip(change, update);
+              if (change instanceof ApplyCommandInOrder) {
+                lastCommandVersion = update.version();
+              }
               if (change instanceof AddStream add) {
                 creationNonces.add(add.command().nonce());
               } else if (change instanceof ApplyCommandInOrder(CreateStreamInOrder command)) {
@@ -138,17 +157,23 @@ public final class ClusterState {
 
   public StateSnapshot createSnapshot() {
     return new StateSnapshot(
-        incarnation, metadata.createUpdate(0), List.copyOf(creationNonces), history.listSkips());
+        incarnation,
+        metadata.createUpdate(0),
+        List.copyOf(creationNonces),
+        history.listSkips(),
+        diskHistory.listDisks());
   }
 
   /** Advances to {@code snapshot}, which is not older than this state. */
   public void installSnapshot(StateSnapshot snapshot) {
     incarnation = snapshot.incarnation();
     metadata.apply(snapshot.metadata());
+    lastCommandVersion = metadata.getVersion();
     snapshot.metadata().streams().forEach(chainBudget::putStream);
     creationNonces.clear();
     creationNonces.addAll(snapshot.creationNonces());
     snapshot.skips().forEach(history::addSkip);
+    diskHistory.setDisks(snapshot.replacedDisks());
   }
 
   private void recordSkip(Change change, MetadataUpdate update) {

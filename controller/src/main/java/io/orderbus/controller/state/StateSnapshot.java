@@ -10,16 +10,19 @@ import java.util.List;
  * @param incarnation unknown only in the empty state
  * @param creationNonces the nonce that created each stream, in the order of stream ids
  * @param skips the {@link VersionHistory}
+ * @param replacedDisks the {@link DiskHistory}
  */
 public record StateSnapshot(
     long incarnation,
     MetadataUpdate metadata,
     List<Long> creationNonces,
-    List<VersionHistory.Skip> skips) {
+    List<VersionHistory.Skip> skips,
+    List<DiskHistory.ReplacedDisk> replacedDisks) {
   public static final StateSnapshot EMPTY =
       new StateSnapshot(
           Incarnation.UNKNOWN,
           new MetadataUpdate(0, 0, List.of(), List.of()),
+          List.of(),
           List.of(),
           List.of());
 }

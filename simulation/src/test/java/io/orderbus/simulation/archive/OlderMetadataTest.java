@@ -11,12 +11,14 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
 import io.orderbus.client.StreamReader;
+import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
@@ -31,7 +33,11 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All controllers start on a backup of their directories. */
 class OlderMetadataTest {
@@ -57,6 +63,49 @@ class OlderMetadataTest {
     quiet.cluster.getServers().forEach(ServerHost::start);
 
     waitForRollbackReport(new Operator(quiet.cluster, "a"), "target-a1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void reportsABackupThatLacksAChangeConfirmedAtThePowerLoss(int targetsPerZone) {
+    var quiet =
+        new ArchiveCluster(
+            ClusterConfig.DEFAULT
+                .withStorage(2 << 20, StorageConfig.NO_SPILL_LIMIT)
+                .withNodesPerZone(1, targetsPerZone));
+    quiet.setRetention(Duration.ofHours(1));
+    quiet.cluster.runFor(ofSeconds(2));
+    Runnable backup = backUpControllers(quiet.cluster);
+    // Only these slow targets return, so the faster ones must not have been enough.
+    List<ServerHost> returning =
+        Stream.of("a", "b")
+            .map(zone -> quiet.cluster.getServer("target-" + zone + targetsPerZone))
+            .toList();
+    quiet
+        .cluster
+        .getNetworkFaults()
+        .addDelay(_ -> true, returning::contains, ofMillis(80)::toNanos);
+    quiet.waitForResult(quiet.client.getAdmin().clearRetentionAsync(STREAM));
+
+    quiet.cluster.getServers().forEach(ServerHost::powerOff);
+    backup.run();
+    quiet.cluster.getServers().stream()
+        .filter(host -> host.getRole() != STORAGE || returning.contains(host))
+        .forEach(ServerHost::start);
+
+    waitForRollbackReport(new Operator(quiet.cluster, "a"), "older metadata");
+  }
+
+  @Test
+  void confirmsACommandWhileOneTargetCannotRecordIt() {
+    cluster.getServer("target-a1").getDisk().setHung(true);
+
+    venue.setRetention(Duration.ofHours(1));
+    assertThat(venue.getMetadata().getRetention().maxAgeMillis()).isEqualTo(3_600_000);
+
+    cluster.getServer("target-b1").kill();
+    assertThatThrownBy(() -> venue.setRetention(Duration.ofHours(2)))
+        .hasMessageContaining("have not recorded");
   }
 
   @Test
@@ -165,6 +214,31 @@ class OlderMetadataTest {
     acceptBackup(backup);
 
     verifyRecords(0, 15);
+  }
+
+  @Test
+  @ExpectedToFail("The targets have deleted the segments that the backup names")
+  void keepsRecordsWhoseSegmentWasMergedAfterTheBackup() throws IOException {
+    appendObjects(1);
+    cluster.getServers(BROKER).forEach(broker -> broker.setObjectStorePartitioned(true));
+    for (int count = 0; count < 12; count++) {
+      restartOwner();
+      venue.appendRecords(venue.openProducer("gateway"), 1);
+    }
+    Runnable backup = backUpControllers(cluster);
+    List<Segment> chain = venue.getMetadata().chain();
+    // The merge takes the shortest segments, and these have more entries.
+    for (int count = 0; count < 22; count++) {
+      restartOwner();
+      List.of("first", "second", "third", "fourth").forEach(venue::openProducer);
+    }
+    assumeThat(venue.getMetadata().chain()).doesNotContain(chain.get(6));
+    stopServers();
+    cluster.getServers(BROKER).forEach(broker -> broker.setObjectStorePartitioned(false));
+
+    acceptBackup(backup);
+
+    verifyRecords(0, 22);
   }
 
   @Test
@@ -297,6 +371,13 @@ class OlderMetadataTest {
                     problem ->
                         problem.kind().equals("metadata_commits_stalled")
                             && problem.description().contains(nodeId)));
+  }
+
+  private void restartOwner() {
+    ServerHost owner = cluster.getServer(venue.waitForOwnerId());
+    owner.kill();
+    owner.start();
+    cluster.runFor(ofMillis(500));
   }
 
   private void stopServers() {

@@ -10,6 +10,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.CommandSender;
+import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import java.time.Duration;
@@ -75,6 +76,44 @@ final class DelayedCommandTest {
         ErrorCode.STREAM_EXISTS);
     assertThat(cluster.getMetadata().findStream("trades")).isEmpty();
     operator.execute(admin -> admin.createStreamAsync("trades"));
+  }
+
+  @Test
+  void dropsVersion2CreationThatAPausedBrokerHeldUntilAfterDeletion() {
+    // With this failure timeout, the broker's connections outlast the pause.
+    var tolerant =
+        new SimulatedCluster(
+            1, ClusterConfig.DEFAULT, created -> created.setFailureTimeout(Duration.ofSeconds(5)));
+    tolerant.createStream("orders");
+    ServerHost broker = tolerant.getServer("broker-a1");
+    var oldClient = new CommandSender(tolerant.startClient("a"), broker);
+    Operator remoteOperator = new Operator(tolerant, "b");
+    tolerant.runFor(Duration.ofMillis(100));
+    broker.setPaused(true);
+    var _ = oldClient.sendCommand(new Command.CreateStream("trades", 1));
+    remoteOperator.execute(admin -> admin.createStreamAsync("trades"));
+    remoteOperator.execute(admin -> admin.deleteStreamAsync("trades"));
+
+    broker.setPaused(false);
+    tolerant.runFor(Duration.ofSeconds(3));
+
+    assertThat(tolerant.getMetadata().findStream("trades")).isEmpty();
+  }
+
+  /** The first request is indistinguishable from one that the network has delayed. */
+  @Test
+  void executesVersion2CreationAfterDeletionOnlyOnANewConnection() {
+    var creation = new Command.CreateStream("trades", 1);
+    operator.execute(admin -> admin.createStreamAsync("trades"));
+    operator.execute(admin -> admin.deleteStreamAsync("trades"));
+
+    verifyFailure(creation, ErrorCode.UNAVAILABLE);
+    cluster.runFor(Duration.ofMillis(100));
+
+    assertThat(cluster.getMetadata().findStream("trades")).isEmpty();
+    assertThat(
+            cluster.waitForResult("the retry", Duration.ofSeconds(1), sender.sendCommand(creation)))
+        .isInstanceOf(Result.StreamCreated.class);
   }
 
   private void verifyRefused(Command command) {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.client.Admin;
 import io.orderbus.controller.ControllerNode;
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
@@ -115,6 +116,88 @@ final class DuplicateProcessTest {
     current.setPaused(false);
     staleCut.cancel();
     assertThat(operator.execute(Admin::listStreamsAsync)).hasSize(2);
+  }
+
+  @Test
+  void namesNoDuplicateAsWitnessOfCleanStop() {
+    ServerHost leader = cluster.findLeader().orElseThrow();
+    ServerHost restarted = getFollowers().getFirst();
+    ServerHost target = venue.getTarget(restarted.getZone());
+    ServerHost duplicate = cluster.startDuplicate(target, Role.BROKER);
+    venue.runFor(ofSeconds(1));
+    // The duplicate now has the oldest connection of that zone.
+    LoadedCluster.restartHost(target);
+    LoadedCluster.restartHost(cluster.getServer("broker-" + restarted.getZone() + "1"));
+    venue.runFor(ofSeconds(3));
+    restarted.drain();
+    cluster.waitUntil("the stop", ofSeconds(5), () -> !restarted.isRunning());
+
+    duplicate.kill();
+    leader.kill();
+    restarted.start();
+
+    cluster.waitUntil("an election", ofSeconds(3), () -> cluster.findLeader().isPresent());
+  }
+
+  /** The second process is a replaced disk: the takeover takes no evidence from it. */
+  @Test
+  void keepsRecordsWhenSecondTargetUsesIdOfOneThatIsDown() {
+    venue.setObjectStoreDown(true);
+    ServerHost original = venue.getTarget("a");
+    ServerHost holder = venue.getTarget("b");
+    venue.getTarget("c").getDisk().setHung(true);
+    venue.runFor(Duration.ofMillis(200));
+    long endOffset = venue.stream.getKnownEndOffset();
+    List<ServerHost> stopped =
+        cluster.getServers().stream().filter(host -> host.getRole() != Role.CONTROLLER).toList();
+    stopped.forEach(ServerHost::powerOff);
+    venue.getTarget("c").getDisk().setHung(false);
+    venue.runFor(ofSeconds(1));
+
+    ServerHost second = cluster.startDuplicate(original, Role.STORAGE);
+    stopped.stream()
+        .filter(host -> !host.equals(original) && !host.equals(holder))
+        .forEach(ServerHost::start);
+    assertThat(operator.waitForProblem("stream_waits_for_targets").description())
+        .contains(holder.getName());
+    holder.start();
+    venue.verifyWritesResume();
+    original.start();
+    assertThat(operator.waitForProblem("duplicate_node").description())
+        .contains(original.getAddress().toString());
+    second.kill();
+    venue.setObjectStoreDown(false);
+
+    operator.waitUntilHealthy();
+    assertThat(venue.stream.getKnownEndOffset()).isGreaterThan(endOffset);
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void returnsIdToPausedTargetWhenItsDuplicateEnds() {
+    ServerHost target = venue.getTarget("a");
+    target.setPaused(true);
+    ServerHost duplicate = cluster.startDuplicate(target, Role.STORAGE);
+    venue.runFor(ofSeconds(1));
+    assertThat(getRegisteredAddress(target)).isEqualTo(duplicate.getAddress());
+    target.setPaused(false);
+    cluster.getServers(Role.CONTROLLER).forEach(LoadedCluster::restartHost);
+    operator.waitForProblem("duplicate_node");
+
+    duplicate.kill();
+
+    operator.waitUntilHealthy();
+    assertThat(getRegisteredAddress(target)).isEqualTo(target.getAddress());
+    // The later disk has no such claim.
+    duplicate.start();
+    operator.waitForProblem("duplicate_node");
+    target.kill();
+    venue.runFor(ofSeconds(2));
+    assertThat(getRegisteredAddress(target)).isEqualTo(target.getAddress());
+  }
+
+  private Address getRegisteredAddress(ServerHost host) {
+    return cluster.getMetadata().findNode(host.getName()).orElseThrow().info().address();
   }
 
   private List<ServerHost> getFollowers() {
