@@ -103,6 +103,9 @@ final class NodeChecks {
           nodeId,
           "declared lost.",
           "Start it with a new disk, or run: orderbus node remove " + nodeId);
+      if (node.mode().isDrained()) {
+        checkDrain(nodeId, isBroker);
+      }
     } else if (node.mode() == NodeMode.DRAINED) {
       checkDrain(nodeId, isBroker);
     } else if (node.status() == NodeStatus.DOWN) {

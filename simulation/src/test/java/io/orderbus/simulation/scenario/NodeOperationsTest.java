@@ -217,6 +217,7 @@ final class NodeOperationsTest {
                   ? admin.drainNodeAsync("target-c1")
                   : admin.declareTargetLostAsync("target-c1"));
     }
+    assertThat(operator.waitForProblem("node_drained").subjects()).containsExactly("target-c1");
 
     assertThat(cluster.getMetadata().isLost("target-c1")).isTrue();
     var described = new Result.ClusterDescribed("", cluster.getMetadata().createUpdate(0));
