@@ -5,10 +5,13 @@ while every takeover waited for it.
 
 **Cause.** Only a node of another zone that was not up counted as an outage.
 
-**Fix.** An incomplete takeover counts too. The cost is that an unrelated move during a warm-up can end it early. A stream that
-stalls without a takeover, as with a full disk in another zone, still does not end it.
+**Fix.** The watch asks the leader for the cluster's status, and any `UNAVAILABLE` verdict counts too. The cost is that an unrelated move during a warm-up can end it early.
 
-**What failed.** The incomplete takeover alone did not help on real processes: no takeover starts while the ensemble cannot be fenced. So an
-owner that is down or has restarted counts too. Only the real-process reproduction covers that condition.
+**What failed.** Rules on the metadata alone, three times:
 
-**Test.** `OutageWatchTest.needsTheTargetThatATakeoverWaitsFor`. It fails without the fix.
+- An incomplete takeover: none starts while the ensemble cannot be fenced.
+- Also an owner that is down: a stream can stall without either, as on a full disk.
+- After a restart of all servers, the controllers change no metadata until they hear a target, and a target in its warm-up sends no heartbeat. A model
+  tester measured 30 s to the first write, against 11.6 s on 68925da.
+
+**Tests.** `OutageWatchTest.needsTheTargetThatATakeoverWaitsFor` and `needsTargetOnlyWhileAStreamCannotCommit`.

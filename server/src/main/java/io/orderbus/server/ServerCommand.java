@@ -186,7 +186,7 @@ abstract class ServerCommand implements Callable<Void> {
     CompletableFuture.anyOf(warmedUp, outage).join();
     loop.execute(watch::cancel);
     if (!warmedUp.isDone()) {
-      LOG.info("joining before the end of the warm-up, because a node of another zone is not up");
+      LOG.info("joining before the end of the warm-up, because the cluster needs this node");
     }
     return warmedUp;
   }

@@ -1,30 +1,35 @@
 package io.orderbus.server.warmup;
 
 import io.orderbus.node.NodeConfig;
-import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.health.ClusterReport;
+import io.orderbus.protocol.health.ControllerReport;
+import io.orderbus.protocol.health.Diagnosis;
+import io.orderbus.protocol.health.Verdict;
+import io.orderbus.protocol.message.Command.InspectCluster;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
-import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
-import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * Tells a node that has not registered yet when the cluster may need it, so that a warm-up does not
  * prolong an outage. That is when the cluster has streams, and a node of another zone is not up, or
- * when a takeover is incomplete. Confined to the event loop.
+ * when the status is unavailable. The metadata alone does not show that: it stays unchanged while
+ * the controllers have heard no target. Confined to the event loop.
  */
 public final class OutageWatch implements Cancellable {
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final NodeConfig config;
   private final Runnable onOutage;
-  private final List<Link> links;
+  private final Map<String, Link> linksById = new TreeMap<>();
   private final Cancellable pollTimer;
 
   /** Polls the controllers until it is cancelled. {@code onOutage} can run more than once. */
@@ -33,29 +38,28 @@ public final class OutageWatch implements Cancellable {
     this.config = config;
     this.onOutage = onOutage;
     Network peers = new IncarnationCheckingNetwork(network, eventLoop, role, _ -> {});
-    this.links =
-        config.controllers().entrySet().stream()
-            .map(
-                entry ->
-                    new Link(
-                        eventLoop,
-                        peers,
-                        entry.getValue(),
-                        new ExpectedPeer(Role.CONTROLLER, entry.getKey())))
-            .toList();
+    config
+        .controllers()
+        .forEach(
+            (id, address) ->
+                linksById.put(
+                    id,
+                    new Link(eventLoop, peers, address, new ExpectedPeer(Role.CONTROLLER, id))));
     this.pollTimer =
-        eventLoop.scheduleRepeating(config.failureTimeout().toNanos(), this::requestMetadata);
+        eventLoop.scheduleRepeating(config.failureTimeout().toNanos(), this::requestReports);
   }
 
   @Override
   public void cancel() {
     pollTimer.cancel();
-    links.forEach(Link::close);
+    linksById.values().forEach(Link::close);
   }
 
-  static boolean hasOutageOutside(String zone, ClusterMetadata metadata) {
-    if (metadata.getStreams().stream()
-        .anyMatch(stream -> stream.epoch() > 0 && needsTakeover(stream, metadata))) {
+  /** {@code report} must have the whole metadata. */
+  static boolean hasOutageOutside(String zone, ClusterReport report) {
+    ClusterMetadata metadata = report.toMetadata();
+    if (metadata.getStreams().stream().anyMatch(stream -> stream.epoch() > 0)
+        && Diagnosis.of(report).verdict() == Verdict.UNAVAILABLE) {
       return true;
     }
     return !metadata.getStreams().isEmpty()
@@ -63,27 +67,30 @@ public final class OutageWatch implements Cancellable {
             .anyMatch(node -> node.status() != NodeStatus.UP && !node.info().zone().equals(zone));
   }
 
-  /** The controllers assign no new owner while it could not fence the ensemble. */
-  private static boolean needsTakeover(StreamMetadata stream, ClusterMetadata metadata) {
-    return !stream.isTakeoverComplete()
-        || metadata
-            .findNode(stream.ownerId())
-            .filter(owner -> stream.isOwnedBy(owner.info()) && owner.status() != NodeStatus.DOWN)
-            .isEmpty();
-  }
-
-  private void requestMetadata() {
+  private void requestReports() {
     long timeoutNanos = config.failureTimeout().multipliedBy(5).toNanos();
-    for (Link link : links) {
-      link.call(new DescribeCluster(metadata.getVersion()), timeoutNanos, this::handleResult);
+    var command = new InspectCluster(metadata.getVersion(), InspectCluster.Requirement.NOTHING);
+    linksById.forEach(
+        (controllerId, link) ->
+            link.call(command, timeoutNanos, result -> handleResult(controllerId, result)));
+  }
+
+  /** Only the leader's report is current, and without a leader no node can register. */
+  private void handleResult(String controllerId, Result result) {
+    if (result instanceof Result.ClusterInspected(ClusterReport report)
+        && isLeader(controllerId, report)) {
+      metadata.apply(report.metadata());
+      if (hasOutageOutside(
+          config.zone(),
+          new ClusterReport(report.controllers(), metadata.createUpdate(0), report.conditions()))) {
+        onOutage.run();
+      }
     }
   }
 
-  private void handleResult(Result result) {
-    if (result instanceof Result.ClusterDescribed described
-        && metadata.apply(described.update())
-        && hasOutageOutside(config.zone(), metadata)) {
-      onOutage.run();
-    }
+  private static boolean isLeader(String controllerId, ClusterReport report) {
+    return report.controllers().stream()
+        .filter(controller -> controller.controllerId().equals(controllerId))
+        .anyMatch(controller -> controller.state() == ControllerReport.State.LEADER);
   }
 }

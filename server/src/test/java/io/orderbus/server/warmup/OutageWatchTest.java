@@ -3,12 +3,20 @@ package io.orderbus.server.warmup;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.health.AccessDigests;
+import io.orderbus.protocol.health.ClusterReport;
+import io.orderbus.protocol.health.ControllerReport;
+import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -16,6 +24,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 class OutageWatchTest {
+  private static final Address ADDRESS = new Address("127.0.0.1", 7000);
+
   @ParameterizedTest
   @CsvSource({
     "b, DOWN, true, true",
@@ -36,7 +46,8 @@ class OutageWatchTest {
             List.of(new NodeMetadata(info, status, 1)),
             hasStream ? List.of(stream) : List.of()));
 
-    assertThat(OutageWatch.hasOutageOutside("a", metadata)).isEqualTo(expected);
+    assertThat(OutageWatch.hasOutageOutside("a", createReport(metadata, List.of())))
+        .isEqualTo(expected);
   }
 
   @Test
@@ -48,6 +59,61 @@ class OutageWatchTest {
         new MetadataUpdate(
             0, 1, List.of(new NodeMetadata(info, NodeStatus.DOWN, 1)), List.of(stream)));
 
-    assertThat(OutageWatch.hasOutageOutside("a", metadata)).isTrue();
+    assertThat(OutageWatch.hasOutageOutside("a", createReport(metadata, List.of()))).isTrue();
+  }
+
+  /** Only the target of zone a, which warms up, is down. */
+  @ParameterizedTest
+  @CsvSource({
+    "UP, false, false, false",
+    "DOWN, false, false, true",
+    "UP, true, false, true",
+    "UP, false, true, true"
+  })
+  void needsTargetOnlyWhileAStreamCannotCommit(
+      NodeStatus ownerStatus, boolean isTargetFull, boolean isLeaderStalled, boolean expected) {
+    var segment =
+        new Segment(
+            Segment.createId(1, 0),
+            1,
+            0,
+            List.of(new Member("storage-b", "b", 1, 1), new Member("storage-c", "c", 1, 1)));
+    ClusterMetadata metadata = new ClusterMetadata();
+    metadata.apply(
+        new MetadataUpdate(
+            0,
+            1,
+            List.of(
+                createNode(Role.BROKER, "a", ownerStatus),
+                createNode(Role.BROKER, "b", NodeStatus.UP),
+                createNode(Role.STORAGE, "a", NodeStatus.DOWN),
+                createNode(Role.STORAGE, "b", NodeStatus.UP),
+                createNode(Role.STORAGE, "c", NodeStatus.UP)),
+            List.of(new StreamMetadata(1, "orders", 1, "broker-a", 1, List.of(segment), 0, 0, 1))));
+    var stall = ReportedProblem.ofNode(Problem.Kind.METADATA_COMMITS_STALLED, "stalled", "start");
+    List<NodeCondition> conditions =
+        List.of(
+            NodeCondition.create("storage-b", isTargetFull, List.of(), AccessDigests.NONE),
+            NodeCondition.create(
+                "controller-a",
+                /* full= */ false,
+                isLeaderStalled ? List.of(stall) : List.of(),
+                AccessDigests.NONE));
+
+    assertThat(OutageWatch.hasOutageOutside("a", createReport(metadata, conditions)))
+        .isEqualTo(expected);
+  }
+
+  private static NodeMetadata createNode(Role role, String zone, NodeStatus status) {
+    String nodeId = (role == Role.BROKER ? "broker-" : "storage-") + zone;
+    return new NodeMetadata(new NodeInfo(nodeId, role, zone, ADDRESS, 1, 1), status, 1);
+  }
+
+  private static ClusterReport createReport(
+      ClusterMetadata metadata, List<NodeCondition> conditions) {
+    var leader =
+        new ControllerReport(
+            "controller-a", "a", ADDRESS, ControllerReport.State.LEADER, List.of());
+    return new ClusterReport(List.of(leader), metadata.createUpdate(0), conditions);
   }
 }
