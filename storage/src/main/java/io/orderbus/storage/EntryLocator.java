@@ -59,14 +59,28 @@ final class EntryLocator implements AutoCloseable {
       callback.accept(
           Failure.createUnavailable(MAX_PENDING_READS + " searches are already queued"));
     } else {
+      // A range that is indexed during the search may have an entry that the search has passed.
+      boolean isPartial = index.mayHaveUnindexedEntries(request.streamId(), request.segmentId());
       searchSegment(
-          index.findSegment(request.streamId(), request.segmentId()), request.position(), callback);
+          index.findSegment(request.streamId(), request.segmentId()),
+          request.position(),
+          result ->
+              callback.accept(
+                  isPartial && !isAtPosition(result, request.position())
+                      ? Failure.createUnavailable(
+                          "an unreadable range may have the entry for " + request)
+                      : result));
     }
   }
 
   @Override
   public void close() {
     thread.close();
+  }
+
+  private static boolean isAtPosition(Result result, LogPosition position) {
+    return result instanceof EntryLocated(LogPosition found)
+        && !position.isWithin(found.index() - 1, found.offset());
   }
 
   private void searchSegment(

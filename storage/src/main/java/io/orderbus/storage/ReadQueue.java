@@ -38,10 +38,6 @@ final class ReadQueue implements AutoCloseable {
     void respond(Result result) {
       connection.send(new Response(requestId, result));
     }
-
-    void respondNotFound() {
-      respond(new Failure(ErrorCode.ENTRY_NOT_FOUND, "the target has no entry for " + request));
-    }
   }
 
   /** A thread and its buffers, which serve one read at a time. */
@@ -94,7 +90,7 @@ final class ReadQueue implements AutoCloseable {
       if (read.connection().isWritable()) {
         reads.remove();
         findExtent(read.request())
-            .ifPresentOrElse(extent -> startRead(read, extent), read::respondNotFound);
+            .ifPresentOrElse(extent -> startRead(read, extent), () -> respondNotFound(read));
       }
     }
   }
@@ -107,6 +103,14 @@ final class ReadQueue implements AutoCloseable {
   private Optional<Extent> findExtent(ReadEntries request) {
     return Optional.ofNullable(index.findSegment(request.streamId(), request.segmentId()))
         .flatMap(segment -> segment.findReadableExtent(request.position()));
+  }
+
+  private void respondNotFound(PendingRead read) {
+    ReadEntries request = read.request();
+    read.respond(
+        index.mayHaveUnindexedEntries(request.streamId(), request.segmentId())
+            ? Failure.createUnavailable("an unreadable range may have the entry for " + request)
+            : new Failure(ErrorCode.ENTRY_NOT_FOUND, "the target has no entry for " + request));
   }
 
   private void startRead(PendingRead read, Extent extent) {
@@ -130,13 +134,18 @@ final class ReadQueue implements AutoCloseable {
               if (entries.isReadable()) {
                 read.respond(new EntriesRead(entries));
               } else {
-                read.respondNotFound();
+                respondNotFound(read);
               }
               finishRead(worker, file);
             },
             e -> {
+              index.reportReadFailure(extent, e);
+              // Another member may be able to read the next entry, and unable to read these.
               read.respond(
-                  Failure.createUnavailable("cannot read %s: %s".formatted(access.path(), e)));
+                  entries.isReadable()
+                      ? new EntriesRead(entries)
+                      : Failure.createUnavailable(
+                          "cannot read %s: %s".formatted(access.path(), e)));
               finishRead(worker, file);
             });
   }

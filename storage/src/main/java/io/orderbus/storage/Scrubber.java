@@ -13,7 +13,7 @@ import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.EntrySource;
 import io.orderbus.storage.index.Extent;
 import io.orderbus.storage.index.SegmentIndex;
-import io.orderbus.storage.index.StoredSegment;
+import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -34,15 +34,16 @@ final class Scrubber implements AutoCloseable {
   private static final long PASS_DELAY_NANOS = TimeUnit.SECONDS.toNanos(10);
   private static final long MAX_BYTES_PER_SECOND = 8 << 20;
 
-  /** The verification of one extent. Only the event loop uses {@code segment}. */
+  /** The verification of one extent. Only the event loop uses {@code extent}. */
   private static final class ExtentCheck implements EntrySource.Visitor {
-    final StoredSegment segment;
+    final Extent extent;
     final EntrySource entries;
     final LogPosition start;
     @Nullable MalformedDataException corruption;
+    @Nullable IOException readFailure;
 
     ExtentCheck(Extent extent) {
-      segment = extent.getSegment();
+      this.extent = extent;
       entries = extent.createSource();
       start = LogPosition.atIndex(extent.getFirstUntrimmedIndex());
     }
@@ -54,7 +55,7 @@ final class Scrubber implements AutoCloseable {
         // A failure to open the file, such as a lack of descriptors, says nothing of its contents.
         throw e;
       } catch (IOException e) {
-        corruption = new MalformedDataException("cannot read " + file.getPath() + ": " + e, e);
+        readFailure = e;
       }
     }
 
@@ -78,6 +79,9 @@ final class Scrubber implements AutoCloseable {
   private final FileWindow window;
   private final Queue<DataFile> remainingFiles = new ArrayDeque<>();
 
+  /** Null during a pass. */
+  private @Nullable Cancellable passTimer;
+
   /** {@code onFileUnused} runs after the verification of a file that was trimmed meanwhile. */
   Scrubber(
       Disk disk,
@@ -94,19 +98,38 @@ final class Scrubber implements AutoCloseable {
     planPass();
   }
 
+  /** Starts a pass over all files now, unless one is running. */
+  void requestPass() {
+    if (passTimer != null) {
+      passTimer.cancel();
+      listFiles();
+      startPass();
+    }
+  }
+
   @Override
   public void close() {
     thread.close();
   }
 
   private void planPass() {
+    listFiles();
+    passTimer = eventLoop.schedule(PASS_DELAY_NANOS, this::startPass);
+  }
+
+  private void startPass() {
+    passTimer = null;
+    scheduler.submitTask(WorkClass.SCRUB, this::verifyNextFile);
+  }
+
+  private void listFiles() {
+    remainingFiles.clear();
     index
         .streamSegments()
         .flatMap(segment -> segment.getExtents().stream())
         .map(Extent::getFile)
         .distinct()
         .forEach(remainingFiles::add);
-    scheduleNextFile(PASS_DELAY_NANOS);
   }
 
   private void scheduleNextFile(long delayNanos) {
@@ -141,18 +164,26 @@ final class Scrubber implements AutoCloseable {
           }
         },
         () -> {
-          for (ExtentCheck check : checks) {
-            if (check.corruption != null) {
-              index.reportCorruption(check.segment, check.corruption);
-            }
-          }
-          finishFile(file, readBytes);
+          checks.forEach(this::reportResult);
+          // Without the delay, a pass finds all files of a failing volume at once.
+          boolean hasFailed = checks.stream().allMatch(check -> check.readFailure != null);
+          finishFile(file, hasFailed ? 0 : readBytes);
         },
         e -> {
           LOG.warn("Cannot scrub {} in this pass: {}", file.getPath(), e.toString());
           finishFile(file, readBytes);
         });
     return readBytes;
+  }
+
+  private void reportResult(ExtentCheck check) {
+    if (check.readFailure != null) {
+      index.reportReadFailure(check.extent, check.readFailure);
+    } else if (check.corruption != null) {
+      index.reportCorruption(check.extent.getSegment(), check.corruption);
+    } else {
+      check.extent.getSegment().markReadable(check.extent);
+    }
   }
 
   private void finishFile(DataFile file, long readBytes) {

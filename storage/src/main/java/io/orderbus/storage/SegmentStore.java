@@ -78,7 +78,7 @@ final class SegmentStore implements Closeable {
 
     WalHoles holes = new WalHoles();
     pool.recoverFiles(index, holes);
-    spill.recoverFiles(index, holes.getRecentSegments());
+    spill.recoverFiles(index, holes.getRecentSegments(catalog.getRunNumber() - 1));
     index.streamSegments().filter(holes::mayHideTail).forEach(index::recordDamage);
     catalog.writeNow();
     directories.deleteAcceptanceFiles();
@@ -107,9 +107,12 @@ final class SegmentStore implements Closeable {
                 index,
                 this::reclaimFiles));
     locator = register(new EntryLocator(disk, eventLoop, index, this::reclaimFiles));
-    register(new Scrubber(disk, eventLoop, scheduler, index, this::reclaimFiles));
-    walProbe = register(new ReadProbe(disk, eventLoop, this::listWalFiles));
-    spillProbe = register(new ReadProbe(disk, eventLoop, spill::getFiles));
+    register(
+        new UnindexedRangeReader(
+            disk, eventLoop, index, config.node().nodeId(), this::reclaimFiles));
+    var scrubber = register(new Scrubber(disk, eventLoop, scheduler, index, this::reclaimFiles));
+    walProbe = register(new ReadProbe(disk, eventLoop, this::listWalFiles, scrubber::requestPass));
+    spillProbe = register(new ReadProbe(disk, eventLoop, spill::getFiles, scrubber::requestPass));
     reclaimFiles();
     LOG.info(
         "Opened {} in {} ms: run={}, spillFileCount={}",
@@ -236,12 +239,12 @@ final class SegmentStore implements Closeable {
   }
 
   void reportCorruption(Consumer<ReportedProblem> sink) {
-    if (!isReadable()) {
+    if (!isReadable() || index.hasUnreadableEntries()) {
       sink.accept(
           ReportedProblem.ofNode(
               Problem.Kind.REPLICA_DAMAGED,
               "a read of a WAL or spill file fails or hangs.",
-              "Check its volumes. Stop no other target until the owners have copied or offloaded its records."));
+              "Check its volumes. Stop no other target until the owners have copied or offloaded its records. If a takeover waits and the reads cannot recover, stop this target and declare it lost."));
     }
     if (!index.getCorruptSegments().isEmpty()) {
       sink.accept(

@@ -9,6 +9,7 @@ import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.Message.Response;
+import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
@@ -223,9 +224,10 @@ final class TargetService implements ConnectionHandler {
     }
     StoredSegment segment = stream.findSegment(segmentId);
     boolean intact = store.getIndex().isIntact(stream, segmentId);
+    Readability readability = store.getIndex().getReadability(stream, segmentId);
     if (segment == null) {
       long none = StoredSegment.NO_INDEX;
-      return new SegmentStatus(store.getDiskId(), bootId, intact, none, none, none, 0);
+      return new SegmentStatus(store.getDiskId(), bootId, intact, none, none, none, 0, readability);
     }
     return new SegmentStatus(
         store.getDiskId(),
@@ -234,6 +236,7 @@ final class TargetService implements ConnectionHandler {
         segment.getSyncedIndex(),
         segment.getCommitIndex(),
         segment.getCheckpointIndex(),
-        segment.getExtents().stream().mapToLong(Extent::getUntrimmedBytes).sum());
+        segment.getExtents().stream().mapToLong(Extent::getUntrimmedBytes).sum(),
+        readability);
   }
 }

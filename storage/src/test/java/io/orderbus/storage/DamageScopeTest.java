@@ -7,14 +7,18 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.Command.LocateEntry;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.Result.SegmentStatus;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Corruption and bad sectors affect only the segments that had them, also after a restart. */
 class DamageScopeTest {
@@ -55,17 +59,17 @@ class DamageScopeTest {
   }
 
   @Test
-  @ExpectedToFail("An unreadable block of a data file prevents the start")
   void distrustsOnlySegmentsThatEndBeforeUnreadableWalBlock() throws IOException {
     storeSegments();
     addUnreadableBlock(damaged, 10);
 
     restartTarget();
 
-    assertThat(target.getStatus(earlier).intact()).isFalse();
-    assertThat(target.getStatus(damaged).intact()).isFalse();
-    assertThat(target.findMissingIndexes(damaged, 0, 29)).hasSize(10);
+    assertThat(getReadability(earlier)).isEqualTo(Readability.END_UNKNOWN);
+    assertThat(getReadability(damaged)).isEqualTo(Readability.ENTRY_UNREADABLE);
+    verifyOnlyIndexesAreUnavailable(10, 19);
     assertThat(target.getStatus(later).intact()).isTrue();
+    assertThat(getReadability(later)).isEqualTo(Readability.READABLE);
   }
 
   @Test
@@ -83,7 +87,6 @@ class DamageScopeTest {
   }
 
   @Test
-  @ExpectedToFail("An unreadable block of a data file prevents the start")
   void keepsSegmentsAfterUnreadableSpillFooterIntact() throws IOException {
     target.storeEntries(damaged, 0, 2000);
     target.storeEntries(later, 0, 9);
@@ -92,8 +95,11 @@ class DamageScopeTest {
 
     restartTarget();
 
-    assertThat(target.getStatus(damaged).intact()).isFalse();
+    assertThat(getReadability(damaged)).isNotEqualTo(Readability.READABLE);
     assertThat(target.getStatus(later).intact()).isTrue();
+    assertThat(getReadability(later)).isEqualTo(Readability.READABLE);
+    recoverReads();
+    verifyComplete(damaged, 2000);
   }
 
   @ParameterizedTest
@@ -110,7 +116,6 @@ class DamageScopeTest {
   }
 
   @Test
-  @ExpectedToFail("An unreadable block of a data file prevents the start")
   void ignoresUnreadableBlocksInUnusedSpace() {
     storeSegments();
     target
@@ -119,7 +124,7 @@ class DamageScopeTest {
 
     restartTarget();
 
-    assertThat(target.getStatus(earlier).intact()).isTrue();
+    verifyComplete(earlier, 9);
   }
 
   @Test
@@ -135,13 +140,70 @@ class DamageScopeTest {
   }
 
   /** The reads may recover, and the entry may be acknowledged. */
-  @Test
-  void refusesToStartRatherThanTakeUnreadableTailForTornWrite() throws IOException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void neverTakesUnreadableTailForTornWrite(boolean recoversAtStart) throws IOException {
     storeSegments();
     target.stop(true);
-    Path file = addUnreadableBlock(later, 9);
+    addUnreadableBlock(later, 9);
 
-    assertThatThrownBy(target::start).hasMessageContaining("cannot read " + file);
+    target.start();
+    Stream.of(earlier, damaged, later).forEach(segment -> target.publishStream(1, 0, /* bootId= */ 1, segment));
+    // These recycle every other WAL file.
+    target.storeEntries(TestSegment.create(4, 1, 0), 0, 3000);
+    restartTarget();
+    target.runForMillis(3000);
+    assertThat(getReadability(later)).isEqualTo(Readability.END_UNKNOWN);
+    if (recoversAtStart) {
+      target.disk.clearUnreadableBlocks();
+      target.restart();
+    } else {
+      recoverReads();
+    }
+
+    verifyComplete(later, 9);
+    restartTarget();
+    verifyComplete(later, 9);
+    verifyComplete(damaged, 29);
+  }
+
+  @Test
+  void findsCorruptionOnceUnreadableBlockRecovers() throws IOException {
+    storeSegments();
+    target.runForMillis(200);
+    Path file = addUnreadableBlock(later, 9);
+    target.disk.clearUnreadableBlocks();
+    int position = findEntry(file, later, 9);
+    target.corruptEntry(later, 9);
+    target.disk.addUnreadableBlock(file, position);
+    restartTarget();
+
+    recoverReads();
+
+    assertThat(target.getStatus(later).intact()).isFalse();
+  }
+
+  @Test
+  void freesFileWithUnreadableBlockOnceItsSegmentsAreObsolete() throws IOException {
+    storeSegments();
+    addUnreadableBlock(later, 9);
+    restartTarget();
+    TestSegment successor = TestSegment.create(1, 2, 9);
+
+    Stream.of(1, 2, 3).forEach(id -> target.publishStream(2, 9, TestSegment.create(id, 2, 9)));
+    target.runForMillis(2500);
+
+    assertThat(target.node.getProblems().collectProblems()).isEmpty();
+    assertThat(target.node.collectStatistics().walUsedBytes())
+        .isLessThanOrEqualTo(TargetFixture.FILE_BYTES);
+    restartTarget();
+    target.waitForMetadata();
+    assertThat(getReadability(successor)).isEqualTo(Readability.READABLE);
+    // A delayed proposal adds a segment of the first run, which the block may have held.
+    TestSegment delayed = TestSegment.create(4, 1, 0);
+    target.publishStream(1, 0, /* bootId= */ 1, delayed);
+    target.waitForMetadata();
+    assertThat(getReadability(delayed)).isEqualTo(Readability.END_UNKNOWN);
   }
 
   /** A takeover drops an entry that no member can find, and a failed read may recover. */
@@ -154,12 +216,55 @@ class DamageScopeTest {
         .isInstanceOfSatisfying(
             Failure.class, failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
     assertThat(target.findMissingIndexes(earlier, 0, 9)).isEmpty();
+    assertThat(target.getStatus(damaged).readability()).isEqualTo(Readability.ENTRY_UNREADABLE);
+    assertThat(target.getStatus(earlier).readability()).isEqualTo(Readability.READABLE);
+  }
+
+  /** Two copies with different bad blocks have every entry between them. */
+  @Test
+  void returnsEntriesBeforeUnreadableBlock() throws IOException {
+    storeSegments();
+    addUnreadableBlock(damaged, 25);
+
+    assertThat(target.readOnce(damaged, LogPosition.atIndex(0), 29, 1 << 20)).contains(0L, 19L);
   }
 
   private void storeSegments() {
     target.storeEntries(earlier, 0, 9);
     target.storeEntries(damaged, 0, 29);
     target.storeEntries(later, 0, 9);
+  }
+
+  private Readability getReadability(TestSegment segment) {
+    return target.getStatus(segment).readability();
+  }
+
+  private void recoverReads() {
+    target.disk.clearUnreadableBlocks();
+    target.runForMillis(1500);
+  }
+
+  private void verifyComplete(TestSegment segment, long lastIndex) {
+    SegmentStatus status = target.getStatus(segment);
+    assertThat(status.intact()).isTrue();
+    assertThat(status.readability()).isEqualTo(Readability.READABLE);
+    assertThat(status.lastIndex()).isEqualTo(lastIndex);
+    assertThat(target.findMissingIndexes(segment, 0, lastIndex)).isEmpty();
+  }
+
+  private void verifyOnlyIndexesAreUnavailable(long firstIndex, long lastIndex) {
+    assertThat(target.findMissingIndexes(damaged, 0, firstIndex - 1)).isEmpty();
+    assertThat(target.findMissingIndexes(damaged, lastIndex + 1, 29)).isEmpty();
+    for (long index = firstIndex; index <= lastIndex; index++) {
+      LogPosition position = LogPosition.atIndex(index);
+      assertThat(
+              List.of(
+                  target.call(damaged.createRead(position, 29, 1 << 20)),
+                  target.call(new LocateEntry(damaged.streamId(), damaged.segmentId(), position))))
+          .allMatch(
+              result ->
+                  result instanceof Failure failure && failure.code() == ErrorCode.UNAVAILABLE);
+    }
   }
 
   private void restartTarget() {
@@ -169,15 +274,17 @@ class DamageScopeTest {
 
   private Path addUnreadableBlock(TestSegment segment, long index) throws IOException {
     for (Path file : target.listFiles("wal-")) {
-      int position =
-          ByteBufUtil.indexOf(
-              segment.createEntry(index).bytes(),
-              Unpooled.wrappedBuffer(target.disk.readFile(file)));
+      int position = findEntry(file, segment, index);
       if (position >= 0) {
         target.disk.addUnreadableBlock(file, position);
         return file;
       }
     }
     throw new AssertionError("no WAL file has index=" + index);
+  }
+
+  private int findEntry(Path file, TestSegment segment, long index) throws IOException {
+    return ByteBufUtil.indexOf(
+        segment.createEntry(index).bytes(), Unpooled.wrappedBuffer(target.disk.readFile(file)));
   }
 }

@@ -1,5 +1,6 @@
 package io.orderbus.storage;
 
+import static io.orderbus.protocol.message.Readability.READABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.node.disk.Disk;
@@ -28,7 +29,14 @@ class RecoveryTest {
     assertThat(target.getStatus(segment))
         .isEqualTo(
             new SegmentStatus(
-                before.diskId(), target.getBootId(), true, 200, 199, 190, segment.countBytes(200)));
+                before.diskId(),
+                target.getBootId(),
+                true,
+                200,
+                199,
+                190,
+                segment.countBytes(200),
+                READABLE));
     assertThat(target.findMissingIndexes(segment, 0, 200)).isEmpty();
   }
 
@@ -163,7 +171,7 @@ class RecoveryTest {
     assertThat(target.getStatus(segment))
         .isEqualTo(
             new SegmentStatus(
-                diskId, target.getBootId(), true, 100, 99, 90, segment.countBytes(100)));
+                diskId, target.getBootId(), true, 100, 99, 90, segment.countBytes(100), READABLE));
   }
 
   @Test

@@ -2,6 +2,8 @@ package io.orderbus.storage;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.node.disk.Disk;
+import io.orderbus.protocol.message.Readability;
 import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.BeforeEach;
@@ -34,6 +36,22 @@ class ScrubTest {
 
     assertThat(target.getStatus(segment).intact()).isFalse();
     assertThat(target.getStatus(other).intact()).isTrue();
+  }
+
+  @Test
+  void reportsFailedReadsOnlyUntilTheyRecover() {
+    target.disk.setFailedReads(
+        (file, endPosition) ->
+            file.toString().contains("spill-") && endPosition > Disk.BLOCK_BYTES);
+    target.runFor(TWO_PASSES);
+    assertThat(target.getStatus(segment).readability()).isEqualTo(Readability.ENTRY_UNREADABLE);
+
+    target.disk.setFailedReads((_, _) -> false);
+    target.runFor(TWO_PASSES);
+
+    assertThat(target.getStatus(segment).readability()).isEqualTo(Readability.READABLE);
+    target.restart();
+    assertThat(target.getStatus(segment).intact()).isTrue();
   }
 
   @Test

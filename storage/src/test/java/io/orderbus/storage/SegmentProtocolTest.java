@@ -1,5 +1,6 @@
 package io.orderbus.storage;
 
+import static io.orderbus.protocol.message.Readability.READABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.protocol.log.Entry;
@@ -78,7 +79,8 @@ class SegmentProtocolTest {
                 25,
                 24,
                 20,
-                segment.countBytes(25)));
+                segment.countBytes(25),
+                READABLE));
     assertRejected(segment, 26, RejectReason.FENCED);
   }
 

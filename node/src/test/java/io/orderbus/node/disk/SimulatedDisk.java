@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 
@@ -71,6 +72,7 @@ public final class SimulatedDisk implements Disk {
   private Predicate<String> hungThreadNames = _ -> false;
   private boolean hung;
   private Predicate<Path> failedPaths = _ -> false;
+  private BiPredicate<Path, Long> failedReads = (_, _) -> false;
 
   public SimulatedDisk(long seed) {
     this.random = new SplittableRandom(seed);
@@ -100,6 +102,16 @@ public final class SimulatedDisk implements Disk {
   /** Makes every read of the block at {@code position} fail, until the block is written again. */
   public void addUnreadableBlock(Path file, long position) {
     unreadableBlocks.add(new Block(files.get(file), position - position % BLOCK_BYTES));
+  }
+
+  /** Makes all blocks of {@link #addUnreadableBlock} readable again, with their contents. */
+  public void clearUnreadableBlocks() {
+    unreadableBlocks.clear();
+  }
+
+  /** Makes each read fail whose file and end position match. */
+  public void setFailedReads(BiPredicate<Path, Long> reads) {
+    failedReads = reads;
   }
 
   /** Stops the tasks of the threads whose name matches, and resumes those of all others. */
@@ -352,8 +364,9 @@ public final class SimulatedDisk implements Disk {
     @Override
     public int read(ByteBuffer destination, long position) throws IOException {
       checkAccess(destination, position);
-      if (unreadableBlocks.stream()
-          .anyMatch(block -> block.overlapsRange(inode, position, destination.remaining()))) {
+      if (failedReads.test(path, position + destination.remaining())
+          || unreadableBlocks.stream()
+              .anyMatch(block -> block.overlapsRange(inode, position, destination.remaining()))) {
         throw new IOException("Input/output error");
       }
       return inode.read(destination, position);

@@ -118,6 +118,7 @@ public sealed interface Result {
    * @param commitIndex the highest commit index that came with a synced entry
    * @param checkpointIndex the highest checkpoint index that came with a synced entry
    * @param storedBytes the size of the untrimmed entries
+   * @param readability with {@code END_UNKNOWN}, the other fields prove no entry absent
    */
   @TypeId(21)
   record SegmentStatus(
@@ -127,7 +128,8 @@ public sealed interface Result {
       long lastIndex,
       long commitIndex,
       long checkpointIndex,
-      long storedBytes)
+      long storedBytes,
+      Readability readability)
       implements Result {}
 
   /** Concatenated entries. */

@@ -8,6 +8,7 @@ import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
+import java.util.List;
 import java.util.stream.IntStream;
 
 /** Corrupts records on the disk of a target. */
@@ -21,9 +22,17 @@ public final class PayloadCorruption {
 
   /** The same, in the files whose first and last payload are {@code minSpanBytes} apart. */
   static void corruptDataFiles(SimulatedDisk disk, double fraction, int minSpanBytes) {
-    disk.listFiles().stream()
-        .filter(file -> file.getFileName().toString().matches("(wal|spill)-.*"))
-        .forEach(file -> corruptPayload(disk, file, fraction, minSpanBytes));
+    listDataFiles(disk).forEach(file -> corruptPayload(disk, file, fraction, minSpanBytes));
+  }
+
+  /** Makes the block of the last payload in each WAL and spill file unreadable. */
+  static void makeLastPayloadsUnreadable(SimulatedDisk disk) {
+    for (Path file : listDataFiles(disk)) {
+      int[] positions = findPayloadPositions(disk, file);
+      if (positions.length > 0) {
+        disk.addUnreadableBlock(file, positions[positions.length - 1]);
+      }
+    }
   }
 
   static byte[] readFile(Disk disk, Path path) {
@@ -38,18 +47,26 @@ public final class PayloadCorruption {
 
   private static void corruptPayload(
       SimulatedDisk disk, Path file, double fraction, int minSpanBytes) {
-    byte[] content = readFile(disk, file);
-    // A payload is a run of equal bytes other than zero.
-    int[] positions =
-        IntStream.range(0, content.length - 100)
-            .filter(
-                index ->
-                    content[index] != 0
-                        && Arrays.equals(
-                            content, index, index + 99, content, index + 1, index + 100))
-            .toArray();
+    int[] positions = findPayloadPositions(disk, file);
     if (positions.length > 0 && positions[positions.length - 1] - positions[0] >= minSpanBytes) {
       disk.flipBit(file, positions[(int) (positions.length * fraction)], 0);
     }
+  }
+
+  private static List<Path> listDataFiles(SimulatedDisk disk) {
+    return disk.listFiles().stream()
+        .filter(file -> file.getFileName().toString().matches("(wal|spill)-.*"))
+        .toList();
+  }
+
+  private static int[] findPayloadPositions(SimulatedDisk disk, Path file) {
+    byte[] content = readFile(disk, file);
+    // A payload is a run of equal bytes other than zero.
+    return IntStream.range(0, content.length - 100)
+        .filter(
+            index ->
+                content[index] != 0
+                    && Arrays.equals(content, index, index + 99, content, index + 1, index + 100))
+        .toArray();
   }
 }

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.client.Admin;
+import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.ServerHost;
@@ -24,7 +25,9 @@ final class UnreadableCopyTest {
     DEAD_FILE_SYSTEM,
     DEAD_SPILL_VOLUME,
     HUNG_DISK,
-    HUNG_READS
+    HUNG_READS,
+    /** The target's probe reads only the first block of a file. */
+    ONLY_FIRST_BLOCKS_READABLE
   }
 
   /** Below the interval of the periodic audit. */
@@ -56,12 +59,15 @@ final class UnreadableCopyTest {
         disk.setHung(true);
       }
       case HUNG_READS -> disk.setHungThreads(name -> name.startsWith("read-"));
+      case ONLY_FIRST_BLOCKS_READABLE ->
+          disk.setFailedReads((_, endPosition) -> endPosition > Disk.BLOCK_BYTES);
     }
 
     venue.runFor(ofSeconds(16));
 
     venue.setWriteInterval(ofMillis(100));
     disk.setFailedPaths(_ -> false);
+    disk.setFailedReads((_, _) -> false);
     disk.setHung(false);
     disk.setHungThreads(_ -> false);
     verifyTargetCHasAllRecords();

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -18,10 +19,13 @@ public final class DamageTable {
   private final Map<Integer, Set<Long>> segmentIdsByStreamId = new TreeMap<>();
   private final Deque<Long> laterBootIds;
   private int lastIncompleteRun;
+  private int lastUnreadableRun;
+  private OptionalLong currentBootId = OptionalLong.empty();
 
   DamageTable(Damage recorded, int lastDamagedRun, Runnable onChange) {
     this.onChange = onChange;
     lastIncompleteRun = Math.max(lastDamagedRun, recorded.lastIncompleteRun());
+    lastUnreadableRun = recorded.lastUnreadableRun();
     laterBootIds = new ArrayDeque<>(recorded.laterBootIds());
     recorded.segments().forEach(key -> addSegment(key.streamId(), key.segmentId()));
   }
@@ -34,15 +38,34 @@ public final class DamageTable {
   /** Records that entries of {@code runNumber} may be lost. */
   public void recordIncompleteRun(int runNumber) {
     if (runNumber > lastIncompleteRun) {
+      resetLaterBootIds(runNumber);
       lastIncompleteRun = runNumber;
-      laterBootIds.clear();
       onChange.run();
     }
   }
 
+  /** Returns whether an unreadable range was ever discarded. */
+  public boolean hasUnreadableRun() {
+    return lastUnreadableRun > 0;
+  }
+
+  /** Records that an unreadable range of {@code runNumber} or an earlier run is discarded. */
+  public void recordUnreadableRun(int runNumber) {
+    if (runNumber > lastUnreadableRun) {
+      resetLaterBootIds(runNumber);
+      lastUnreadableRun = runNumber;
+      onChange.run();
+    }
+  }
+
+  public boolean isCurrentRun(long bootId) {
+    return currentBootId.equals(OptionalLong.of(bootId));
+  }
+
   /** Records the boot id of this run. */
   public void recordBootId(long bootId) {
-    if (lastIncompleteRun > 0) {
+    currentBootId = OptionalLong.of(bootId);
+    if (lastIncompleteRun > 0 || hasUnreadableRun()) {
       laterBootIds.add(bootId);
       if (laterBootIds.size() > MAX_BOOT_ID_COUNT) {
         laterBootIds.remove();
@@ -51,7 +74,10 @@ public final class DamageTable {
     }
   }
 
-  /** Returns whether {@code bootId} is known to be that of a run after the last incomplete one. */
+  /**
+   * Returns whether {@code bootId} is known to be that of a run after all incomplete and unreadable
+   * ones.
+   */
   public boolean isLaterRun(long bootId) {
     return laterBootIds.contains(bootId);
   }
@@ -81,7 +107,14 @@ public final class DamageTable {
         (streamId, segmentIds) ->
             segmentIds.forEach(
                 segmentId -> segments.add(new Damage.SegmentKey(streamId, segmentId))));
-    return new Damage(segments, lastIncompleteRun, List.copyOf(laterBootIds));
+    return new Damage(segments, lastIncompleteRun, lastUnreadableRun, List.copyOf(laterBootIds));
+  }
+
+  private void resetLaterBootIds(int runNumber) {
+    if (runNumber > Math.max(lastIncompleteRun, lastUnreadableRun)) {
+      laterBootIds.clear();
+      currentBootId.ifPresent(laterBootIds::add);
+    }
   }
 
   private void addSegment(int streamId, long segmentId) {

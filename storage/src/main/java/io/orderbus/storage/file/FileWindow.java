@@ -119,7 +119,7 @@ public final class FileWindow {
       try {
         return input.read(destination, position);
       } catch (IOException e) {
-        throw new IOException(
+        throw new ReadFailedException(
             "cannot read %s at position=%d: %s".formatted(getPath(), position, e.getMessage()), e);
       }
     }

@@ -18,6 +18,7 @@ public abstract class DataFile {
   private final Set<Extent> trimmedExtents = new LinkedHashSet<>();
   private int pinCount;
   private boolean moving;
+  private boolean indexed = true;
 
   protected DataFile(Path path) {
     this.path = path;
@@ -49,6 +50,16 @@ public abstract class DataFile {
     return !extents.isEmpty();
   }
 
+  /** Returns false while the file has an {@link UnindexedRange}. */
+  public boolean isIndexed() {
+    return indexed;
+  }
+
+  /** Returns whether the file may hold an untrimmed entry. */
+  public boolean isNeeded() {
+    return hasExtents() || !indexed;
+  }
+
   public boolean hasTrimmedExtents() {
     return !trimmedExtents.isEmpty();
   }
@@ -78,6 +89,10 @@ public abstract class DataFile {
 
   public void setMoving(boolean moving) {
     this.moving = moving;
+  }
+
+  void setIndexed(boolean indexed) {
+    this.indexed = indexed;
   }
 
   void addExtent(Extent extent) {

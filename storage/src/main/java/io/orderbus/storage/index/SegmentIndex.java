@@ -3,14 +3,22 @@ package io.orderbus.storage.index;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
+import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.storage.file.Catalog;
 import io.orderbus.storage.file.DamageTable;
 import io.orderbus.transport.Connection;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -23,8 +31,11 @@ public final class SegmentIndex {
   private final Catalog catalog;
   private final IntObjectMap<StoredStream> streams = new IntObjectHashMap<>();
   private final List<StoredSegment> corruptSegments = new ArrayList<>();
+  private final Set<StoredSegment> unreadableSegments = new HashSet<>();
+  private final List<UnindexedRange> unindexedRanges = new ArrayList<>();
   private final BitSet knownStreamIds = new BitSet();
   private int checkedStreamId;
+  private boolean hasMetadata;
   private int corruptionCount;
 
   public SegmentIndex(Catalog catalog) {
@@ -49,6 +60,7 @@ public final class SegmentIndex {
 
   /** Deletes the segments of each stream whose id the metadata has skipped in an accepted loss. */
   public void deleteLostStreams() {
+    hasMetadata = true;
     for (; checkedStreamId < knownStreamIds.length(); checkedStreamId++) {
       StoredStream lost =
           knownStreamIds.get(checkedStreamId) ? null : streams.remove(checkedStreamId);
@@ -63,6 +75,18 @@ public final class SegmentIndex {
     return stream == null ? null : stream.findSegment(segmentId);
   }
 
+  /** Returns the segment for entries that a file holds, unless the metadata has deleted it. */
+  public Optional<StoredSegment> findOrCreateNeededSegment(
+      int streamId, long segmentId, int runNumber) {
+    if (streamId >= 0 && streamId < checkedStreamId && !knownStreamIds.get(streamId)) {
+      return Optional.empty();
+    }
+    StoredStream stream = getOrCreateStream(streamId);
+    return stream.isObsolete(segmentId)
+        ? Optional.empty()
+        : Optional.of(stream.getOrCreateSegment(segmentId, runNumber));
+  }
+
   public Stream<StoredSegment> streamSegments() {
     return streams.values().stream().flatMap(stream -> stream.getSegments().stream());
   }
@@ -73,7 +97,9 @@ public final class SegmentIndex {
     return List.copyOf(corruptSegments);
   }
 
-  /** Returns the number of segments in which this run has ever found corruption. */
+  /**
+   * Returns the number of segments in which this run has ever found corruption or a failed read.
+   */
   public int getCorruptionCount() {
     return corruptionCount;
   }
@@ -91,22 +117,102 @@ public final class SegmentIndex {
     }
     if (segment == null) {
       // Corruption may have erased every trace of the segment, unless a later run had it.
-      return damage.getLastIncompleteRun() == 0
-          || stream.findChainSegment(segmentId).stream()
-              .flatMap(found -> found.ensemble().stream())
-              .anyMatch(member -> damage.isLaterRun(member.bootId()));
+      return damage.getLastIncompleteRun() == 0 || hasMember(stream, segmentId, damage::isLaterRun);
     }
     if (segment.getRunNumber() > damage.getLastIncompleteRun()) {
       return true;
     }
-    // Only a takeover reads a header, and only that of the open segment.
-    int headerCount = segmentId == stream.getOpenSegmentId() ? 1 : 0;
-    long firstIndex =
-        stream
-            .findChainSegment(segmentId)
-            .map(found -> found.startIndex() - headerCount)
-            .orElse(0L);
-    return segment.getRunNumber() > catalog.getLastDamagedRun() && !hasGap(segment, firstIndex);
+    return segment.getRunNumber() > catalog.getLastDamagedRun() && !hasGap(stream, segment);
+  }
+
+  public Readability getReadability(StoredStream stream, long segmentId) {
+    StoredSegment segment = stream.findSegment(segmentId);
+    if (segment == null) {
+      return mayHaveUnindexedEntries(stream, segmentId)
+          ? Readability.END_UNKNOWN
+          : Readability.READABLE;
+    }
+    if (unindexedRanges.stream().anyMatch(range -> range.mayHideTail(segment))) {
+      return Readability.END_UNKNOWN;
+    }
+    return segment.hasUnreadableExtent()
+            || (mayHaveUnindexedEntries(stream, segmentId) && hasGap(stream, segment))
+        ? Readability.ENTRY_UNREADABLE
+        : Readability.READABLE;
+  }
+
+  /** Returns whether a failed read may be the reason that an entry is not in the index. */
+  public boolean mayHaveUnindexedEntries(int streamId, long segmentId) {
+    StoredStream stream = streams.get(streamId);
+    return mayHaveUnindexedEntries(stream == null ? new StoredStream(streamId) : stream, segmentId);
+  }
+
+  private boolean mayHaveUnindexedEntries(StoredStream stream, long segmentId) {
+    StoredSegment segment = stream.findSegment(segmentId);
+    if (segment != null) {
+      return unindexedRanges.stream().anyMatch(range -> range.mayHoldRun(segment.getRunNumber()));
+    }
+    DamageTable damage = catalog.getDamageTable();
+    if (stream.isObsolete(segmentId)) {
+      return false;
+    }
+    return unindexedRanges.isEmpty()
+        ? damage.hasUnreadableRun() && !hasMember(stream, segmentId, damage::isLaterRun)
+        : !hasMember(stream, segmentId, damage::isCurrentRun);
+  }
+
+  /** Returns whether a read of something that may be needed has failed, and not succeeded since. */
+  public boolean hasUnreadableEntries() {
+    unreadableSegments.removeIf(segment -> !segment.hasUnreadableExtent());
+    return !unreadableSegments.isEmpty() || !unindexedRanges.isEmpty();
+  }
+
+  public List<UnindexedRange> getUnindexedRanges() {
+    return List.copyOf(unindexedRanges);
+  }
+
+  /** Keeps the file of {@code range} until the range is removed or discarded. */
+  public void addUnindexedRange(UnindexedRange range) {
+    unindexedRanges.add(range);
+    range.getFile().setIndexed(false);
+  }
+
+  public void removeUnindexedRange(UnindexedRange range) {
+    unindexedRanges.remove(range);
+    range.getFile().setIndexed(true);
+  }
+
+  /**
+   * Gives up the unindexed ranges once they affect no known segment of {@code targetId}. The
+   * metadata may be stale, so a segment that it does not show yet keeps an unknown end.
+   */
+  public void discardUnneededRanges(String targetId) {
+    if (hasMetadata
+        && streams.values().stream().noneMatch(stream -> isAffectedByRanges(stream, targetId))) {
+      for (UnindexedRange range : getUnindexedRanges()) {
+        LOG.info("No segment needs the unreadable part of {}", range.getFile().getPath());
+        catalog.getDamageTable().recordUnreadableRun(range.getLastRunNumber());
+        removeUnindexedRange(range);
+      }
+    }
+  }
+
+  /**
+   * Keeps the segment of {@code extent} from counting as a copy, until the extent is read or
+   * removed. Unlike corruption, this is not stored: the bytes may be intact.
+   */
+  public void reportReadFailure(Extent extent, IOException cause) {
+    // A failure to open the file, such as a lack of descriptors, says nothing of this extent.
+    if (cause instanceof FileSystemException || !extent.getFile().getExtents().contains(extent)) {
+      return;
+    }
+    StoredSegment segment = extent.getSegment();
+    if (!segment.hasUnreadableExtent()) {
+      LOG.error("Cannot read an entry: {}: {}", segment, cause.getMessage());
+      unreadableSegments.add(segment);
+      corruptionCount++;
+    }
+    segment.markUnreadable(extent);
   }
 
   /** Makes {@code segment} not intact, in this run and in later ones. */
@@ -125,7 +231,34 @@ public final class SegmentIndex {
     }
   }
 
-  private static boolean hasGap(StoredSegment segment, long firstIndex) {
+  private boolean isAffectedByRanges(StoredStream stream, String targetId) {
+    Stream<Long> chainSegmentIds =
+        stream.getChain().stream()
+            .filter(
+                segment ->
+                    segment.ensemble().stream()
+                        .anyMatch(member -> member.targetId().equals(targetId)))
+            .map(Segment::segmentId);
+    return Stream.concat(
+            chainSegmentIds, stream.getSegments().stream().map(StoredSegment::getSegmentId))
+        .filter(segmentId -> mayHaveUnindexedEntries(stream, segmentId))
+        .anyMatch(segmentId -> getReadability(stream, segmentId) != Readability.READABLE);
+  }
+
+  private static boolean hasMember(StoredStream stream, long segmentId, LongPredicate bootIds) {
+    return stream.findChainSegment(segmentId).stream()
+        .flatMap(found -> found.ensemble().stream())
+        .anyMatch(member -> bootIds.test(member.bootId()));
+  }
+
+  private static boolean hasGap(StoredStream stream, StoredSegment segment) {
+    // Only a takeover reads a header, and only that of the open segment.
+    int headerCount = segment.getSegmentId() == stream.getOpenSegmentId() ? 1 : 0;
+    long firstIndex =
+        stream
+            .findChainSegment(segment.getSegmentId())
+            .map(found -> found.startIndex() - headerCount)
+            .orElse(0L);
     long expectedIndex = Math.max(firstIndex, segment.getTrimIndex());
     for (Extent extent : segment.getExtents()) {
       if (extent.getFirstIndex() > expectedIndex) {

@@ -11,8 +11,10 @@ import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Connection;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -26,6 +28,10 @@ public final class StoredSegment {
   private final Collection<Connection> watchers;
   private final NavigableMap<Long, Extent> extentsByFirstIndex = new TreeMap<>();
   private final NavigableMap<Long, Extent> trimmedExtentsByFirstIndex = new TreeMap<>();
+
+  /** The untrimmed extents whose last read has failed. */
+  private Set<Extent> unreadableExtents = Set.of();
+
   private @Nullable Extent lastExtent;
   private @Nullable Connection connection;
   private long acceptedIndex = NO_INDEX;
@@ -172,15 +178,24 @@ public final class StoredSegment {
                     || extent.getFirstIndex() <= position.index());
   }
 
-  /** Adds {@code extent}, unless all of it is trimmed. */
+  /**
+   * Adds {@code extent}, unless all of it is trimmed. A rewritten checkpoint replaces the extent
+   * that ends with it, and the two can meet in either order after an {@link UnindexedRange}.
+   */
   public void addExtent(Extent extent) {
     if (extent.isTrimmed()) {
       return;
     }
     var previous = extentsByFirstIndex.floorEntry(extent.getLastIndex());
     if (previous != null && previous.getValue().getLastIndex() >= extent.getFirstIndex()) {
-      throw new InvariantViolationError(
-          "two extents contain index=%d: %s".formatted(extent.getFirstIndex(), this));
+      if (previous.getKey() == extent.getLastIndex()) {
+        return;
+      }
+      if (previous.getValue().getLastIndex() != extent.getFirstIndex()) {
+        throw new InvariantViolationError(
+            "two extents contain index=%d: %s".formatted(extent.getFirstIndex(), this));
+      }
+      removeExtent(previous.getValue());
     }
     extentsByFirstIndex.put(extent.getFirstIndex(), extent);
     extent.getFile().addExtent(extent);
@@ -190,7 +205,15 @@ public final class StoredSegment {
   public void removeExtent(Extent extent) {
     extentsByFirstIndex.remove(extent.getFirstIndex(), extent);
     extent.getFile().removeExtent(extent);
+    markReadable(extent);
     updateLastExtent();
+  }
+
+  /** Notes that {@code extent} has no needed entry whose read fails. */
+  public void markReadable(Extent extent) {
+    if (hasUnreadableExtent()) {
+      unreadableExtents.remove(extent);
+    }
   }
 
   @Override
@@ -200,6 +223,17 @@ public final class StoredSegment {
 
   boolean isDeleted() {
     return deleted;
+  }
+
+  boolean hasUnreadableExtent() {
+    return !unreadableExtents.isEmpty();
+  }
+
+  void markUnreadable(Extent extent) {
+    if (!hasUnreadableExtent()) {
+      unreadableExtents = new HashSet<>();
+    }
+    unreadableExtents.add(extent);
   }
 
   void markCorrupt() {

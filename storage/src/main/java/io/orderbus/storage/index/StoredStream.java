@@ -11,6 +11,7 @@ import io.orderbus.transport.Connection;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -73,11 +74,14 @@ public final class StoredStream {
     return metadata != null && metadata.isObsolete(segmentId);
   }
 
+  /** Returns the chain of the last metadata. */
+  List<Segment> getChain() {
+    return metadata == null ? List.of() : metadata.chain();
+  }
+
   /** Returns {@code segmentId} as the chain of the last metadata has it. */
   Optional<Segment> findChainSegment(long segmentId) {
-    return metadata == null
-        ? Optional.empty()
-        : metadata.chain().stream().filter(segment -> segment.segmentId() == segmentId).findFirst();
+    return getChain().stream().filter(segment -> segment.segmentId() == segmentId).findFirst();
   }
 
   /** Deletes the entries of {@code segmentId}, which its owner will never add to the chain. */

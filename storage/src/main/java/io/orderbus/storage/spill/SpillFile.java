@@ -2,10 +2,13 @@ package io.orderbus.storage.spill;
 
 import io.orderbus.node.disk.Disk;
 import io.orderbus.storage.file.FileAccess;
+import io.orderbus.storage.file.FileWindow;
 import io.orderbus.storage.file.Manifest.SpillRecord;
 import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.StoredSegment;
+import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Optional;
 
 /** An immutable file of entries that are grouped by segment. */
@@ -32,6 +35,13 @@ final class SpillFile extends DataFile {
 
   SpillRecord getRecord() {
     return record;
+  }
+
+  /** See {@link SpillFormat#readSections}. Blocks. */
+  List<SpillFormat.Section> readSections(FileWindow window) throws IOException {
+    try (FileWindow.Reader reader = window.openReader(getReadAccess())) {
+      return SpillFormat.readSections(reader, record);
+    }
   }
 
   /** Indexes a section of this file, whose entries belong to {@code segment}. */

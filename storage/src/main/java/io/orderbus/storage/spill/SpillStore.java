@@ -6,12 +6,14 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.storage.file.Catalog;
 import io.orderbus.storage.file.FileWindow;
 import io.orderbus.storage.file.Manifest.SpillRecord;
+import io.orderbus.storage.file.ReadFailedException;
 import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.SegmentIndex;
 import io.orderbus.storage.index.StoredSegment;
-import io.orderbus.storage.index.StoredStream;
+import io.orderbus.storage.index.UnindexedRange;
 import io.orderbus.transport.EventLoop;
 import java.io.IOException;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -57,24 +59,18 @@ public final class SpillStore implements AutoCloseable {
     for (SpillRecord record : catalog.getSpillFiles()) {
       SpillFile file = trackFile(record);
       listedPaths.add(file.getPath());
-      try (FileWindow.Reader reader = window.openReader(file.getReadAccess())) {
-        for (SpillFormat.Section section : SpillFormat.readSections(reader, record)) {
-          SpillFormat.SegmentSummary summary = section.segment();
-          StoredStream stream = index.getOrCreateStream(summary.streamId());
-          file.addSection(
-              stream.getOrCreateSegment(summary.segmentId(), summary.runNumber()), section);
-        }
+      try {
+        addSections(file, file.readSections(window), index);
       } catch (MalformedDataException e) {
         LOG.error("A spill file is lost: {}", e.getMessage());
         hasLostFile = true;
+      } catch (ReadFailedException e) {
+        LOG.error("Cannot read the footer of a spill file; retrying: {}", e.getMessage());
+        index.addUnindexedRange(new UnreadableFooter(file, index, recentSegments));
       }
     }
     if (hasLostFile) {
-      catalog.getDamageTable().recordIncompleteRun(catalog.getRunNumber() - 1);
-      index
-          .streamSegments()
-          .filter(segment -> !recentSegments.contains(segment))
-          .forEach(index::recordDamage);
+      recordLostFile(index, recentSegments);
     }
     for (String name : disk.listNames(directory)) {
       if (SpillFile.parseName(name).isPresent() && !listedPaths.contains(directory.resolve(name))) {
@@ -86,12 +82,12 @@ public final class SpillStore implements AutoCloseable {
   /** Deletes the files that hold no untrimmed entries, once the manifest omits them. */
   public void reclaimFiles() {
     for (SpillFile file : files) {
-      if (!file.hasExtents()) {
+      if (!file.isNeeded()) {
         catalog.removeFile(file.getRecord().generation());
         releasedFiles.add(file);
       }
     }
-    files.removeIf(file -> !file.hasExtents());
+    files.removeIf(file -> !file.isNeeded());
     for (SpillFile file : releasedFiles) {
       if (!file.isPinned()) {
         catalog.runWhenDurable(() -> deleteFile(file));
@@ -134,6 +130,28 @@ public final class SpillStore implements AutoCloseable {
         .map(DataFile.class::cast);
   }
 
+  private static void addSections(
+      SpillFile file, List<SpillFormat.Section> sections, SegmentIndex index) {
+    for (SpillFormat.Section section : sections) {
+      SpillFormat.SegmentSummary summary = section.segment();
+      index
+          .findOrCreateNeededSegment(summary.streamId(), summary.segmentId(), summary.runNumber())
+          .ifPresent(segment -> file.addSection(segment, section));
+    }
+  }
+
+  private void recordLostFile(SegmentIndex index, Set<StoredSegment> recentSegments) {
+    catalog.getDamageTable().recordIncompleteRun(catalog.getRunNumber() - 1);
+    index
+        .streamSegments()
+        .filter(segment -> mayEndInSpill(segment, recentSegments))
+        .forEach(index::recordDamage);
+  }
+
+  private boolean mayEndInSpill(StoredSegment segment, Set<StoredSegment> recentSegments) {
+    return segment.getRunNumber() < catalog.getRunNumber() && !recentSegments.contains(segment);
+  }
+
   private SpillFile trackFile(SpillRecord record) {
     files.add(new SpillFile(directory, record));
     usedBytes += record.sizeBytes();
@@ -145,5 +163,53 @@ public final class SpillStore implements AutoCloseable {
         () -> disk.delete(file.getPath()),
         () -> usedBytes -= file.getRecord().sizeBytes(),
         e -> LOG.warn("Cannot delete {} before a restart: {}", file.getPath(), e.toString()));
+  }
+
+  /** A file whose sections are unknown. Any earlier run may have written them. */
+  private final class UnreadableFooter implements UnindexedRange {
+    private final SpillFile file;
+    private final SegmentIndex index;
+    private final Set<StoredSegment> recentSegments;
+
+    UnreadableFooter(SpillFile file, SegmentIndex index, Set<StoredSegment> recentSegments) {
+      this.file = file;
+      this.index = index;
+      this.recentSegments = recentSegments;
+    }
+
+    @Override
+    public DataFile getFile() {
+      return file;
+    }
+
+    @Override
+    public int getLastRunNumber() {
+      return catalog.getRunNumber() - 1;
+    }
+
+    @Override
+    public boolean mayHoldRun(int runNumber) {
+      return runNumber <= getLastRunNumber();
+    }
+
+    @Override
+    public boolean mayHideTail(StoredSegment segment) {
+      return mayEndInSpill(segment, recentSegments);
+    }
+
+    @Override
+    public Runnable readAgain(FileWindow window) throws IOException {
+      if (!disk.exists(file.getPath())) {
+        // Its volume may return.
+        throw new NoSuchFileException(file.getPath().toString());
+      }
+      try {
+        List<SpillFormat.Section> sections = file.readSections(window);
+        return () -> addSections(file, sections, index);
+      } catch (MalformedDataException e) {
+        LOG.error("A spill file is lost: {}", e.getMessage());
+        return () -> recordLostFile(index, recentSegments);
+      }
+    }
   }
 }

@@ -216,6 +216,7 @@ public final class Spiller implements AutoCloseable {
 
   private boolean canCopy(DataFile file, long freeDiskBytes) {
     return file.hasExtents()
+        && file.isIndexed()
         && !file.isMoving()
         && !failedSources.contains(file)
         && budget.allowsFile(

@@ -96,6 +96,7 @@ public final class CheckpointRewriter implements AutoCloseable {
     // The limit makes every rewrite gain space. A dense file is rewritten only if space is needed.
     int maxBytes = file.getRecord().sizeBytes() / (pool.isBelowLowWatermark() ? 2 : 8);
     return !file.isMoving()
+        && file.isIndexed()
         && pool.isDueForReuse(file)
         && file.getExtents().stream().map(Extent::getSegment).allMatch(CheckpointRewriter::isIdle)
         && file.getExtents().stream()

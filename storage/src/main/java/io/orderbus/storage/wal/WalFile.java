@@ -9,6 +9,7 @@ import io.orderbus.storage.file.Manifest.WalRecord;
 import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.StoredSegment;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 
@@ -77,6 +78,20 @@ final class WalFile extends DataFile {
       extent.addEntry(entry, position);
       segment.addExtent(extent);
     }
+  }
+
+  /** Indexes {@code frames} of {@code segment}, which may precede those that are indexed. */
+  void insertFrames(StoredSegment segment, List<WalFormat.Frame> frames) {
+    List<WalExtent> extents = new ArrayList<>();
+    for (WalFormat.Frame frame : frames) {
+      Entry entry = frame.getEntry();
+      segment.markSynced(entry.getIndex(), frame.getCommitIndex(), frame.getCheckpointIndex());
+      if (extents.isEmpty() || !extents.getLast().isContinuedBy(this, entry.getIndex())) {
+        extents.add(new WalExtent(this, segment, entry.getIndex()));
+      }
+      extents.getLast().addEntry(entry, frame.start());
+    }
+    extents.forEach(segment::addExtent);
   }
 
   /**

@@ -109,10 +109,7 @@ final class WalFormat {
    */
   static int checkGroup(ByteBuf contents, WalRecord file, int position) {
     int remaining = contents.capacity() - position;
-    if (remaining < GROUP_HEADER_BYTES
-        || contents.getLong(position + NONCE) != file.nonce()
-        || contents.getLong(position + GENERATION) != file.generation()
-        || contents.getInt(position + POSITION) != position) {
+    if (!hasGroupHeader(contents, file, position)) {
       return INVALID;
     }
     int length = contents.getInt(position + LENGTH);
@@ -166,8 +163,22 @@ final class WalFormat {
     }
   }
 
+  /** Returns the padded length in the unverified header at {@code position}, or 0 without one. */
+  static int getClaimedBytes(ByteBuf contents, WalRecord file, int position) {
+    return hasGroupHeader(contents, file, position)
+        ? Blocks.roundUp(Math.clamp(contents.getInt(position + LENGTH), 1, file.sizeBytes()))
+        : 0;
+  }
+
   static int getPreviousFileEnd(ByteBuf contents, int position) {
     return contents.getInt(position + PREVIOUS_FILE_END);
+  }
+
+  private static boolean hasGroupHeader(ByteBuf contents, WalRecord file, int position) {
+    return contents.capacity() - position >= GROUP_HEADER_BYTES
+        && contents.getLong(position + NONCE) == file.nonce()
+        && contents.getLong(position + GENERATION) == file.generation()
+        && contents.getInt(position + POSITION) == position;
   }
 
   private static boolean hasWholeFrames(ByteBuf contents, int start, int end) {

@@ -32,21 +32,31 @@ public final class WalHoles {
         .anyMatch(hole -> hole != null && (frame == null || WRITE_ORDER.compare(frame, hole) < 0));
   }
 
-  /** Returns the segments with a frame in a file that the manifest did not show as sealed. */
-  public Set<StoredSegment> getRecentSegments() {
+  /**
+   * Returns the segments of {@code previousRun} with a frame in a file that the manifest did not
+   * show as sealed.
+   */
+  public Set<StoredSegment> getRecentSegments(int previousRun) {
     return lastFrames.entrySet().stream()
+        .filter(frame -> frame.getValue().file().runNumber() == previousRun)
         .filter(frame -> !frame.getValue().file().isSealed())
         .map(Map.Entry::getKey)
         .collect(Collectors.toSet());
   }
 
   void addFrame(StoredSegment segment, WalRecord file, int position) {
-    lastFrames.put(segment, new Location(file, position));
+    lastFrames.merge(segment, new Location(file, position), BinaryOperator.maxBy(WRITE_ORDER));
   }
 
-  /** Adds a frame of a hole whose contents are known. Call it in the order of the writes. */
+  /** Returns whether no known frame of {@code segment} follows {@code position} of {@code file}. */
+  boolean endsBefore(StoredSegment segment, WalRecord file, int position) {
+    Location frame = lastFrames.get(segment);
+    return frame == null || WRITE_ORDER.compare(frame, new Location(file, position)) < 0;
+  }
+
+  /** Adds a frame of a hole whose contents are known. */
   void addLostFrame(StoredSegment segment, WalRecord file, int position) {
-    lastLostFrames.put(segment, new Location(file, position));
+    lastLostFrames.merge(segment, new Location(file, position), BinaryOperator.maxBy(WRITE_ORDER));
   }
 
   /** Adds a hole that may have had frames of any segment of its run. */

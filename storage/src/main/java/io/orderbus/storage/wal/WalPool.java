@@ -177,7 +177,7 @@ public final class WalPool implements AutoCloseable {
   public void reclaimFiles() {
     for (Iterator<WalFile> files = sealedFiles.iterator(); files.hasNext(); ) {
       WalFile file = files.next();
-      if (!file.hasExtents()) {
+      if (!file.isNeeded()) {
         files.remove();
         catalog.removeFile(file.getRecord().generation());
         if (file.hasTrimmedExtents() && isReusable(file)) {

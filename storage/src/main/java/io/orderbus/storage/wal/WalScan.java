@@ -19,7 +19,11 @@ import java.util.function.Consumer;
  */
 record WalScan(int endPosition, List<Hole> holes, int previousFileEnd) {
   /** Invalid bytes; {@code endPosition} is exclusive. */
-  record Hole(int position, int endPosition) {}
+  record Hole(int position, int endPosition) {
+    boolean containsPosition(int otherPosition) {
+      return position <= otherPosition && otherPosition < endPosition;
+    }
+  }
 
   boolean hasHole() {
     return !holes.isEmpty();

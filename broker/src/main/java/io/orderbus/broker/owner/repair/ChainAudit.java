@@ -4,6 +4,7 @@ import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.Target.CopyVersion;
 import io.orderbus.protocol.message.Command.FenceSegment;
+import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.metadata.Member;
@@ -27,7 +28,7 @@ final class ChainAudit {
   interface Listener {
     void handleClosedSegment(SegmentCopies copies);
 
-    /** Called for each member of the open segment that has found corruption. */
+    /** Called for each member of the open segment that has found corruption or cannot read it. */
     void handleDamagedOpenSegment(Segment segment);
   }
 
@@ -115,7 +116,7 @@ final class ChainAudit {
   /** The timeout of a target that works proves nothing, so it leaves {@code copies} incomplete. */
   private void addResult(SegmentCopies copies, Member member, Result result) {
     if (stream.broker().metadata().hasLostDisk(member)
-        || (result instanceof SegmentStatus status && !status.intact())) {
+        || (result instanceof SegmentStatus status && isDamaged(status))) {
       copies.addDamagedMember();
     } else if (result instanceof SegmentStatus status && getTarget(member).isReadable()) {
       copies.addReadableMember(member, status);
@@ -125,13 +126,17 @@ final class ChainAudit {
     }
   }
 
+  private static boolean isDamaged(SegmentStatus status) {
+    return !status.intact() || status.readability() != Readability.READABLE;
+  }
+
   private void auditOpenSegment(Segment segment) {
     for (Member member : segment.ensemble()) {
       requestStatus(
           segment,
           member,
           result -> {
-            if (result instanceof SegmentStatus status && !status.intact()) {
+            if (result instanceof SegmentStatus status && isDamaged(status)) {
               listener.handleDamagedOpenSegment(segment);
             }
           });

@@ -3,6 +3,7 @@ package io.orderbus.broker.owner.takeover;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.message.Command.FenceSegment;
+import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
@@ -115,7 +116,8 @@ final class ChainSurvey {
         Target.REQUEST_TIMEOUT_NANOS,
         result -> {
           pendingFences.remove(replica);
-          if (result instanceof SegmentStatus status) {
+          if (result instanceof SegmentStatus status
+              && status.readability() != Readability.END_UNKNOWN) {
             commitIndex = Math.max(commitIndex, status.commitIndex());
             // A replica that is not intact counts too: each entry that it returns is verified.
             lastIndexes.put(

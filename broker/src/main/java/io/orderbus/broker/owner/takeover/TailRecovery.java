@@ -14,6 +14,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EntriesRead;
 import io.orderbus.protocol.message.Result.Failure;
@@ -124,7 +125,9 @@ public final class TailRecovery implements LogRecovery {
 
   private void handleFenced(String targetId, Result result) {
     pendingFences.remove(targetId);
-    if (!(result instanceof SegmentStatus reply)) {
+    // A member that may have more than it reports is like one that is down.
+    if (!(result instanceof SegmentStatus reply)
+        || reply.readability() == Readability.END_UNKNOWN) {
       return;
     }
     replies.add(targetId, reply);

@@ -1,5 +1,6 @@
 package io.orderbus.broker.owner.takeover;
 
+import static io.orderbus.protocol.message.Readability.READABLE;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.protocol.message.Result.SegmentStatus;
@@ -87,10 +88,10 @@ class FenceRepliesTest {
   @Test
   void countsLostMemberAsOneBadDisk() {
     FenceReplies replies = createReplies("a", "b", LOST_ID);
-    SegmentStatus restarted = new SegmentStatus(DISK_ID, BOOT_ID + 1, true, 5, 0, 0, 0);
+    SegmentStatus restarted = new SegmentStatus(DISK_ID, BOOT_ID + 1, true, 5, 0, 0, 0, READABLE);
     replies.add("a", restarted);
     assertThat(replies.isSufficient()).isFalse();
-    replies.add("b", new SegmentStatus(DISK_ID + 1, BOOT_ID + 1, true, -1, -1, -1, 0));
+    replies.add("b", new SegmentStatus(DISK_ID + 1, BOOT_ID + 1, true, -1, -1, -1, 0, READABLE));
     assertThat(replies.isSufficient()).isFalse();
     replies.add("b", restarted);
     assertThat(replies.isSufficient()).isTrue();
@@ -103,10 +104,10 @@ class FenceRepliesTest {
   }
 
   private static SegmentStatus createRunningReply(long lastIndex) {
-    return new SegmentStatus(DISK_ID, BOOT_ID, true, lastIndex, 0, 0, 0);
+    return new SegmentStatus(DISK_ID, BOOT_ID, true, lastIndex, 0, 0, 0, READABLE);
   }
 
   private static SegmentStatus createReply(long diskId, boolean intact, long lastIndex) {
-    return new SegmentStatus(diskId, OTHER_ID, intact, lastIndex, 0, 0, 0);
+    return new SegmentStatus(diskId, OTHER_ID, intact, lastIndex, 0, 0, 0, READABLE);
   }
 }
