@@ -24,11 +24,14 @@ final class ClusterView {
   private final ClusterMetadata metadata;
   private final Diagnosis diagnosis;
   private final Set<String> unavailableStreamNames;
+  private final boolean lacksSpace;
 
   ClusterView(ClusterReport report) {
     this.report = report;
     this.metadata = report.toMetadata();
     this.diagnosis = Diagnosis.of(report);
+    this.lacksSpace =
+        diagnosis.problems().stream().anyMatch(problem -> problem.kind() == Problem.Kind.NO_SPACE);
     this.unavailableStreamNames =
         diagnosis.problems().stream()
             .filter(problem -> STREAM_OUTAGES.contains(problem.kind()))
@@ -49,7 +52,7 @@ final class ClusterView {
   }
 
   boolean isAvailable(StreamMetadata stream) {
-    return !unavailableStreamNames.contains(stream.name());
+    return !lacksSpace && !unavailableStreamNames.contains(stream.name());
   }
 
   /** Returns the zones whose member of the open segment's ensemble can still store its entries. */
