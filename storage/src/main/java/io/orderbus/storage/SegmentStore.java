@@ -90,7 +90,8 @@ final class SegmentStore implements Closeable {
         new BackgroundScheduler(
             eventLoop, writer::getLastWriteDurationNanos, writer::getWrittenBytes);
     register(new CheckpointRewriter(disk, eventLoop, index, pool, writer));
-    SpillBudget budget = new SpillBudget(config.spillLimitBytes(), geometry);
+    SpillBudget budget =
+        new SpillBudget(config.spillLimitBytes(), config.spillIndexBytes(), geometry);
     spiller =
         register(new Spiller(disk, eventLoop, scheduler, catalog, index, pool, spill, budget));
     urgentReads =

@@ -10,6 +10,7 @@ import java.nio.file.Path;
  * @param walBytes the space that the WAL's files use from the first start
  * @param spillLimitBytes the most space that spill uses, or {@link #NO_SPILL_LIMIT}
  * @param walFileBytes the size of each WAL file; an entry must fit in one
+ * @param spillIndexBytes the most heap that the index of the spill files uses
  */
 public record StorageConfig(
     NodeConfig node,
@@ -17,7 +18,8 @@ public record StorageConfig(
     long walBytes,
     Path spillDirectory,
     long spillLimitBytes,
-    int walFileBytes) {
+    int walFileBytes,
+    long spillIndexBytes) {
   public static final long DEFAULT_WAL_BYTES = 2L << 30;
   public static final String DEFAULT_SPILL_DIRECTORY = "spill";
   public static final long NO_SPILL_LIMIT = Long.MAX_VALUE;
@@ -26,6 +28,24 @@ public record StorageConfig(
 
   /** The checkpoints of idle streams are never trimmed, and leave the WAL only through spill. */
   private static final long MIN_SPILL_LIMIT_MEBIBYTES = 1;
+
+  /** Gives the index of the spill files half of the heap. */
+  public StorageConfig(
+      NodeConfig node,
+      Path dataDirectory,
+      long walBytes,
+      Path spillDirectory,
+      long spillLimitBytes,
+      int walFileBytes) {
+    this(
+        node,
+        dataDirectory,
+        walBytes,
+        spillDirectory,
+        spillLimitBytes,
+        walFileBytes,
+        Runtime.getRuntime().maxMemory() / 2);
+  }
 
   /** Checks the sizes, and derives {@code walFileBytes} from {@code walBytes}. */
   public StorageConfig(

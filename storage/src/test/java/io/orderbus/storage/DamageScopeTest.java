@@ -148,7 +148,8 @@ class DamageScopeTest {
     addUnreadableBlock(later, 9);
 
     target.start();
-    Stream.of(earlier, damaged, later).forEach(segment -> target.publishStream(1, 0, /* bootId= */ 1, segment));
+    Stream.of(earlier, damaged, later)
+        .forEach(segment -> target.publishStream(1, 0, /* bootId= */ 1, segment));
     // These recycle every other WAL file.
     target.storeEntries(TestSegment.create(4, 1, 0), 0, 3000);
     restartTarget();

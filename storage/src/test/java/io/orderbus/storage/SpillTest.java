@@ -16,6 +16,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -53,6 +54,49 @@ class SpillTest {
     assertThat(target.node.collectStatistics().writtenBytes())
         .isBetween(4096L * entryCount, storedBytes + (28L + 4132) * entryCount);
     assertThat(target.getTotalBytes("spill-")).isBetween(storedBytes / 2, storedBytes * 3 / 2);
+  }
+
+  /** Each WAL file gets one small entry of each stream, so its index is larger than its copy. */
+  @Test
+  void stopsSpillBeforeItsIndexExceedsItsHeapAndResumesOnTrim() {
+    TargetFixture target = new TargetFixture(1, StorageConfig.NO_SPILL_LIMIT);
+    StorageConfig config = target.config;
+    int indexLimitBytes = 256 << 10;
+    target.config =
+        new StorageConfig(
+            config.node(),
+            config.dataDirectory(),
+            config.walBytes(),
+            config.spillDirectory(),
+            config.spillLimitBytes(),
+            config.walFileBytes(),
+            indexLimitBytes);
+    target.start();
+    List<TestSegment> segments =
+        IntStream.rangeClosed(1, 16)
+            .mapToObj(streamId -> new TestSegment(streamId, segment.segmentId(), 0, 20))
+            .toList();
+
+    long index = 0;
+    for (; index < 200 && target.hasSpace(); index++) {
+      for (TestSegment next : segments) {
+        target.storeEntries(next, index, index);
+      }
+    }
+    long lastIndex = index - 1;
+    target.restart();
+    target.runForMillis(2000);
+
+    assertThat(target.hasSpace()).isFalse();
+    assertThat(target.node.collectStatistics().spillFreeBytes()).isZero();
+    // A section takes about 300 bytes.
+    assertThat(target.listFiles("spill-").size() * segments.size() * 300)
+        .isBetween(indexLimitBytes / 2, indexLimitBytes);
+    segments.forEach(next -> assertThat(target.findMissingIndexes(next, 0, lastIndex)).isEmpty());
+    segments.forEach(next -> target.publishStream(1, lastIndex, next));
+    target.runForMillis(2000);
+    assertThat(target.hasSpace()).isTrue();
+    assertThat(target.node.collectStatistics().spillFreeBytes()).isPositive();
   }
 
   @Test

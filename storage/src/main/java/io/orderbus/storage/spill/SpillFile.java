@@ -16,6 +16,7 @@ final class SpillFile extends DataFile {
   private static final String NAME_PREFIX = "spill-";
 
   private final SpillRecord record;
+  private long indexBytes;
 
   SpillFile(Path directory, SpillRecord record) {
     super(resolvePath(directory, record.generation()));
@@ -35,6 +36,15 @@ final class SpillFile extends DataFile {
 
   SpillRecord getRecord() {
     return record;
+  }
+
+  /** Returns the heap that the index of all sections uses. */
+  long getIndexBytes() {
+    return indexBytes;
+  }
+
+  void setIndexBytes(long indexBytes) {
+    this.indexBytes = indexBytes;
   }
 
   /** See {@link SpillFormat#readSections}. Blocks. */

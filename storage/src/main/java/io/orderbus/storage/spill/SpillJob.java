@@ -94,6 +94,11 @@ final class SpillJob {
     }
   }
 
+  /** Returns the sections that {@link #writeFile} has written. */
+  int getSectionCount() {
+    return sections.size();
+  }
+
   /** Replaces the source's extents with those of {@code copy}, except for any trimmed meanwhile. */
   void moveExtents(SpillFile copy, SegmentIndex index) {
     List.copyOf(source.getExtents()).forEach(extent -> extent.getSegment().removeExtent(extent));

@@ -39,6 +39,9 @@ public final class SpillStore implements AutoCloseable {
   private final List<SpillFile> releasedFiles = new ArrayList<>();
   private long usedBytes;
 
+  /** Includes the trimmed sections of {@code files}, which a start indexes too. */
+  private long indexBytes;
+
   public SpillStore(Disk disk, Path directory, Catalog catalog, EventLoop eventLoop) {
     this.disk = disk;
     this.directory = directory;
@@ -85,6 +88,7 @@ public final class SpillStore implements AutoCloseable {
       if (!file.isNeeded()) {
         catalog.removeFile(file.getRecord().generation());
         releasedFiles.add(file);
+        indexBytes -= file.getIndexBytes();
       }
     }
     files.removeIf(file -> !file.isNeeded());
@@ -114,10 +118,16 @@ public final class SpillStore implements AutoCloseable {
     return usedBytes;
   }
 
+  SpillBudget.Usage getUsage() {
+    return new SpillBudget.Usage(files.size(), usedBytes, indexBytes);
+  }
+
   /** Adds a durable file to the manifest. */
-  SpillFile addFile(SpillRecord record) {
+  SpillFile addFile(SpillRecord record, int sectionCount) {
     catalog.putSpillFile(record);
-    return trackFile(record);
+    SpillFile file = trackFile(record);
+    addIndexBytes(file, sectionCount);
+    return file;
   }
 
   /** Returns the files that are mostly trimmed, such as all but an idle stream's checkpoint. */
@@ -130,14 +140,19 @@ public final class SpillStore implements AutoCloseable {
         .map(DataFile.class::cast);
   }
 
-  private static void addSections(
-      SpillFile file, List<SpillFormat.Section> sections, SegmentIndex index) {
+  private void addSections(SpillFile file, List<SpillFormat.Section> sections, SegmentIndex index) {
+    addIndexBytes(file, sections.size());
     for (SpillFormat.Section section : sections) {
       SpillFormat.SegmentSummary summary = section.segment();
       index
           .findOrCreateNeededSegment(summary.streamId(), summary.segmentId(), summary.runNumber())
           .ifPresent(segment -> file.addSection(segment, section));
     }
+  }
+
+  private void addIndexBytes(SpillFile file, int sectionCount) {
+    file.setIndexBytes(SpillBudget.estimateIndexBytes(sectionCount));
+    indexBytes += file.getIndexBytes();
   }
 
   private void recordLostFile(SegmentIndex index, Set<StoredSegment> recentSegments) {

@@ -109,7 +109,7 @@ public final class Spiller implements AutoCloseable {
 
   /** Returns how much more spill can hold, as of the last measurement of the file system. */
   public long getFreeBytes() {
-    return budget.getFreeBytes(store.getUsedBytes(), lastFreeDiskBytes);
+    return budget.getFreeBytes(store.getUsage(), lastFreeDiskBytes);
   }
 
   @Override
@@ -184,7 +184,7 @@ public final class Spiller implements AutoCloseable {
         () -> job.writeFile(disk, window, writeBuffer, budget.geometry().getDiskReserveBytes()),
         record -> {
           // One manifest write adds the copy and removes the source, so a restart sees only one.
-          job.moveExtents(store.addFile(record), index);
+          job.moveExtents(store.addFile(record, job.getSectionCount()), index);
           releaseSource(source);
           finishCopy();
         },
@@ -219,8 +219,7 @@ public final class Spiller implements AutoCloseable {
         && file.isIndexed()
         && !file.isMoving()
         && !failedSources.contains(file)
-        && budget.allowsFile(
-            SpillFormat.estimateFileBytes(file), store.getUsedBytes(), freeDiskBytes);
+        && budget.allowsCopy(file, store.getUsage(), freeDiskBytes);
   }
 
   private void releaseSource(DataFile source) {
