@@ -66,6 +66,11 @@ inline fence_target(target) {
 #define AUTHORITATIVE_END \
     (MEMBER_COUNT(SELF.openSegment) == 2 || !ENFORCES(TRUNCATION_NEEDS_ALL_BUT_ONE) -> \
         REPLIES.lowestEnd : REPLIES.secondLowestEnd)
+/* The end of the entries that two members report authoritatively. They are committed, although no broker may know it. */
+#define QUORUM_END \
+    (!ENFORCES(TAKEOVER_COMMIT_NEEDS_TWO) -> REPLIES.highestEnd : \
+        (REPLIES.authoritativeCount == 3 -> REPLIES.secondLowestEnd : \
+            (REPLIES.secondLowestEnd != 0 -> REPLIES.lowestEnd : 0)))
 #define CAN_TRUNCATE (AUTHORITATIVE_END != 0 && REPLIES.highestEnd > AUTHORITATIVE_END)
 #define HAS_OLD_DISK(segment, target, unused) \
     (segments[segment].membership[target] == NEW_BOOT && \
@@ -76,6 +81,7 @@ inline fence_target(target) {
  * highest one in any reply, since a broker may have read part of the tail before the last reply lowers its end.
  * W is startIndex - 1 or any higher index that some broker has committed,
  * which covers every source of W: fence replies, watermark, trim points, and what this broker learned as a follower.
+ * The owner can first commit entries below QUORUM_END.
  */
 inline recover_tail() {
     atomic {
@@ -93,6 +99,11 @@ inline recover_tail() {
         SELF.commitIndex = OPEN_SEGMENT.startIndex - 1;
         do
         :: SELF.commitIndex < highestCommitIndex -> SELF.commitIndex++
+        :: SELF.commitIndex >= highestCommitIndex && SELF.commitIndex + 1 < QUORUM_END ->
+            d_step {
+                SELF.commitIndex++;
+                publish_entry(SELF.commitIndex, OPEN_SEGMENT.payload[SELF.commitIndex])
+            }
         :: break
         od;
         SELF.phase = RECOVERING;

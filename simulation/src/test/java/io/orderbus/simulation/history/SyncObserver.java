@@ -4,7 +4,11 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.Message.Request;
+import io.orderbus.protocol.message.Message.Response;
+import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.transport.simulated.SimulatedNetwork;
@@ -23,6 +27,8 @@ import java.util.function.UnaryOperator;
 public final class SyncObserver implements SimulatedNetwork.MessageObserver {
   private record Replica(String targetId, int streamId, long segmentId) {}
 
+  private record Call(String brokerId, String targetId, long requestId) {}
+
   private final IntFunction<StreamHistory> historiesByStreamId;
   private final UnaryOperator<String> zonesByHost;
   private final BatchReader batchReader = new BatchReader();
@@ -30,6 +36,9 @@ public final class SyncObserver implements SimulatedNetwork.MessageObserver {
   /** By entry index: the zone sets of the writes that were sent and are not reported as synced. */
   private final Map<Replica, NavigableMap<Long, List<Set<String>>>> pendingEntries =
       new HashMap<>();
+
+  /** A fence's reply also reports the synced index, as no notice reaches an owner that is gone. */
+  private final Map<Call, Replica> fencedReplicas = new HashMap<>();
 
   public SyncObserver(
       IntFunction<StreamHistory> historiesByStreamId, UnaryOperator<String> zonesByHost) {
@@ -52,13 +61,25 @@ public final class SyncObserver implements SimulatedNetwork.MessageObserver {
           .apply(store.streamId())
           .recordOpenEntry(state.getNewestEpoch().producerEpoch(), store.entry().getIndex());
     } else if (message instanceof Synced synced) {
-      var entries =
-          getPendingEntries(new Replica(sourceHost, synced.streamId(), synced.segmentId()))
-              .headMap(synced.syncedIndex(), true);
-      String zone = zonesByHost.apply(sourceHost);
-      entries.values().forEach(zoneSets -> zoneSets.forEach(zones -> zones.add(zone)));
-      entries.clear();
+      recordSync(
+          new Replica(sourceHost, synced.streamId(), synced.segmentId()), synced.syncedIndex());
+    } else if (message instanceof Request(long requestId, FenceSegment fence)) {
+      fencedReplicas.put(
+          new Call(sourceHost, destinationHost, requestId),
+          new Replica(destinationHost, fence.streamId(), fence.segmentId()));
+    } else if (message instanceof Response(long requestId, SegmentStatus status)) {
+      Replica replica = fencedReplicas.remove(new Call(destinationHost, sourceHost, requestId));
+      if (replica != null) {
+        recordSync(replica, status.lastIndex());
+      }
     }
+  }
+
+  private void recordSync(Replica replica, long syncedIndex) {
+    var entries = getPendingEntries(replica).headMap(syncedIndex, true);
+    String zone = zonesByHost.apply(replica.targetId());
+    entries.values().forEach(zoneSets -> zoneSets.forEach(zones -> zones.add(zone)));
+    entries.clear();
   }
 
   private NavigableMap<Long, List<Set<String>>> getPendingEntries(Replica replica) {

@@ -4,6 +4,7 @@ import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.metadata.FenceEvidence;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -70,22 +71,35 @@ final class FenceReplies {
    * not count. Neither does a member that is marked as damaged. See spec/takeover.pml.
    */
   long getLastIndex() {
-    return ensemble.stream()
-        .filter(member -> getEvidence(member) == FenceEvidence.AUTHORITATIVE)
-        .flatMap(member -> findReply(member).stream())
-        .mapToLong(SegmentStatus::lastIndex)
-        .sorted()
+    return Arrays.stream(sortAuthoritativeIndexes())
         .skip(ensemble.size() - Segment.QUORUM)
         .findFirst()
         .orElseGet(this::getHighestIndex);
   }
 
+  /**
+   * Returns the last entry that is known to be committed: by an earlier owner, or because two
+   * members report it authoritatively. A restarted member may report a failed write, which another
+   * takeover has dropped.
+   */
   long getCommitIndex() {
-    return getMaximum(SegmentStatus::commitIndex);
+    long[] indexes = sortAuthoritativeIndexes();
+    long quorumIndex =
+        indexes.length < Segment.QUORUM ? -1 : indexes[indexes.length - Segment.QUORUM];
+    return Math.max(quorumIndex, getMaximum(SegmentStatus::commitIndex));
   }
 
   long getCheckpointIndex() {
     return getMaximum(SegmentStatus::checkpointIndex);
+  }
+
+  private long[] sortAuthoritativeIndexes() {
+    return ensemble.stream()
+        .filter(member -> getEvidence(member) == FenceEvidence.AUTHORITATIVE)
+        .flatMap(member -> findReply(member).stream())
+        .mapToLong(SegmentStatus::lastIndex)
+        .sorted()
+        .toArray();
   }
 
   private long getHighestIndex() {

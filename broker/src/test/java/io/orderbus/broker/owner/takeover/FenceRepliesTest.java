@@ -46,6 +46,16 @@ class FenceRepliesTest {
   }
 
   @Test
+  void commitsOnlyEntriesThatTwoRunningMembersHave() {
+    replies.add("a", createRunningReply(100));
+    replies.add("c", createReply(DISK_ID, true, 90));
+    assertThat(replies.getCommitIndex()).isZero();
+
+    replies.add("b", createRunningReply(7));
+    assertThat(replies.getCommitIndex()).isEqualTo(7);
+  }
+
+  @Test
   void acceptsOneOfTwoMembersThatStillRuns() {
     FenceReplies pair = createReplies("a", "b");
     pair.add("b", createRunningReply(7));
