@@ -44,6 +44,7 @@ final class SegmentStore implements Closeable {
   /** In the order in which they are closed. */
   private final Deque<AutoCloseable> resources;
 
+  private final String targetId;
   private final TargetDirectories directories;
   private final Catalog catalog;
   private final MetadataVersionRecorder versionRecorder;
@@ -67,6 +68,7 @@ final class SegmentStore implements Closeable {
       StorageConfig config, EventLoop eventLoop, Disk disk, Deque<AutoCloseable> resources)
       throws IOException {
     this.resources = resources;
+    targetId = config.node().nodeId();
     long startNanos = eventLoop.getTimeNanos();
     WalGeometry geometry = new WalGeometry(config.walBytes(), config.walFileBytes());
     directories = register(new TargetDirectories(config, eventLoop, disk));
@@ -82,6 +84,7 @@ final class SegmentStore implements Closeable {
     index.streamSegments().filter(holes::mayHideTail).forEach(index::recordDamage);
     catalog.writeNow();
     directories.deleteAcceptanceFiles();
+    directories.prepareWal();
     pool.createMissingFiles();
 
     writer = register(new WalWriter(disk, geometry, pool, eventLoop));
@@ -108,9 +111,7 @@ final class SegmentStore implements Closeable {
                 index,
                 this::reclaimFiles));
     locator = register(new EntryLocator(disk, eventLoop, index, this::reclaimFiles));
-    register(
-        new UnindexedRangeReader(
-            disk, eventLoop, index, config.node().nodeId(), this::reclaimFiles));
+    register(new UnindexedRangeReader(disk, eventLoop, index, targetId, this::reclaimFiles));
     var scrubber = register(new Scrubber(disk, eventLoop, scheduler, index, this::reclaimFiles));
     walProbe = register(new ReadProbe(disk, eventLoop, this::listWalFiles, scrubber::requestPass));
     spillProbe = register(new ReadProbe(disk, eventLoop, spill::getFiles, scrubber::requestPass));
@@ -189,13 +190,12 @@ final class SegmentStore implements Closeable {
 
   /** Returns the level of the WAL, which holds the part of the reserve that spill cannot free. */
   SpaceLevel getSpaceLevel() {
-    return pool.getSpaceLevel(getReservedBytes() - spiller.getFreeBytes());
+    return pool.getSpaceLevel(getReservedBytes() - getUsableSpillBytes());
   }
 
   /** Returns about how much more the WAL and spill can hold before the level is {@code LOW}. */
   long getFreeBytes() {
-    long spillBytes = spillProbe.isReadable() ? spiller.getFreeBytes() : 0;
-    return Math.max(0, pool.getAvailableBytes() + spillBytes - getReservedBytes());
+    return Math.max(0, pool.getAvailableBytes() + getUsableSpillBytes() - getReservedBytes());
   }
 
   /** Returns whether the files of both the WAL and spill can be opened and read. */
@@ -247,7 +247,7 @@ final class SegmentStore implements Closeable {
               "a read of a WAL or spill file fails or hangs.",
               "Check its volumes. Stop no other target until the owners have copied or offloaded its records. If a takeover waits and the reads cannot recover, stop this target and declare it lost."));
     }
-    if (!index.getCorruptSegments().isEmpty()) {
+    if (!index.getCorruptSegments().isEmpty() || index.hasDamagedChainSegment(targetId)) {
       sink.accept(
           ReportedProblem.ofNode(
               Problem.Kind.REPLICA_DAMAGED,
@@ -269,6 +269,10 @@ final class SegmentStore implements Closeable {
   @Override
   public void close() {
     closeResources(resources);
+  }
+
+  private long getUsableSpillBytes() {
+    return spillProbe.isReadable() && !spiller.isFailing() ? spiller.getFreeBytes() : 0;
   }
 
   private long getReservedBytes() {

@@ -44,12 +44,14 @@ final class TargetDirectories implements Closeable {
   /** The data directory, and the spill directory if that is another one. */
   private final List<DataDirectory> directories = new ArrayList<>();
 
+  private final ManifestFiles files;
   private boolean acceptsOlderMetadata;
 
   TargetDirectories(StorageConfig config, EventLoop eventLoop, Disk disk) {
     this.config = config;
     this.eventLoop = eventLoop;
     this.disk = disk;
+    this.files = new ManifestFiles(disk, config.dataDirectory());
   }
 
   /**
@@ -66,7 +68,6 @@ final class TargetDirectories implements Closeable {
           DISCARD_REMEDY);
     }
     DataDirectory data = openDirectory(config.dataDirectory());
-    var files = new ManifestFiles(disk, data.getPath());
     Optional<Manifest> manifest = files.read();
     Optional<DiskIds> recordedIds = files.findDiskIds();
     if (manifest.isEmpty()) {
@@ -93,6 +94,18 @@ final class TargetDirectories implements Closeable {
         files,
         manifest.orElseGet(() -> createEmptyManifest(data)),
         files.getRecordedStreamVersion());
+  }
+
+  /** Refuses a WAL that can never fit, and reserves the manifest's space for its files. Blocks. */
+  void prepareWal() throws IOException {
+    long totalBytes = disk.getTotalBytes(config.dataDirectory());
+    // A file system that does not report its size gives 0.
+    if (totalBytes > 0 && config.walBytes() > totalBytes) {
+      throw new IOException(
+          "wal_size=%d bytes exceeds the %d bytes of its file system. Lower wal_size."
+              .formatted(config.walBytes(), totalBytes));
+    }
+    files.reserveSpace(config.walBytes() / config.walFileBytes());
   }
 
   /** Returns whether {@link #openCatalog} has found the operator's acceptance. */

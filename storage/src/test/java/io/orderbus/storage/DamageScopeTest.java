@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.Disk;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.LocateEntry;
 import io.orderbus.protocol.message.ErrorCode;
@@ -70,6 +72,24 @@ class DamageScopeTest {
     verifyOnlyIndexesAreUnavailable(10, 19);
     assertThat(target.getStatus(later).intact()).isTrue();
     assertThat(getReadability(later)).isEqualTo(Readability.READABLE);
+  }
+
+  @Test
+  void reportsMissingFileFromItsStartUntilItsSegmentLeavesTheChain() throws IOException {
+    target.storeEntries(earlier, 0, 2000);
+    target.publishStream(1, 0, earlier);
+    target.stop(true);
+    target.disk.delete(target.listFiles("spill-").getFirst());
+
+    target.startWithoutMissingFiles();
+    assertThat(listProblemKinds()).containsExactly(Problem.Kind.REPLICA_DAMAGED);
+    restartTarget();
+    target.waitForMetadata();
+    assertThat(listProblemKinds()).containsExactly(Problem.Kind.REPLICA_DAMAGED);
+
+    target.publishStream(2, 2000, TestSegment.create(1, 2, 2000));
+    target.waitForMetadata();
+    assertThat(listProblemKinds()).isEmpty();
   }
 
   @Test
@@ -234,6 +254,10 @@ class DamageScopeTest {
     target.storeEntries(earlier, 0, 9);
     target.storeEntries(damaged, 0, 29);
     target.storeEntries(later, 0, 9);
+  }
+
+  private List<Problem.Kind> listProblemKinds() {
+    return target.node.getProblems().collectProblems().stream().map(ReportedProblem::kind).toList();
   }
 
   private Readability getReadability(TestSegment segment) {

@@ -77,7 +77,7 @@ class DirectoryMismatchTest {
   })
   void refusesMissingFilesUntilRestored(String namePrefix, String expectedCause)
       throws IOException {
-    target.listFiles(namePrefix).forEach(disk::delete);
+    target.listFiles(namePrefix).forEach(disk::eraseFile);
     verifyRefusal(DATA, SPILL, expectedCause);
 
     replaceDirectory(DATA, currentFiles, DATA);
@@ -159,7 +159,7 @@ class DirectoryMismatchTest {
   private void replaceDirectory(Path directory, Map<Path, ByteBuffer> files, Path source)
       throws IOException {
     disk.createDirectories(directory);
-    disk.listFiles().stream().filter(file -> file.startsWith(directory)).forEach(disk::delete);
+    disk.listFiles().stream().filter(file -> file.startsWith(directory)).forEach(disk::eraseFile);
     for (Map.Entry<Path, ByteBuffer> file : files.entrySet()) {
       if (file.getKey().startsWith(source)) {
         disk.replaceFile(

@@ -178,8 +178,8 @@ class RecoveryTest {
   void reportsDamageIfOnlyIdentityIsLeft() {
     target.storeEntries(segment, 0, 100);
     target.stop(true);
-    target.listFiles("manifest").forEach(target.disk::delete);
-    target.listFiles("wal-").forEach(target.disk::delete);
+    target.listFiles("manifest").forEach(target.disk::eraseFile);
+    target.listFiles("wal-").forEach(target.disk::eraseFile);
     target.start();
 
     assertThat(target.getStatus(segment).intact()).isFalse();

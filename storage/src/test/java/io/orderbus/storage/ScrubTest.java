@@ -55,7 +55,7 @@ class ScrubTest {
   }
 
   @Test
-  void findsDeletedSpillFile() {
+  void findsDeletedSpillFile() throws IOException {
     target.disk.delete(target.listFiles("spill-").getLast());
 
     target.runFor(TWO_PASSES);

@@ -10,6 +10,7 @@ import io.orderbus.protocol.message.Result.EntriesRead;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import java.io.IOException;
@@ -97,6 +98,48 @@ class SpillTest {
     target.runForMillis(2000);
     assertThat(target.hasSpace()).isTrue();
     assertThat(target.node.collectStatistics().spillFreeBytes()).isPositive();
+  }
+
+  @Test
+  void repeatsFailedDeletion() {
+    TargetFixture target = TargetFixture.createStarted();
+    target.storeEntries(segment, 0, 2000);
+    target.disk.setDeletionFailing(true);
+    target.publishStream(1, 2000, segment);
+    target.runForMillis(500);
+    assertThat(target.listFiles("spill-")).isNotEmpty();
+
+    target.disk.setDeletionFailing(false);
+
+    target.waitUntil(() -> target.node.collectStatistics().spillUsedBytes() == 0);
+    assertThat(target.listFiles("spill-")).isEmpty();
+  }
+
+  @Test
+  void keepsReserveInWalWhileSpillFails() {
+    TargetFixture target = TargetFixture.createStarted();
+    target.disk.setFailedPaths(path -> path.getFileName().toString().startsWith("spill-"));
+
+    for (int index = 0;
+        target.notices.stream().noneMatch(StoreRejected.class::isInstance);
+        index++) {
+      target.sendEntries(segment, index, index);
+      target.runForMillis(10);
+    }
+
+    TestSegment takeover = TestSegment.create(2, 2, 0);
+    var header = takeover.createEntry(0);
+    target.send(
+        new StoreEntry(
+            2,
+            takeover.segmentId(),
+            target.getBootId(),
+            0,
+            0,
+            0,
+            /* soleSegment= */ false,
+            header));
+    target.waitUntil(() -> target.getSyncedIndex(takeover) == 0);
   }
 
   @Test

@@ -3,6 +3,7 @@ package io.orderbus.storage;
 import static io.orderbus.storage.TargetFixture.DIRECTORY;
 import static io.orderbus.storage.TargetFixture.FILE_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.nio.file.Path;
@@ -62,6 +63,28 @@ class WalAllocationTest {
     target.disk.setCapacityBytes(Long.MAX_VALUE);
     target.runForMillis(2000);
     assertThat(target.getTotalBytes("wal-")).isEqualTo(target.config.walBytes());
+  }
+
+  @Test
+  void refusesWalThatExceedsItsFileSystem() {
+    configureWal(200, FILE_BYTES);
+    target.disk.setTotalBytes(199L * FILE_BYTES);
+
+    assertThatThrownBy(target::start).hasMessageContaining("wal_size=" + 200 * FILE_BYTES);
+    assertThat(target.listFiles("wal-")).isEmpty();
+  }
+
+  /** The records of 300 files take three blocks of the manifest. */
+  @Test
+  void usesWholeWalAfterOthersHaveFilledItsFileSystem() {
+    configureWal(300, FILE_BYTES);
+    target.start();
+    target.runForMillis(1500);
+    target.disk.setCapacityBytes(target.disk.getUsedBytes());
+
+    target.storeEntries(segment, 0, 12_000);
+
+    assertThat(target.node.collectStatistics().walUsedBytes()).isGreaterThan(150L * FILE_BYTES);
   }
 
   private void storeAndTrimEntries(int entryCount) {

@@ -68,6 +68,9 @@ public interface Disk {
   /** Returns the space that this process can still use in the file system of {@code directory}. */
   long getFreeBytes(Path directory) throws IOException;
 
+  /** Returns the size of the file system of {@code directory}. */
+  long getTotalBytes(Path directory) throws IOException;
+
   /**
    * Locks {@code file}, which is created if missing, until the result is closed or the process
    * ends. Returns empty if it is already locked.

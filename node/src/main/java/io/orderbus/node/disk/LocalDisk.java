@@ -93,6 +93,11 @@ public final class LocalDisk implements Disk {
   }
 
   @Override
+  public long getTotalBytes(Path directory) {
+    return directory.toFile().getTotalSpace();
+  }
+
+  @Override
   public Optional<Closeable> tryLock(Path file) throws IOException {
     Path key = file.resolveSibling("").toRealPath().resolve(String.valueOf(file.getFileName()));
     synchronized (LocalDisk.class) {

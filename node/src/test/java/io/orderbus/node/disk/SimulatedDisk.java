@@ -69,6 +69,8 @@ public final class SimulatedDisk implements Disk {
   private long bytesPerSecond = Long.MAX_VALUE;
   private long transferNanos;
   private boolean syncFailing;
+  private boolean deletionFailing;
+  private long totalBytes = Long.MAX_VALUE;
   private Predicate<String> hungThreadNames = _ -> false;
   private boolean hung;
   private Predicate<Path> failedPaths = _ -> false;
@@ -107,6 +109,16 @@ public final class SimulatedDisk implements Disk {
   /** Makes all blocks of {@link #addUnreadableBlock} readable again, with their contents. */
   public void clearUnreadableBlocks() {
     unreadableBlocks.clear();
+  }
+
+  /** While set, every deletion fails. */
+  public void setDeletionFailing(boolean failing) {
+    deletionFailing = failing;
+  }
+
+  /** Sets the size of the file system, of which {@link #setCapacityBytes} is not used by others. */
+  public void setTotalBytes(long byteCount) {
+    totalBytes = byteCount;
   }
 
   /** Makes each read fail whose file and end position match. */
@@ -274,7 +286,15 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public void delete(Path file) {
+  public void delete(Path file) throws IOException {
+    if (deletionFailing) {
+      throw new FileSystemException(file.toString(), null, "Input/output error");
+    }
+    eraseFile(file);
+  }
+
+  /** Like {@link #delete}, and never fails. */
+  public void eraseFile(Path file) {
     if (files.containsKey(file)) {
       changeName(new NameChange(file.resolveSibling(""), file, null, files.get(file)));
     }
@@ -299,6 +319,11 @@ public final class SimulatedDisk implements Disk {
   @Override
   public long getFreeBytes(Path directory) {
     return Math.max(0, capacityBytes - getUsedBytes());
+  }
+
+  @Override
+  public long getTotalBytes(Path directory) {
+    return totalBytes;
   }
 
   @Override

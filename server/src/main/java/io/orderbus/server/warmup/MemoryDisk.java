@@ -61,6 +61,11 @@ public final class MemoryDisk implements Disk {
   }
 
   @Override
+  public long getTotalBytes(Path directory) {
+    return Long.MAX_VALUE;
+  }
+
+  @Override
   public Optional<Closeable> tryLock(Path file) {
     return Optional.of(() -> {});
   }

@@ -179,7 +179,7 @@ final class MissingDataTest {
   }
 
   private static void deleteSpillFiles(ServerHost target) {
-    listSpillFiles(target.getDisk()).forEach(target.getDisk()::delete);
+    listSpillFiles(target.getDisk()).forEach(target.getDisk()::eraseFile);
   }
 
   private static List<Path> listSpillFiles(SimulatedDisk disk) {

@@ -30,6 +30,11 @@ public final class DamageTable {
     recorded.segments().forEach(key -> addSegment(key.streamId(), key.segmentId()));
   }
 
+  /** Returns whether no corruption is recorded. */
+  public boolean isEmpty() {
+    return lastIncompleteRun == 0 && segmentIdsByStreamId.isEmpty();
+  }
+
   /** See {@link Damage#lastIncompleteRun}. */
   public int getLastIncompleteRun() {
     return lastIncompleteRun;

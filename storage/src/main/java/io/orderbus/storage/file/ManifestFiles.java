@@ -38,6 +38,8 @@ public final class ManifestFiles {
   private static final ChecksummedFile<Manifest> FORMAT_V1 =
       new ChecksummedFile<>(Codec.of(Manifest.class), 1);
 
+  private static final int WAL_RECORD_BYTES = 32;
+
   private final Disk disk;
   private final Path directory;
   private final List<Path> copies;
@@ -119,6 +121,26 @@ public final class ManifestFiles {
         file.write(buffer.rewind(), 0);
       }
       nextCopyIndex = 1 - nextCopyIndex;
+    }
+  }
+
+  /**
+   * Extends both copies, so that {@code walFileCount} more records fit without free space. Follows
+   * {@link #writeFirst}.
+   */
+  public void reserveSpace(long walFileCount) {
+    long reservedBytes = buffer.limit() + walFileCount * WAL_RECORD_BYTES;
+    ByteBuffer zeros = Disk.allocateAligned(BLOCK_BYTES);
+    for (Path copy : copies) {
+      try (DiskFile file = disk.open(copy, Disk.Mode.DIRECT_SYNC)) {
+        for (long position = Blocks.roundUp((int) file.getSize());
+            position < reservedBytes;
+            position += BLOCK_BYTES) {
+          file.write(zeros.rewind(), position);
+        }
+      } catch (IOException e) {
+        LOG.warn("Cannot reserve space for {}: {}", copy, e.toString());
+      }
     }
   }
 

@@ -125,6 +125,17 @@ public final class SegmentIndex {
     return segment.getRunNumber() > catalog.getLastDamagedRun() && !hasGap(stream, segment);
   }
 
+  /** Returns whether a chain may list {@code targetId} for a segment that is not intact here. */
+  public boolean hasDamagedChainSegment(String targetId) {
+    return !catalog.getDamageTable().isEmpty()
+        && (!hasMetadata
+            || streams.values().stream()
+                .anyMatch(
+                    stream ->
+                        streamChainSegmentIds(stream, targetId)
+                            .anyMatch(segmentId -> !isIntact(stream, segmentId))));
+  }
+
   public Readability getReadability(StoredStream stream, long segmentId) {
     StoredSegment segment = stream.findSegment(segmentId);
     if (segment == null) {
@@ -232,17 +243,19 @@ public final class SegmentIndex {
   }
 
   private boolean isAffectedByRanges(StoredStream stream, String targetId) {
-    Stream<Long> chainSegmentIds =
-        stream.getChain().stream()
-            .filter(
-                segment ->
-                    segment.ensemble().stream()
-                        .anyMatch(member -> member.targetId().equals(targetId)))
-            .map(Segment::segmentId);
     return Stream.concat(
-            chainSegmentIds, stream.getSegments().stream().map(StoredSegment::getSegmentId))
+            streamChainSegmentIds(stream, targetId),
+            stream.getSegments().stream().map(StoredSegment::getSegmentId))
         .filter(segmentId -> mayHaveUnindexedEntries(stream, segmentId))
         .anyMatch(segmentId -> getReadability(stream, segmentId) != Readability.READABLE);
+  }
+
+  private static Stream<Long> streamChainSegmentIds(StoredStream stream, String targetId) {
+    return stream.getChain().stream()
+        .filter(
+            segment ->
+                segment.ensemble().stream().anyMatch(member -> member.targetId().equals(targetId)))
+        .map(Segment::segmentId);
   }
 
   private static boolean hasMember(StoredStream stream, long segmentId, LongPredicate bootIds) {

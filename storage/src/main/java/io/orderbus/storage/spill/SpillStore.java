@@ -20,6 +20,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -31,7 +32,10 @@ public final class SpillStore implements AutoCloseable {
   /** A file is rewritten when that makes it this many times smaller. */
   private static final int COMPACTION_FACTOR = 8;
 
+  private static final long RETRY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final Disk disk;
+  private final EventLoop eventLoop;
   private final Path directory;
   private final Catalog catalog;
   private final IoThread thread;
@@ -44,6 +48,7 @@ public final class SpillStore implements AutoCloseable {
 
   public SpillStore(Disk disk, Path directory, Catalog catalog, EventLoop eventLoop) {
     this.disk = disk;
+    this.eventLoop = eventLoop;
     this.directory = directory;
     this.catalog = catalog;
     this.thread = disk.startThread("spill-deleter", eventLoop);
@@ -177,7 +182,10 @@ public final class SpillStore implements AutoCloseable {
     thread.execute(
         () -> disk.delete(file.getPath()),
         () -> usedBytes -= file.getRecord().sizeBytes(),
-        e -> LOG.warn("Cannot delete {} before a restart: {}", file.getPath(), e.toString()));
+        e -> {
+          LOG.warn("Cannot delete {}; retrying: {}", file.getPath(), e.toString());
+          eventLoop.schedule(RETRY_DELAY_NANOS, () -> deleteFile(file));
+        });
   }
 
   /** A file whose sections are unknown. Any earlier run may have written them. */

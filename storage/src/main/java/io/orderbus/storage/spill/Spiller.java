@@ -54,6 +54,7 @@ public final class Spiller implements AutoCloseable {
   private final BackgroundScheduler.Task compactionTask = this::startCompaction;
   private boolean busy;
   private boolean measuring;
+  private boolean lastCopyFailed;
   private long lastFreeDiskBytes;
 
   public Spiller(
@@ -110,6 +111,11 @@ public final class Spiller implements AutoCloseable {
   /** Returns how much more spill can hold, as of the last measurement of the file system. */
   public long getFreeBytes() {
     return budget.getFreeBytes(store.getUsage(), lastFreeDiskBytes);
+  }
+
+  /** Returns whether the WAL needs spill, and its last copy has failed. */
+  public boolean isFailing() {
+    return lastCopyFailed && pool.isBelowLowWatermark();
   }
 
   @Override
@@ -185,11 +191,13 @@ public final class Spiller implements AutoCloseable {
         record -> {
           // One manifest write adds the copy and removes the source, so a restart sees only one.
           job.moveExtents(store.addFile(record, job.getSectionCount()), index);
+          lastCopyFailed = false;
           releaseSource(source);
           finishCopy();
         },
         e -> {
           LOG.error("Cannot spill {}: {}", source.getPath(), e.toString());
+          lastCopyFailed = true;
           releaseSource(source);
           failedSources.add(source);
           eventLoop.schedule(FAILED_SOURCE_DELAY_NANOS, () -> failedSources.remove(source));

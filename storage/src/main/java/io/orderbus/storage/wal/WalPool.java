@@ -289,14 +289,21 @@ public final class WalPool implements AutoCloseable {
       freeFileNumbers.push(file.getRecord().fileNumber());
       return;
     }
-    // Creation runs on the same thread, and a failed deletion is repeated at the next start.
+    // Creation runs on the same thread.
     catalog.runWhenDurable(
         () -> {
-          thread.execute(
-              () -> disk.delete(file.getPath()),
-              this::reclaimFiles,
-              e -> LOG.warn("Cannot delete {}: {}", file.getPath(), e.toString()));
+          deleteFile(file);
           allocatedBytes -= sizeBytes;
+        });
+  }
+
+  private void deleteFile(WalFile file) {
+    thread.execute(
+        () -> disk.delete(file.getPath()),
+        this::reclaimFiles,
+        e -> {
+          LOG.warn("Cannot delete {}; retrying: {}", file.getPath(), e.toString());
+          eventLoop.schedule(RETRY_DELAY_NANOS, () -> deleteFile(file));
         });
   }
 
