@@ -1,10 +1,34 @@
-# An endpoint that alternates between the bucket and a copy splits the objects
+# An endpoint that alternates between the bucket and a copy split the objects
 
-Open. The model that fixed [the case of an empty server](bug-alternating-servers.md) reproduced this one in the simulation: watermarks pass objects that only the copy has.
+The model that fixed [the case of an empty server](bug-alternating-servers.md) reproduced this one in the simulation: watermarks passed objects that only the copy had,
+and others that only the bucket had.
 
-**Cause.** A copy has the claim and every other key, so no response tells it from the original. Each object exists in one of the two servers.
+**Cause.** A copy has the claim and every other key, so no constant proof tells it from the original.
 
-**What was tried.** The proof by a copied claim does not help. A proof that changes with each offload would keep the objects together, by reasoning, but in whichever
-server answers first. It was not built.
+**Fix.** The proof changes (`GenerationChain`). The metadata names one marker, the bucket generation. A confirmation does this:
 
-**Test.** `AlternatingEndpointTest.passesNoObjectThatOnlyACopyOfTheBucketGot`, which is expected to fail.
+1. After its uploads, it copies the current marker to a random key. That is one request, so only one server gets the key.
+2. The controllers make that key current, if its source still is. So the generations form one chain.
+3. It copies the current marker beside the objects, and lists them. Only what that one response shows counts.
+
+By induction, a server with the current marker has every counted object. It has the marker of step 1, which only one server got, after the objects. A later copy of that
+server has both. Offload, `accept-loss`, the checkpoint that retention copies, and a snapshot's parts and outcome are confirmed in this way. A broker that loses step 2
+also accepts another broker's generation that must be newer than its uploads, so a slow link cannot starve it.
+
+**What cannot be fixed.** Which of two equal servers wins. Swap them before the first request: every response is the same, so the brokers do the same, and the other server wins.
+If the copy wins and is then removed, brokers report `wrong_bucket` until its objects are copied back. Servers that replicate markers to each other, but not the objects, pass any proof.
+
+**What remains.**
+
+- A busy stream's confirmation includes the uploads that end during steps 1 and 2, and then commits a second generation. A copy that is made and also put behind the
+  endpoint within that one confirmation can lack them. The version without this took three round trips after each upload, and failed `BacklogReadTest` and `FullTargetTest`.
+- Descriptors and tombstones are not confirmed, but stored again periodically.
+- Until the next offload, an adoption replaces the marker in every server that has it.
+
+**Rejected by reasoning.** The stream's previous object as the proof keeps each stream together, but lets two streams choose different servers. A watermark that is conditional
+on the cluster's previous one allows a few offloads a second in all.
+
+**Cost.** Each confirmation takes a copy and a deletion, and each broker commits up to ten generations a second, with a copy and a deletion each. A watermark follows its upload two
+round trips later. Showing that an object is missing needs `CopyObject`. The controller log and wire version 3 gain two variants. A bucket that has lost the marker and its backup needs `adopt-bucket`.
+
+**Test.** `AlternatingEndpointTest.keepsAllCountedObjectsInTheBucketOrAllInItsCopy`. It replaces a case that required the original to win. The random runs draw such a copy.

@@ -9,7 +9,7 @@ lacks the source. The checkpoint that retention copies, and a snapshot's parts, 
 object has none, and a repeated upload is in both servers. `BucketCheck` also reads all pages of its listings now; one page could hide another incarnation's claim.
 
 Until a stream records the bucket, only votes tell two empty servers apart. A broker votes once, and again only after a restart, a failed put, or 15 s in which no check showed its vote.
-Descriptors and tombstones are not confirmed, but stored again periodically. A [copy of the bucket](bug-alternating-copy.md) still passes.
+Descriptors and tombstones are not confirmed, but stored again periodically. A [copy of the bucket](bug-alternating-copy.md) still passed, so a changing marker has replaced the claim in this proof.
 
 **Cost.** The store needs `CopyObject`. SeaweedFS omits the copy from a listing whose prefix names a directory, so the first version failed `RecoveryIT`. There, each confirmation now
 takes a copy and a second listing. Each stream costs one copy before its first object. That delayed the first offload beyond the limit of `FullTargetTest`, until the first confirmation lost its second

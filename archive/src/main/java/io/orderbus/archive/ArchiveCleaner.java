@@ -159,20 +159,31 @@ final class ArchiveCleaner {
                 store.put(
                     key.toString(),
                     () -> ArchivedObject.encode(key, entries),
-                    () -> confirmObject(key, onConfirmed, onFailure),
+                    () ->
+                        confirmObject(
+                            key,
+                            ObjectKey.formatEndPrefix(clusterId, key.streamId(), key.end()),
+                            onConfirmed,
+                            onFailure),
                     onFailure),
             onFinished);
   }
 
   private void confirmObject(
-      ObjectKey key, Runnable onConfirmed, Consumer<RuntimeException> onFailure) {
+      ObjectKey key,
+      String startAfter,
+      Runnable onConfirmed,
+      Consumer<RuntimeException> onFailure) {
     String text = key.toString();
-    store.listProven(
+    store.listConfirmed(
+        key.streamId(),
         ObjectKey.formatPrefix(clusterId, key.streamId()),
-        ObjectKey.formatEndPrefix(clusterId, key.streamId(), key.end()),
+        startAfter,
         page -> {
           if (page.objects().stream().anyMatch(object -> object.key().equals(text))) {
             onConfirmed.run();
+          } else if (page.isTruncated() && page.objects().getLast().key().compareTo(text) < 0) {
+            confirmObject(key, page.objects().getLast().key(), onConfirmed, onFailure);
           } else {
             onFailure.accept(new ObjectStore.NoSuchObjectException(text));
           }

@@ -2,6 +2,7 @@ package io.orderbus.archive;
 
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,9 @@ final class BucketCheck {
   /** The keys with the claim prefix. */
   private List<String> markerKeys = List.of();
 
+  /** The marker of the identity's generation or a later one, if the bucket has it. */
+  private Optional<String> generationKey = Optional.empty();
+
   BucketCheck(
       ObjectStore store,
       BrokerVote vote,
@@ -83,8 +87,19 @@ final class BucketCheck {
   void startFullCheck() {
     if (identity.latestStream() == null && identity.locations().isEmpty()) {
       checkUnrecordedBucket();
-    } else {
+    } else if (identity.generation().equals(BucketGeneration.NONE)) {
       listMarkers(this::checkHistory);
+    } else {
+      Runnable onListed = createCountdown(2, this::checkHistory);
+      listMarkers(onListed);
+      new GenerationMarkers(store, markers)
+          .findMarker(
+              identity.generation(),
+              found -> {
+                generationKey = found.map(markers::formatGenerationKey);
+                onListed.run();
+              },
+              listener::handleFailure);
     }
   }
 
@@ -221,6 +236,11 @@ final class BucketCheck {
     boolean isRecorded = !identity.locations().isEmpty();
     if (isAdopted()) {
       completeMarkers(formatAdoptionKey());
+    } else if (generationKey.isPresent()) {
+      deleteOldBackups();
+      completeMarkers(generationKey.get());
+    } else if (!identity.generation().equals(BucketGeneration.NONE)) {
+      restoreGeneration();
     } else if (hasClaim() && (isRecorded || identity.hasOffloaded())) {
       answerRequests();
     } else if (isRecorded && findStreamClaimKey().isPresent()) {
@@ -229,6 +249,28 @@ final class BucketCheck {
       countVotes();
     } else {
       confirmIdentity(this::storeVote);
+    }
+  }
+
+  private void restoreGeneration() {
+    String key = markers.formatGenerationKey(identity.generation());
+    String backupKey = markers.formatBackupKey(identity.generation());
+    if (markerKeys.contains(backupKey)) {
+      store.copy(backupKey, key, () -> completeMarkers(key), listener::handleFailure);
+    } else {
+      listener.handleRefused(
+          "it lacks the cluster's current marker, " + key, /* isReadable= */ hasClaim());
+    }
+  }
+
+  /** A backup that remains is harmless, and the next check deletes it again. */
+  private void deleteOldBackups() {
+    for (String key : markerKeys) {
+      markers
+          .parseGenerationKey(key)
+          .filter(backup -> key.equals(markers.formatBackupKey(backup)))
+          .filter(backup -> backup.number() < identity.generation().number())
+          .ifPresent(_ -> store.delete(key, () -> {}, _ -> {}));
     }
   }
 

@@ -6,9 +6,11 @@ import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.StreamChange.RecordBucket;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Incarnation;
+import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.RateLimitedLog;
@@ -19,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -57,6 +60,7 @@ public final class BucketGate implements ObjectStore {
   private final ClusterMetadata metadata;
   private final MetadataRefresher refresher;
   private final MetadataFreshness freshness;
+  private final GenerationChain generations;
   private final RateLimitedLog log;
   private final MarkerRefresh markerRefresh;
 
@@ -89,7 +93,8 @@ public final class BucketGate implements ObjectStore {
       String brokerId,
       EventLoop loop,
       ClusterMetadata metadata,
-      MetadataRefresher refresher) {
+      MetadataRefresher refresher,
+      Consumer<ProposeChange> proposer) {
     this.store = store;
     this.clusterId = clusterId;
     this.vote = new BrokerVote(brokerId, loop);
@@ -98,11 +103,19 @@ public final class BucketGate implements ObjectStore {
     this.metadata = metadata;
     this.refresher = refresher;
     this.freshness = new MetadataFreshness(refresher, loop, MAX_CHECK_AGE_NANOS);
+    this.generations =
+        new GenerationChain(
+            this::getGenerationMarkers,
+            this::formatAdoptionKey,
+            loop,
+            metadata,
+            refresher,
+            proposer);
     this.log = new RateLimitedLog(BucketGate.class, loop);
     long nowNanos = loop.getTimeNanos();
     checkStartNanos = nowNanos - MIN_CHECK_INTERVAL_NANOS;
     fullCheckStartNanos = nowNanos;
-    markerRefresh = new MarkerRefresh(store, loop, this::scheduleCheck);
+    markerRefresh = new MarkerRefresh(store, loop, metadata, this::scheduleCheck);
     verdictNanos = nowNanos;
   }
 
@@ -164,16 +177,25 @@ public final class BucketGate implements ObjectStore {
       LogPosition end,
       Consumer<LogPosition> onConfirmed,
       Consumer<RuntimeException> onFailure) {
+    confirmGrowingRange(
+        streamId, start, () -> end, (_, listedEnd) -> onConfirmed.accept(listedEnd), onFailure);
+  }
+
+  /**
+   * Like {@link #confirmObjects}, but includes the uploads that end while the proof is prepared.
+   *
+   * @param storedEnd returns the end of the acknowledged uploads, which must not decrease
+   * @param onConfirmed gets the value of {@code storedEnd} that was checked, and the confirmed end
+   */
+  public void confirmGrowingRange(
+      int streamId,
+      LogPosition start,
+      Supplier<LogPosition> storedEnd,
+      BiConsumer<LogPosition, LogPosition> onConfirmed,
+      Consumer<RuntimeException> onFailure) {
     var confirmation =
         new OffloadConfirmation(
-            this,
-            new ObjectKey(clusterId, streamId, start, end),
-            /* isFirstOffload= */ acceptedIdentity
-                .filter(identity -> !identity.hasOffloaded())
-                .isPresent(),
-            onConfirmed,
-            pageEnd -> confirmObjects(streamId, pageEnd, end, onConfirmed, onFailure),
-            onFailure);
+            this, clusterId, streamId, start, storedEnd, onConfirmed, onFailure);
     freshness.requireFreshMetadata(
         isFresh -> {
           if (isFresh) {
@@ -252,17 +274,85 @@ public final class BucketGate implements ObjectStore {
       String startAfter,
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
-    Consumer<RuntimeException> onUnproven =
-        failure -> {
-          log.logWarning("Cannot confirm the objects in %s: %s".formatted(directory, failure));
-          onFailure.accept(failure);
-        };
+    Consumer<RuntimeException> onUnproven = logUnproven(directory, onFailure);
     submitRead(
         () ->
-            new ProvenListing(
-                    store, getMarkers().formatClaimKey(), directory, startAfter, onPage, onUnproven)
-                .start(),
+            prepareListing(
+                directory,
+                startAfter,
+                listing -> listing.listObjects(onPage, onUnproven),
+                onUnproven),
         onFailure);
+  }
+
+  @Override
+  public void listConfirmed(
+      int streamId,
+      String directory,
+      String startAfter,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    Consumer<RuntimeException> onUnproven = logUnproven(directory, onFailure);
+    prepareConfirmedListing(
+        streamId,
+        directory,
+        startAfter,
+        listing -> listing.listObjects(onPage, onUnproven),
+        onUnproven);
+  }
+
+  /** Passes on a listing whose proof is a generation that was created after this call. */
+  void prepareConfirmedListing(
+      int streamId,
+      String directory,
+      String startAfter,
+      Consumer<ProvenListing> onPrepared,
+      Consumer<RuntimeException> onFailure) {
+    advanceGeneration(
+        streamId, () -> prepareListing(directory, startAfter, onPrepared, onFailure), onFailure);
+  }
+
+  void advanceGeneration(int streamId, Runnable onAdvanced, Consumer<RuntimeException> onFailure) {
+    Runnable start = () -> generations.advanceGeneration(streamId, onAdvanced, onFailure);
+    if (acceptedIdentity.isPresent()) {
+      start.run();
+    } else {
+      awaitCheck(new Request(/* isRead= */ false, start, onFailure));
+    }
+  }
+
+  private void prepareListing(
+      String directory,
+      String startAfter,
+      Consumer<ProvenListing> onPrepared,
+      Consumer<RuntimeException> onFailure) {
+    BucketGeneration generation = metadata.getBucketGeneration();
+    var listing =
+        new ProvenListing(
+            store, directory, startAfter, generation.number(), loop.getRandom().nextLong());
+    getGenerationMarkers()
+        .copyMarker(
+            generation,
+            this::formatAdoptionKey,
+            _ -> listing.getCopyKey(),
+            _ -> onPrepared.accept(listing),
+            onFailure);
+  }
+
+  Consumer<RuntimeException> logUnproven(String directory, Consumer<RuntimeException> onFailure) {
+    return failure -> {
+      log.logWarning("Cannot confirm the objects in %s: %s".formatted(directory, failure));
+      onFailure.accept(failure);
+    };
+  }
+
+  private GenerationMarkers getGenerationMarkers() {
+    return new GenerationMarkers(store, getMarkers());
+  }
+
+  private String formatAdoptionKey() {
+    return getMarkers()
+        .formatAdoptionKey(getLocation(), BucketIdentity.of(metadata).adoptionVersion());
   }
 
   private void submitRead(Runnable start, Consumer<RuntimeException> onFailure) {

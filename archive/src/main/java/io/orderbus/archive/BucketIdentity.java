@@ -4,6 +4,7 @@ import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.Comparator;
@@ -24,6 +25,7 @@ import org.jspecify.annotations.Nullable;
  * @param hasOffloaded whether a stream has advanced its watermark over an object
  * @param adoptionVersion that of the last advance of any stream, also a deleted one. It only grows.
  * @param claimedStreamId a stream beside which the bucket got a copy of the claim, if there is one
+ * @param generation the current one of the {@link GenerationChain}
  */
 record BucketIdentity(
     NavigableSet<String> locations,
@@ -32,7 +34,8 @@ record BucketIdentity(
     List<String> voterIds,
     boolean hasOffloaded,
     long adoptionVersion,
-    OptionalInt claimedStreamId) {
+    OptionalInt claimedStreamId,
+    BucketGeneration generation) {
   static BucketIdentity of(ClusterMetadata metadata) {
     NavigableSet<String> locations = new TreeSet<>();
     StreamMetadata latestStream = null;
@@ -66,7 +69,8 @@ record BucketIdentity(
         Stream.concat(Stream.ofNullable(latestStream), metadata.getStreams().stream())
             .filter(BucketIdentity::isClaimed)
             .mapToInt(StreamMetadata::streamId)
-            .findFirst());
+            .findFirst(),
+        metadata.getBucketGeneration());
   }
 
   /** Returns whether {@code location} needs no proof that it names the cluster's bucket. */

@@ -3,10 +3,12 @@ package io.orderbus.archive;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.metadata.Incarnation;
+import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -22,6 +24,9 @@ public record BucketMarkers(String clusterId, long incarnation) {
   private static final String LOCATION_INFIX = ".location-";
   private static final String ADOPTION_INFIX = ".adoption-";
   private static final String VOTE_INFIX = ".vote-";
+  private static final String BACKUP_INFIX = ".generation-";
+  private static final Pattern GENERATION_SYNTAX =
+      Pattern.compile(".+(?:/|" + BACKUP_INFIX + ")(0[0-9]{18})-([0-9a-f]{16})");
   private static final Pattern TOKEN_SYNTAX = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})-.+");
 
   /** Returns the cluster ids in a listing of {@link #CLUSTER_PREFIX}. */
@@ -142,6 +147,41 @@ public record BucketMarkers(String clusterId, long incarnation) {
         .filter(key -> key.startsWith(requestPrefix))
         .map(key -> formatClaimKey() + LOCATION_INFIX + key.substring(requestPrefix.length()))
         .toList();
+  }
+
+  /** It precedes the objects, so a copy in key order has no marker that is newer than they are. */
+  String formatGenerationPrefix() {
+    return clusterId + "/.generations/";
+  }
+
+  /** Returns the prefix of the markers that were proposed as generation {@code number}. */
+  String formatGenerationPrefix(long number) {
+    return formatGenerationPrefix() + String.format(Locale.ROOT, "%019d-", number);
+  }
+
+  /** Returns the marker of {@code generation}. The claim precedes the first one. */
+  String formatGenerationKey(BucketGeneration generation) {
+    return generation.equals(BucketGeneration.NONE)
+        ? formatClaimKey()
+        : formatGenerationPrefix(generation.number())
+            + HexFormat.of().toHexDigits(generation.nonce());
+  }
+
+  /** Returns the key of a copy of a generation's marker, for a rule that deletes the prefix. */
+  String formatBackupKey(BucketGeneration generation) {
+    return formatClaimKey()
+        + BACKUP_INFIX
+        + formatGenerationKey(generation).substring(formatGenerationPrefix().length());
+  }
+
+  /** Returns the generation of a marker or its backup. */
+  Optional<BucketGeneration> parseGenerationKey(String key) {
+    Matcher fields = GENERATION_SYNTAX.matcher(key);
+    return fields.matches()
+        ? Optional.of(
+            new BucketGeneration(
+                Long.parseLong(fields.group(1)), HexFormat.fromHexDigitsToLong(fields.group(2))))
+        : Optional.empty();
   }
 
   String formatOffloadPrefix() {

@@ -1,5 +1,7 @@
 package io.orderbus.archive;
 
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import io.orderbus.transport.Backoff;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.RateLimitedLog;
@@ -14,6 +16,7 @@ import java.util.function.Consumer;
 final class MarkerRefresh {
   private final ObjectStore store;
   private final EventLoop loop;
+  private final ClusterMetadata metadata;
   private final Runnable requestCheck;
   private final RateLimitedLog log;
 
@@ -30,7 +33,9 @@ final class MarkerRefresh {
   /** When the claim was stored, until the offload marker follows it. */
   private OptionalLong claimNanos = OptionalLong.empty();
 
-  MarkerRefresh(ObjectStore store, EventLoop loop, Runnable requestCheck) {
+  MarkerRefresh(
+      ObjectStore store, EventLoop loop, ClusterMetadata metadata, Runnable requestCheck) {
+    this.metadata = metadata;
     this.store = store;
     this.loop = loop;
     this.requestCheck = requestCheck;
@@ -89,8 +94,20 @@ final class MarkerRefresh {
           renewalNanos = OptionalLong.of(startNanos);
           onRenewed.run();
         };
+    renewGeneration(markers);
     store.copy(
         claimKey, copyKey, () -> store.copy(copyKey, claimKey, onCopiedBack, onFailure), onFailure);
+  }
+
+  private void renewGeneration(BucketMarkers markers) {
+    BucketGeneration generation = metadata.getBucketGeneration();
+    if (!generation.equals(BucketGeneration.NONE)) {
+      String key = markers.formatGenerationKey(generation);
+      String backupKey = markers.formatBackupKey(generation);
+      Consumer<RuntimeException> onFailure =
+          failure -> log.logWarning("Cannot renew key=%s: %s".formatted(key, failure));
+      store.copy(key, backupKey, () -> store.copy(backupKey, key, () -> {}, onFailure), onFailure);
+    }
   }
 
   /** A marker that remains is harmless, so the deletion needs neither a right nor a retry. */

@@ -196,6 +196,20 @@ final class MonitoredObjectStore implements ObjectStore {
   }
 
   @Override
+  public void listConfirmed(
+      int streamId,
+      String directory,
+      String startAfter,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    lists.sendRequest(
+        (onResult, onError) ->
+            store.listConfirmed(streamId, directory, startAfter, onResult, onError),
+        onPage,
+        onFailure);
+  }
+
+  @Override
   public void copy(
       String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
     store.copy(sourceKey, key, onCopied, onFailure);

@@ -55,8 +55,8 @@ public interface ObjectStore {
       Consumer<RuntimeException> onFailure);
 
   /**
-   * Like {@link #list}, but the response also proves that it is from the cluster's bucket. Only a
-   * {@link BucketGate} can tell that bucket from another.
+   * Like {@link #list}, but the response also proves that its server got every object that the
+   * metadata counts. Only a {@link BucketGate} can tell that server from another.
    *
    * @param directory a prefix that ends with a slash
    */
@@ -66,6 +66,20 @@ public interface ObjectStore {
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
     list(directory, startAfter, OffloadConfirmation.MAX_KEY_COUNT, onPage, onFailure);
+  }
+
+  /**
+   * Like {@link #listProven}, but the metadata may then count the listed objects that were stored
+   * before this call: every server that passes a later proof has them too. The stream {@code
+   * streamId} records that, and must have an owner.
+   */
+  default void listConfirmed(
+      int streamId,
+      String directory,
+      String startAfter,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    listProven(directory, startAfter, onPage, onFailure);
   }
 
   /**

@@ -15,19 +15,17 @@ import java.util.function.Predicate;
 final class ObjectSweep implements Cancellable {
   /**
    * The objects to delete: those that have {@code prefix}, sort between {@code startAfter} and
-   * {@code endKey} and satisfy {@code filter}.
+   * {@code endKey} and satisfy {@code filter}, and what a {@link ProvenListing} left among them.
    */
   record Selection(String prefix, String startAfter, String endKey, Predicate<String> filter) {
-    /**
-     * Selects the keys in {@code directory} that satisfy {@code filter}, and its claim's copies.
-     */
+    /** Selects the keys in {@code directory} that satisfy {@code filter}, and its claim. */
     static Selection ofDirectory(String directory, Predicate<String> filter) {
       String claimKey = BucketMarkers.formatDirectoryClaimKey(directory);
       return new Selection(
           directory.substring(0, directory.length() - 1),
           directory,
           claimKey + "~",
-          filter.or(key -> key.equals(claimKey) || key.endsWith(ProvenListing.PAGE_CLAIM_SUFFIX)));
+          filter.or(key -> key.equals(claimKey)));
     }
   }
 
@@ -92,7 +90,8 @@ final class ObjectSweep implements Cancellable {
       lastListedKey = object.key();
       if (object.key().compareTo(selection.endKey()) >= 0) {
         hasMorePages = false;
-      } else if (selection.filter().test(object.key())) {
+      } else if (selection.filter().test(object.key())
+          || object.key().endsWith(ProvenListing.PAGE_CLAIM_SUFFIX)) {
         queuedKeys.add(object.key());
       }
     }

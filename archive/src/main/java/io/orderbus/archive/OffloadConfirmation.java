@@ -1,78 +1,59 @@
 package io.orderbus.archive;
 
+import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.protocol.log.LogPosition;
-import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds how much of an uploaded range the cluster's bucket has. Its {@link ProvenListing} excludes
- * every server but a copy of that bucket. Against a stale copy, it runs beside a {@link
- * BucketCheck}, and counts if it also shows the object before the range. Otherwise it is repeated
- * after the check.
+ * Finds how much of an uploaded range the cluster's bucket has, as {@link
+ * ObjectStore#listConfirmed} does. The result also needs the {@link BucketCheck} that runs beside
+ * it.
  */
 final class OffloadConfirmation {
   static final int MAX_KEY_COUNT = 1000;
 
-  private final ObjectStore store;
-  private final ObjectKey range;
-
-  /** Whether the cluster has not offloaded yet, so that no copy of its bucket is stale. */
-  private final boolean isFirstOffload;
-
-  private final Consumer<LogPosition> onConfirmed;
-
-  /** Gets the confirmed end instead, if the range continues after the listing's one page. */
-  private final Consumer<LogPosition> onPageEnd;
-
+  private final BucketGate gate;
+  private final int streamId;
+  private final String prefix;
+  private final Supplier<LogPosition> storedEnd;
+  private final BiConsumer<LogPosition, LogPosition> onConfirmed;
   private final Consumer<RuntimeException> onFailure;
-  private @Nullable List<ObjectKey> keys;
+  private LogPosition confirmedEnd;
 
-  /** The last key of the page, if more keys follow. */
-  private @Nullable String truncationKey;
+  /** The value of {@code storedEnd} at the first listing. Later pages keep it. */
+  private @Nullable LogPosition expectedEnd;
 
-  private boolean isAccepted;
-  private boolean isListedAfterCheck;
+  /** The check, the last page, and possibly another generation. */
+  private int pendingCount = 2;
+
   private boolean hasFailed;
 
   OffloadConfirmation(
-      ObjectStore store,
-      ObjectKey range,
-      boolean isFirstOffload,
-      Consumer<LogPosition> onConfirmed,
-      Consumer<LogPosition> onPageEnd,
+      BucketGate gate,
+      String clusterId,
+      int streamId,
+      LogPosition start,
+      Supplier<LogPosition> storedEnd,
+      BiConsumer<LogPosition, LogPosition> onConfirmed,
       Consumer<RuntimeException> onFailure) {
-    this.store = store;
-    this.range = range;
-    this.isFirstOffload = isFirstOffload;
+    this.gate = gate;
+    this.streamId = streamId;
+    this.prefix = ObjectKey.formatPrefix(clusterId, streamId);
+    this.confirmedEnd = start;
+    this.storedEnd = storedEnd;
     this.onConfirmed = onConfirmed;
-    this.onPageEnd = onPageEnd;
     this.onFailure = onFailure;
   }
 
   void listObjects() {
-    listObjectsAfter(ObjectKey.formatEndPrefix(range.clusterId(), range.streamId(), range.start()));
-  }
-
-  private void listObjectsAfter(String startAfter) {
-    isListedAfterCheck = isAccepted;
-    store.listProven(
-        ObjectKey.formatPrefix(range.clusterId(), range.streamId()),
-        startAfter,
-        page -> {
-          keys =
-              page.objects().stream()
-                  .flatMap(object -> ObjectKey.parse(object.key()).stream())
-                  .toList();
-          truncationKey = page.isTruncated() ? page.objects().getLast().key() : null;
-          completeIfReady();
-        },
-        this::handleFailure);
+    listObjectsAfter(ObjectKey.formatStartAfter(prefix, confirmedEnd));
   }
 
   void handleAccepted() {
-    isAccepted = true;
-    completeIfReady();
+    completeStep();
   }
 
   void handleFailure(RuntimeException failure) {
@@ -82,35 +63,52 @@ final class OffloadConfirmation {
     }
   }
 
-  private void completeIfReady() {
-    if (!isAccepted || keys == null) {
-      return;
-    }
-    if (!isFirstOffload
-        && !isListedAfterCheck
-        && keys.stream().noneMatch(key -> key.end().equals(range.start()))) {
-      listObjects();
-      return;
-    }
-    LogPosition end = range.start();
-    for (ObjectKey key : keys) {
+  private void listObjectsAfter(String startAfter) {
+    LogPosition earlierEnd = storedEnd.get();
+    Consumer<RuntimeException> onUnproven = gate.logUnproven(prefix, this::handleFailure);
+    gate.prepareConfirmedListing(
+        streamId,
+        prefix,
+        startAfter,
+        listing -> {
+          if (expectedEnd == null) {
+            expectedEnd = storedEnd.get();
+            if (!expectedEnd.equals(earlierEnd)) {
+              // A copy of the bucket that was made since the generation lacks the newer objects.
+              pendingCount++;
+              gate.advanceGeneration(streamId, this::completeStep, onUnproven);
+            }
+          }
+          LogPosition end = expectedEnd;
+          listing.listObjects(page -> handlePage(page, end), onUnproven);
+        },
+        onUnproven);
+  }
+
+  private void handlePage(Page page, LogPosition end) {
+    for (ObjectStore.Summary object : page.objects()) {
       // Keys sort by offset, so the objects of lost records can follow with lower indexes.
-      if (key.start().index() <= end.index()
-          && end.index() < key.end().index()
-          && key.end().index() <= range.end().index()) {
-        end = key.end();
-      }
+      ObjectKey.parse(object.key())
+          .filter(
+              key ->
+                  key.start().index() <= confirmedEnd.index()
+                      && confirmedEnd.index() < key.end().index()
+                      && key.end().index() <= end.index())
+          .ifPresent(key -> confirmedEnd = key.end());
     }
-    String prefix = ObjectKey.formatPrefix(range.clusterId(), range.streamId());
-    if (truncationKey != null
-        && end.equals(range.start())
-        && truncationKey.compareTo(ObjectKey.formatStartAfter(prefix, range.end())) < 0) {
-      // A short page has ended before the range's first object.
-      listObjectsAfter(truncationKey);
-      return;
+    if (page.isTruncated()
+        && !hasFailed
+        && !confirmedEnd.equals(end)
+        && page.objects().getLast().key().compareTo(ObjectKey.formatStartAfter(prefix, end)) < 0) {
+      listObjectsAfter(page.objects().getLast().key());
+    } else {
+      completeStep();
     }
-    boolean hasNextPage =
-        truncationKey != null && !end.equals(range.start()) && !end.equals(range.end());
-    (hasNextPage ? onPageEnd : onConfirmed).accept(end);
+  }
+
+  private void completeStep() {
+    if (--pendingCount == 0 && !hasFailed && expectedEnd != null) {
+      onConfirmed.accept(expectedEnd, confirmedEnd);
+    }
   }
 }

@@ -95,6 +95,16 @@ final class OriginCopyStore implements ObjectStore {
     store.listProven(directory, startAfter, onPage, onFailure);
   }
 
+  @Override
+  public void listConfirmed(
+      int streamId,
+      String directory,
+      String startAfter,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    store.listConfirmed(streamId, directory, startAfter, onPage, onFailure);
+  }
+
   /**
    * Prefers the newest copy as the source, so that later damage to the original does not spread.
    */

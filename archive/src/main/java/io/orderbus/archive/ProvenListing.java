@@ -2,98 +2,80 @@ package io.orderbus.archive;
 
 import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.function.Consumer;
 
 /**
- * One attempt to list a directory in a response that also shows a copy of the cluster's claim. Any
+ * One attempt to list a directory in a response that also shows a temporary copy of a marker. Any
  * put can reach another server behind the endpoint, so no key that was put identifies the bucket.
- * But a copy succeeds only in the server that has its source.
+ * But a copy succeeds only in a server that has its source.
  */
 final class ProvenListing {
   /** Ends the key of a temporary copy at the start of a page. */
   static final String PAGE_CLAIM_SUFFIX = ".claim";
 
   private final ObjectStore store;
-  private final String claimKey;
   private final String directory;
+
+  /** Skips most copies that earlier listings could not delete, and no other key. */
   private final String startAfter;
-  private final Consumer<Page> onPage;
-  private final Consumer<RuntimeException> onFailure;
 
+  private final String copyKey;
+
+  /** Creates a listing. {@code nonce} is random, so that no server has its copy already. */
   ProvenListing(
-      ObjectStore store,
-      String claimKey,
-      String directory,
-      String startAfter,
-      Consumer<Page> onPage,
-      Consumer<RuntimeException> onFailure) {
+      ObjectStore store, String directory, String startAfter, long generationNumber, long nonce) {
     this.store = store;
-    this.claimKey = claimKey;
     this.directory = directory;
-    this.startAfter = startAfter;
-    this.onPage = onPage;
-    this.onFailure = onFailure;
+    this.startAfter =
+        startAfter
+            + "."
+            + HexFormat.of().toHexDigits(generationNumber)
+            + HexFormat.of().toHexDigits(nonce);
+    this.copyKey = this.startAfter + PAGE_CLAIM_SUFFIX;
   }
 
-  void start() {
-    String copyKey = BucketMarkers.formatDirectoryClaimKey(directory);
-    listObjects(
-        directory.substring(0, directory.length() - 1),
-        copyKey,
-        onPage,
-        page -> {
-          if (page.isTruncated()) {
-            listWithPageClaim();
-          } else {
-            // SeaweedFS omits copyKey if the prefix is the name of a directory.
-            copyAndList(directory.substring(0, directory.length() - 2), copyKey, onPage);
-          }
-        });
+  String getCopyKey() {
+    return copyKey;
   }
 
-  /** A copy that remains is harmless, so its deletion needs neither a right nor a retry. */
-  private void listWithPageClaim() {
-    String copyKey = startAfter + PAGE_CLAIM_SUFFIX;
-    copyAndList(
-        directory,
-        copyKey,
-        page -> {
-          store.delete(copyKey, () -> {}, _ -> {});
-          onPage.accept(page);
-        });
-  }
-
-  private void copyAndList(String prefix, String copyKey, Consumer<Page> onProven) {
-    Consumer<Page> onUnproven =
-        _ ->
-            onFailure.accept(
-                new IllegalStateException(
-                    "a listing lacks the stored key=%s, so it may be from another server"
-                        .formatted(copyKey)));
-    store.copy(
-        claimKey, copyKey, () -> listObjects(prefix, copyKey, onProven, onUnproven), onFailure);
-  }
-
-  private void listObjects(
-      String prefix, String copyKey, Consumer<Page> onProven, Consumer<Page> onUnproven) {
+  /** Call it once a marker is copied to {@link #getCopyKey}. */
+  void listObjects(Consumer<Page> onPage, Consumer<RuntimeException> onFailure) {
     store.list(
-        prefix,
+        directory,
         startAfter,
         OffloadConfirmation.MAX_KEY_COUNT,
         page -> {
-          List<Summary> objects =
-              page.objects().stream()
-                  .filter(
-                      object -> object.key().startsWith(directory) && !object.key().equals(copyKey))
-                  .toList();
-          boolean isTruncated =
-              page.isTruncated() && page.objects().getLast().key().startsWith(directory);
-          boolean isProven =
-              page.objects().stream().anyMatch(object -> object.key().equals(copyKey))
-                  && !(isTruncated && objects.isEmpty());
-          (isProven ? onProven : onUnproven).accept(new Page(objects, isTruncated));
+          deleteCopy();
+          handlePage(page, onPage, onFailure);
         },
-        onFailure);
+        failure -> {
+          deleteCopy();
+          onFailure.accept(failure);
+        });
+  }
+
+  private void handlePage(Page page, Consumer<Page> onPage, Consumer<RuntimeException> onFailure) {
+    List<Summary> objects =
+        page.objects().stream()
+            .filter(object -> !object.key().endsWith(PAGE_CLAIM_SUFFIX))
+            .toList();
+    if (page.objects().stream().noneMatch(object -> object.key().equals(copyKey))) {
+      onFailure.accept(
+          new IllegalStateException(
+              "a listing lacks the stored key=%s, so it may be from another server"
+                  .formatted(copyKey)));
+    } else if (page.isTruncated() && objects.isEmpty()) {
+      onFailure.accept(
+          new IllegalStateException("a truncated listing has no object after key=" + copyKey));
+    } else {
+      onPage.accept(new Page(objects, page.isTruncated()));
+    }
+  }
+
+  /** A copy that remains is harmless, so its deletion needs neither a right nor a retry. */
+  private void deleteCopy() {
+    store.delete(copyKey, () -> {}, _ -> {});
   }
 }

@@ -144,7 +144,8 @@ public final class SnapshotArchive {
         key,
         () -> SnapshotObjects.encodeManifest(snapshot),
         () ->
-            store.listProven(
+            store.listConfirmed(
+                streamId,
                 SnapshotObjects.formatPrefix(clusterId, streamId),
                 marker.formatKey(clusterId, streamId, snapshot.getId() - 1),
                 checkPage,
@@ -202,7 +203,8 @@ public final class SnapshotArchive {
         firstIndex == 0
             ? prefix
             : SnapshotObjects.describePart(streamId, snapshot, firstIndex - 1).key();
-    store.listProven(
+    store.listConfirmed(
+        streamId,
         SnapshotObjects.formatPrefix(clusterId, streamId),
         startAfter,
         page -> {

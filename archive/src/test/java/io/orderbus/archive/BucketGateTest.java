@@ -7,6 +7,8 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.orderbus.archive.InMemoryObjectStore.Fault;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.message.StreamChange.AdvanceBucketGeneration;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
@@ -277,7 +279,8 @@ class BucketGateTest {
                 metadata.apply(update);
               }
               callback.accept(reachesControllers.get());
-            });
+            },
+            proposal -> commitGeneration(metadata, proposal));
     gate.startChecks(1);
 
     assertThat(confirmObjects(simulator, gate, 2)).contains("no controller confirms the metadata");
@@ -311,7 +314,8 @@ class BucketGateTest {
 
   /** Returns a stream whose first record was offloaded in the metadata version {@code streamId}. */
   private static StreamMetadata createStream(int streamId, ObjectStore endpoint) {
-    return new StreamMetadata(streamId, "stream-" + streamId, 1, "", 0, List.of(), 1, 1, streamId)
+    return new StreamMetadata(
+            streamId, "stream-" + streamId, 1, "broker-a", 0, List.of(), 1, 1, streamId)
         .withAttribute(new RecordedBucket(endpoint.getLocation(), streamId), streamId);
   }
 
@@ -354,7 +358,23 @@ class BucketGateTest {
     ClusterMetadata metadata = new ClusterMetadata();
     metadata.apply(new MetadataUpdate(0, 1, List.of(), List.of(streams)));
     return new BucketGate(
-        store.connect(loop), "venue", brokerId, loop, metadata, callback -> callback.accept(true));
+        store.connect(loop),
+        "venue",
+        brokerId,
+        loop,
+        metadata,
+        callback -> callback.accept(true),
+        proposal -> commitGeneration(metadata, proposal));
+  }
+
+  private static void commitGeneration(ClusterMetadata metadata, ProposeChange proposal) {
+    long version = metadata.getVersion() + 1;
+    StreamMetadata stream =
+        metadata
+            .findStream(proposal.streamId())
+            .orElseThrow()
+            .withAttribute(((AdvanceBucketGeneration) proposal.change()).next(), version);
+    metadata.apply(new MetadataUpdate(version - 1, version, List.of(), List.of(stream)));
   }
 
   private static void startSecondBroker(

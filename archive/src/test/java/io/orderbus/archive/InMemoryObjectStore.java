@@ -67,6 +67,7 @@ public final class InMemoryObjectStore {
   private int getCount;
   private int listCount;
   private int fullPageListCount;
+  private int provenListCount;
   private long downloadingBytes;
   private long maxDownloadingBytes;
 
@@ -152,6 +153,11 @@ public final class InMemoryObjectStore {
   /** Returns the number of listings of up to 1000 objects, which {@link #getListCount} omits. */
   public int getFullPageListCount() {
     return fullPageListCount;
+  }
+
+  /** Returns the number of listings with a proof of the bucket, which the other counts omit. */
+  public int getProvenListCount() {
+    return provenListCount;
   }
 
   /** Returns the largest total size of the gets that were in flight at one time. */
@@ -286,8 +292,12 @@ public final class InMemoryObjectStore {
         Consumer<Page> onPage,
         Consumer<RuntimeException> onFailure) {
       boolean isClaimCheck =
-          prefix.startsWith(".") || (prefix.matches("[^/]+/|.*-") && maxKeyCount <= 2);
-      if (!isClaimCheck && maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT) {
+          prefix.startsWith(".")
+              || prefix.contains("/.")
+              || (prefix.matches("[^/]+/|.*-") && maxKeyCount <= 2);
+      if (startAfter.matches(".*\\.[0-9a-f]{32}")) {
+        provenListCount++;
+      } else if (!isClaimCheck && maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT) {
         fullPageListCount++;
       } else if (!isClaimCheck) {
         listCount++;

@@ -36,6 +36,7 @@ import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.NodeReport;
+import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.ControllerMessage.StreamReport;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
@@ -98,7 +99,8 @@ public final class BrokerNode implements Node {
             node.nodeId(),
             eventLoop,
             metadata,
-            this::refreshMetadata);
+            this::refreshMetadata,
+            this::proposeChange);
     var peers =
         new IncarnationCheckingNetwork(
             new RoleCheckingNetwork(network, Role.BROKER),
@@ -255,6 +257,10 @@ public final class BrokerNode implements Node {
         .call(
             new DescribeCluster(context.metadata().getVersion()),
             result -> callback.accept(result instanceof ClusterDescribed));
+  }
+
+  private void proposeChange(ProposeChange proposal) {
+    context.controllers().broadcast(proposal);
   }
 
   private UploadState getUploadState() {

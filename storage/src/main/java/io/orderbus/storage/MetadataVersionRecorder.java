@@ -2,6 +2,7 @@ package io.orderbus.storage;
 
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamAttribute;
+import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.storage.file.Catalog;
@@ -13,8 +14,8 @@ import java.util.Map;
 
 /**
  * Stores each metadata version in the manifest, so that a later run exposes controllers on old
- * directories. Only watermarks share a delayed write: they are frequent, and their loss is harmless
- * until a file is reused, which writes the manifest.
+ * directories. Only watermarks and bucket generations share a delayed write: they are frequent, and
+ * their loss is harmless until a file is reused, which writes the manifest.
  */
 final class MetadataVersionRecorder {
   private static final Duration WATERMARK_DELAY = Duration.ofSeconds(1);
@@ -53,11 +54,17 @@ final class MetadataVersionRecorder {
   private static boolean differsOnlyInWatermark(StreamMetadata previous, StreamMetadata stream) {
     return previous.epoch() == stream.epoch()
         && previous.getOpenSegmentId() == stream.getOpenSegmentId()
-        && previous.offloadedIndex() < stream.offloadedIndex()
+        && (previous.offloadedIndex() < stream.offloadedIndex()
+            || !previous
+                .findAttribute(BucketGeneration.class)
+                .equals(stream.findAttribute(BucketGeneration.class)))
         && listSettings(previous).equals(listSettings(stream));
   }
 
   private static List<StreamAttribute> listSettings(StreamMetadata stream) {
-    return stream.withoutAttribute(RecordedBucket.class, stream.version()).attributes();
+    return stream
+        .withoutAttribute(RecordedBucket.class, stream.version())
+        .withoutAttribute(BucketGeneration.class, stream.version())
+        .attributes();
   }
 }

@@ -122,6 +122,7 @@ class RecoveryIT {
   /** There are several if two owners uploaded the record, before and after a failover. */
   private Map<String, byte[]> readObjectsWithOffset(long offset) {
     return server.listKeys("old/0000000001/").stream()
+        .filter(text -> !text.endsWith(".claim"))
         .map(text -> ObjectKey.parse(text).orElseThrow())
         .filter(key -> key.start().offset() <= offset && offset < key.end().offset())
         .map(ObjectKey::toString)

@@ -32,6 +32,7 @@ import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
 import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
+import software.amazon.awssdk.services.s3.model.CopyObjectResult;
 import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
@@ -199,20 +200,23 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
-  private CopyObjectResponse copyObject(String sourceKey, String key) {
+  private String copyObject(String sourceKey, String key) {
     try {
-      return client.copyObject(
-          CopyObjectRequest.builder()
-              .sourceBucket(bucket)
-              .sourceKey(sourceKey)
-              .destinationBucket(bucket)
-              .destinationKey(key)
-              // S3 refuses a copy onto its source that changes nothing.
-              .metadataDirective(MetadataDirective.REPLACE)
-              .serverSideEncryption(kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS)
-              .ssekmsKeyId(kmsKeyId)
-              .overrideConfiguration(createTimeout(0))
-              .build());
+      CopyObjectResponse response =
+          client.copyObject(
+              CopyObjectRequest.builder()
+                  .sourceBucket(bucket)
+                  .sourceKey(sourceKey)
+                  .destinationBucket(bucket)
+                  .destinationKey(key)
+                  // S3 refuses a copy onto its source that changes nothing.
+                  .metadataDirective(MetadataDirective.REPLACE)
+                  .serverSideEncryption(kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS)
+                  .ssekmsKeyId(kmsKeyId)
+                  .overrideConfiguration(createTimeout(0))
+                  .build());
+      CopyObjectResult result = response.copyObjectResult();
+      return requireField("CopyObject", "ETag", result == null ? null : result.eTag());
     } catch (NoSuchKeyException _) {
       throw new NoSuchObjectException(sourceKey);
     } catch (InvalidObjectStateException _) {

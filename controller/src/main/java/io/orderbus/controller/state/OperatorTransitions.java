@@ -22,6 +22,7 @@ import io.orderbus.protocol.metadata.Placement;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamAttribute;
 import io.orderbus.protocol.metadata.StreamAttribute.AcceptedLoss;
+import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleting;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
@@ -245,7 +246,9 @@ final class OperatorTransitions {
             0,
             Stream.<StreamAttribute>concat(
                     Stream.of(new Deleted(command.deleteObjects()), new OperatorVersion(version)),
-                    stream.findAttribute(RecordedBucket.class).stream())
+                    Stream.concat(
+                        stream.findAttribute(RecordedBucket.class).stream(),
+                        stream.findAttribute(BucketGeneration.class).stream()))
                 .toList(),
             version));
   }

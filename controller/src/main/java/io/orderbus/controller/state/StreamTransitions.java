@@ -4,6 +4,7 @@ import io.orderbus.controller.state.Change.AssignOwner;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.StreamChange.AdoptArchive;
+import io.orderbus.protocol.message.StreamChange.AdvanceBucketGeneration;
 import io.orderbus.protocol.message.StreamChange.AdvanceRetentionClock;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.message.StreamChange.AssessLoss;
@@ -63,6 +64,10 @@ final class StreamTransitions {
       case RecordGap(Gap gap) -> Optional.of(stream.withAttribute(gap, version));
       case ClearGap _ -> Optional.of(stream.withoutAttribute(Gap.class, version));
       case RecordBucket bucket -> recordBucket(metadata, stream, bucket, version);
+      case AdvanceBucketGeneration(var parent, var next) ->
+          parent.equals(metadata.getBucketGeneration()) && next.number() > parent.number()
+              ? Optional.of(stream.withAttribute(next, version))
+              : Optional.empty();
       case AssessLoss assessment ->
           assessLoss(stream, assessment, version)
               .map(assessed -> MetadataLossTransitions.endLoss(assessed, version));

@@ -105,4 +105,13 @@ public sealed interface StreamChange {
    */
   @TypeId(60)
   record RecordBucket(String location, boolean isFirst) implements StreamChange {}
+
+  /**
+   * Makes {@code next} the cluster's bucket generation. Requires that {@code parent} is that. Any
+   * broker may propose it.
+   */
+  @TypeId(61)
+  record AdvanceBucketGeneration(
+      StreamAttribute.BucketGeneration parent, StreamAttribute.BucketGeneration next)
+      implements StreamChange {}
 }

@@ -1,5 +1,6 @@
 package io.orderbus.protocol.metadata;
 
+import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -41,6 +42,7 @@ public final class ClusterMetadata {
               .thenComparingInt(StreamVersion::streamId));
 
   private long version;
+  private BucketGeneration bucketGeneration = BucketGeneration.NONE;
 
   /** Applies {@code update}, unless it is outdated or leaves a gap. Returns whether it did. */
   public boolean apply(MetadataUpdate update) {
@@ -78,6 +80,10 @@ public final class ClusterMetadata {
 
   public long getVersion() {
     return version;
+  }
+
+  public BucketGeneration getBucketGeneration() {
+    return bucketGeneration;
   }
 
   /** Returns a live view, ordered by node id. */
@@ -221,6 +227,10 @@ public final class ClusterMetadata {
         .ifPresent(
             old -> streamsByVersion.remove(new StreamVersion(old.version(), old.streamId())));
     streamsByVersion.put(new StreamVersion(stream.version(), stream.streamId()), stream);
+    stream
+        .findAttribute(BucketGeneration.class)
+        .filter(generation -> generation.number() > bucketGeneration.number())
+        .ifPresent(generation -> bucketGeneration = generation);
     if (stream.isDeleted()) {
       deletedStreamsById.put(stream.streamId(), stream);
       // The name may belong to a newer stream already.

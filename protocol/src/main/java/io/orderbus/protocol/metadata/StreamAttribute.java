@@ -113,6 +113,16 @@ public sealed interface StreamAttribute {
   record RecordedBucket(String location, long offloadVersion) implements StreamAttribute {}
 
   /**
+   * Names a marker in the bucket. Among all streams and tombstones, the one with the highest number
+   * is current: a server that has its marker has every object that the metadata counts.
+   */
+  @TypeId(61)
+  record BucketGeneration(long number, long nonce) implements StreamAttribute {
+    /** Precedes the first generation, and has no marker. */
+    public static final BucketGeneration NONE = new BucketGeneration(0, 0);
+  }
+
+  /**
    * The committed snapshots that were replaced or deleted last.
    *
    * @param forgottenSnapshotId the highest id that was dropped from {@code recent}, or 0. Whether

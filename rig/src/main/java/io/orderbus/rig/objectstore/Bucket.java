@@ -68,6 +68,11 @@ final class Bucket {
     }
   }
 
+  synchronized void deleteObject(String key) throws IOException {
+    sizesByKey.remove(key);
+    Files.deleteIfExists(getFile(key));
+  }
+
   FileChannel openObject(String key) throws IOException {
     if (!sizesByKey.containsKey(key)) {
       throw new S3Error(404, "NoSuchKey", "key=" + key + " does not exist");

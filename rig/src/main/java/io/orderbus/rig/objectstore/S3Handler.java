@@ -17,8 +17,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * PutObject, CopyObject, GetObject, ListObjectsV2 and HeadBucket on one path-style bucket.
- * Thread-safe.
+ * PutObject, CopyObject, GetObject, DeleteObject, ListObjectsV2 and HeadBucket on one path-style
+ * bucket. Thread-safe.
  */
 final class S3Handler implements BlockingHttpServer.Handler {
   static final String COPY_SOURCE_HEADER = "x-amz-copy-source";
@@ -67,6 +67,9 @@ final class S3Handler implements BlockingHttpServer.Handler {
       putObject(exchange, key);
     } else if (isObjectRequest && method.equals("GET")) {
       getObject(exchange, key);
+    } else if (isObjectRequest && method.equals("DELETE")) {
+      bucket.deleteObject(key);
+      exchange.startResponse(204, 0);
     } else if (key.isEmpty() && method.equals("HEAD")) {
       exchange.startResponse(200, 0);
     } else if (query.containsKey("list-type") && LIST_PARAMETERS.containsAll(query.keySet())) {
@@ -95,7 +98,7 @@ final class S3Handler implements BlockingHttpServer.Handler {
       bucket.putObject(
           key, /* requireAbsent= */ false, Channels.newInputStream(source)::transferTo);
     }
-    sendXml(exchange, 200, "<CopyObjectResult/>");
+    sendXml(exchange, 200, "<CopyObjectResult><ETag>0-1</ETag></CopyObjectResult>");
   }
 
   private void getObject(Exchange exchange, String key) throws IOException {

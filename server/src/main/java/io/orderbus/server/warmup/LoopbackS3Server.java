@@ -21,6 +21,9 @@ import java.util.UUID;
 
 /** Serves a {@link MemoryBucket} under a random name, with the S3 requests that a broker sends. */
 final class LoopbackS3Server implements AutoCloseable {
+  private static final byte[] COPY_RESULT =
+      "<CopyObjectResult><ETag>0</ETag></CopyObjectResult>".getBytes(UTF_8);
+  private static final byte[] NO_SUCH_KEY = "<Error><Code>NoSuchKey</Code></Error>".getBytes(UTF_8);
   private static final byte[] NO_BODY = {};
 
   private final String bucketName = UUID.randomUUID().toString();
@@ -55,7 +58,7 @@ final class LoopbackS3Server implements AutoCloseable {
       String copySource = exchange.getRequestHeaders().getFirst("x-amz-copy-source");
       if (copySource != null) {
         boolean isCopied = bucket.copyObject(copySource.substring(bucketName.length() + 1), key);
-        sendResponse(exchange, isCopied ? 200 : 404, NO_BODY);
+        sendResponse(exchange, isCopied ? 200 : 404, isCopied ? COPY_RESULT : NO_SUCH_KEY);
       } else if (exchange.getRequestMethod().equals("PUT")) {
         bucket.getContentsByKey().put(key, exchange.getRequestBody().readAllBytes());
         sendResponse(exchange, 200, NO_BODY);
@@ -74,7 +77,7 @@ final class LoopbackS3Server implements AutoCloseable {
     byte[] content = bucket.getContentsByKey().get(key);
     String range = exchange.getRequestHeaders().getFirst("Range");
     if (content == null) {
-      sendResponse(exchange, 404, "<Error><Code>NoSuchKey</Code></Error>".getBytes(UTF_8));
+      sendResponse(exchange, 404, NO_SUCH_KEY);
     } else if (range == null) {
       sendResponse(exchange, 200, content);
     } else {

@@ -239,6 +239,7 @@ final class ArchiveCluster {
   List<ObjectKey> listKeys() {
     String prefix = ObjectKey.formatPrefix(cluster.getClusterId(), 1);
     return getObjects().subMap(prefix, prefix + "~").keySet().stream()
+        .filter(key -> !key.endsWith(".claim"))
         .map(key -> ObjectKey.parse(key).orElseThrow())
         .toList();
   }

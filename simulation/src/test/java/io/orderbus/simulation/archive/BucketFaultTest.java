@@ -49,6 +49,7 @@ final class BucketFaultTest {
   void refusesStaleCopyThatReplacesTheBucketOfRunningBrokers() {
     archive.appendObjects(producer, 1);
     var staleObjects = new TreeMap<>(archive.getObjects());
+    staleObjects.keySet().removeIf(key -> key.endsWith(".claim"));
     archive.appendObjects(producer, 1);
     var currentObjects = new TreeMap<>(archive.getObjects());
 

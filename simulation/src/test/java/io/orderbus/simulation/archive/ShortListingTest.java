@@ -52,6 +52,17 @@ final class ShortListingTest {
   }
 
   @Test
+  void deletesExpiredObjectsWithShortPages() {
+    venue.appendObjects(producer, 2);
+    cluster.getObjectStore().setMaxEntryPageKeyCount(2);
+
+    venue.expireAllRecords();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(venue.listKeys()).isNotEmpty().allMatch(key -> key.start().offset() == 20);
+  }
+
+  @Test
   @ExpectedToFail("A page of one key cannot show both an object and the bucket's claim")
   void offloadsWithPagesOfOneKey() {
     offloadsWithShortPages(1);

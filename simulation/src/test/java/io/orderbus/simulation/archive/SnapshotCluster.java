@@ -78,7 +78,7 @@ record SnapshotCluster(ArchiveCluster venue) {
 
   List<String> listKeys() {
     return venue.getObjects().keySet().stream()
-        .filter(key -> key.matches(".*/snapshots/.*/.*"))
+        .filter(key -> key.matches(".*/snapshots/.*/.*") && !key.endsWith(".claim"))
         .toList();
   }
 

@@ -1,14 +1,19 @@
 package io.orderbus.simulation.random;
 
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.broker.recovery.MapBucket;
 import io.orderbus.broker.recovery.Problem;
+import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 
 /** Requires that the bucket alone names each offloaded stream, and has all its retained records. */
-final class BucketCheck {
+public final class BucketCheck {
   private BucketCheck() {}
 
   static void verifyBucket(SimulatedCluster cluster) {
@@ -23,6 +28,30 @@ final class BucketCheck {
               () -> "the bucket lacks a part of %s: %s".formatted(stream.getStreamName(), reports));
     }
     cluster.getViolations().throwFirstFailure();
+  }
+
+  /** Returns whether {@code objects} has each stream's own retained entries up to its watermark. */
+  public static boolean hasCountedObjects(SimulatedCluster cluster, Map<String, byte[]> objects) {
+    List<ObjectKey> keys =
+        objects.keySet().stream()
+            .flatMap(text -> ObjectKey.parse(text).stream())
+            .sorted(Comparator.comparingLong(key -> key.start().index()))
+            .toList();
+    return cluster.getMetadata().getStreams().stream()
+        .allMatch(stream -> findFirstMissingIndex(stream, keys) > stream.offloadedIndex());
+  }
+
+  private static long findFirstMissingIndex(StreamMetadata stream, List<ObjectKey> keys) {
+    long index = stream.getRetainedStart().index();
+    for (Origin origin : stream.getOrigins()) {
+      index = Math.max(index, origin.getNextStart().index());
+    }
+    for (ObjectKey key : keys) {
+      if (key.streamId() == stream.streamId() && key.start().index() <= index) {
+        index = Math.max(index, key.end().index());
+      }
+    }
+    return index;
   }
 
   private static boolean isComplete(StreamReport report, StreamHistory stream) {

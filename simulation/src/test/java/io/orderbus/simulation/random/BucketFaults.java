@@ -8,8 +8,13 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
+import java.util.HexFormat;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -17,6 +22,9 @@ import org.slf4j.LoggerFactory;
 /** Faults of the object store, and of one broker's access to it. */
 final class BucketFaults {
   private static final Logger LOG = LoggerFactory.getLogger(BucketFaults.class);
+
+  /** Below the store's shortest delay, so no object is confirmed between two polls. */
+  private static final long POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final SimulatedCluster cluster;
   private final Sampler sampler;
@@ -82,16 +90,46 @@ final class BucketFaults {
     };
   }
 
-  /** Restarts {@code broker} with an endpoint that sends some requests to an empty server. */
+  /**
+   * Restarts {@code broker} with an endpoint that sends some requests to a second server, which is
+   * empty or a copy of the bucket.
+   */
   private Cancellable alternateEndpoint(ServerHost broker) {
-    LOG.info("Restarting {} with an endpoint that alternates between two servers", broker);
+    boolean isCopy = sampler.drawBoolean(0.6);
+    LOG.info("Restarting {} with an endpoint that alternates: isCopy={}", broker, isCopy);
     InMemoryObjectStore otherStore = cluster.createObjectStore();
     restartBroker(
         broker,
         store ->
             otherStore.shareEndpoint(
                 store, broker.getEventLoop(), () -> cluster.getRandom().nextInt(3) == 0));
+    if (isCopy) {
+      otherStore.getObjects().putAll(cluster.getObjectStore().getObjects());
+      followGeneration(otherStore);
+    }
     return () -> restartBroker(broker, UnaryOperator.identity());
+  }
+
+  /**
+   * Either of two equal servers can get the next generation, and the checks read the cluster's
+   * store. So the two trade contents if the copy gets it, which only renames the servers.
+   */
+  private void followGeneration(InMemoryObjectStore copy) {
+    String suffix = HexFormat.of().toHexDigits(cluster.getMetadata().getBucketGeneration().nonce());
+    Predicate<String> isMarker = key -> key.contains("/.generations/") && key.endsWith(suffix);
+    Map<String, byte[]> objects = cluster.getObjectStore().getObjects();
+    boolean isInBucket = objects.keySet().stream().anyMatch(isMarker);
+    boolean isInCopy = copy.getObjects().keySet().stream().anyMatch(isMarker);
+    if (isInBucket == isInCopy) {
+      cluster.schedule(POLL_NANOS, () -> followGeneration(copy));
+    } else if (isInCopy) {
+      LOG.info("The copy has become the cluster's bucket");
+      Map<String, byte[]> originalObjects = new TreeMap<>(objects);
+      objects.clear();
+      objects.putAll(copy.getObjects());
+      copy.getObjects().clear();
+      copy.getObjects().putAll(originalObjects);
+    }
   }
 
   /** Deletes the objects that identify the bucket, as a lifecycle rule does. */

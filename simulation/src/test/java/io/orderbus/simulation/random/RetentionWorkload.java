@@ -85,6 +85,9 @@ final class RetentionWorkload {
     String startAfter = ObjectKey.formatStartAfter(prefix, start);
     for (Map.Entry<String, byte[]> object :
         cluster.getObjectStore().getObjects().subMap(startAfter, prefix + "~").entrySet()) {
+      if (object.getKey().endsWith(".claim")) {
+        continue;
+      }
       ObjectKey key = ObjectKey.parse(object.getKey()).orElseThrow();
       if (key.start().index() <= start.index()) {
         ByteBuf entries =

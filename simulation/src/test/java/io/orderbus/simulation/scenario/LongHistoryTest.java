@@ -14,6 +14,7 @@ import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.message.ClientMessage.Deliver;
+import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ClientHost;
@@ -123,13 +124,17 @@ final class LongHistoryTest {
     assertThat(history.getObjectCount()).isGreaterThan(400_000_000);
     assertThat(producer.hasAckSince(0)).isTrue();
     assertThat(store.getListCount()).as("listings without a cold reader").isZero();
-    assertThat(store.getFullPageListCount())
+    assertThat(store.getFullPageListCount() + store.getProvenListCount())
         .as("listings of 1000 keys, at one for each step of the two scans and each new object")
         .isBetween(1, 15 + 15 / 4 + store.getObjects().tailMap(cluster.getClusterId()).size());
     assertThat(store.getGetCount())
         .as("downloads, at one for each 4 s of the scan")
         .isLessThanOrEqualTo(3);
-    assertThat(codec.encode(cluster.getMetadata(stream)).readableBytes())
+    // The first offload adds the generation, which has a fixed size.
+    assertThat(
+            codec
+                .encode(cluster.getMetadata(stream).withoutAttribute(BucketGeneration.class, 1))
+                .readableBytes())
         .isEqualTo(emptyStreamBytes);
   }
 

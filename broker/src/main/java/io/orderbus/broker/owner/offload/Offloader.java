@@ -127,9 +127,8 @@ final class Offloader {
   }
 
   private void confirmStoredObjects() {
-    LogPosition end = storedEnd;
     if (confirming
-        || end.equals(confirmedEnd)
+        || storedEnd.equals(confirmedEnd)
         || !BucketRecorder.isBucketRecorded(stream)
         || !stream.broker().clock().hasElapsed(CONFIRMATION_INTERVAL_NANOS, confirmationNanos)) {
       return;
@@ -139,11 +138,11 @@ final class Offloader {
     stream
         .broker()
         .bucket()
-        .confirmObjects(
+        .confirmGrowingRange(
             stream.getStreamId(),
             confirmedEnd,
-            end,
-            listedEnd -> handleConfirmation(end, listedEnd),
+            () -> storedEnd,
+            this::handleConfirmation,
             _ -> confirming = false);
   }
 
