@@ -5,21 +5,31 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 
 /**
  * Runs blocking requests on a bounded number of threads. A timeout halves that number, and a
- * success adds one. Otherwise, requests that share a slow link would all time out, forever.
+ * success adds one if the link has room for it. Otherwise, requests that share a slow link would
+ * all time out again and again: buffers on the path can hide the progress of a whole upload.
  */
 final class RequestPool implements AutoCloseable {
   /** A request that waited this long fails unsent, so an outage leaves no backlog of stale ones. */
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
 
+  /** The pool grows while a request would take less than this. It is below the shortest timeout. */
+  private static final Duration TARGET_LATENCY = Duration.ofSeconds(3);
+
+  /** Beyond that, it grows once in this many rounds, since latency may be the bottleneck. */
+  private static final int SLOW_ROUND_COUNT = 4;
+
   private final int maxThreadCount;
   private final Executor callbackExecutor;
   private final ThreadPoolExecutor threads;
+  private final AtomicInteger activeCount = new AtomicInteger();
+  private int slowSuccessCount;
 
   RequestPool(String threadNamePrefix, int maxThreadCount, Executor callbackExecutor) {
     this.maxThreadCount = maxThreadCount;
@@ -66,17 +76,27 @@ final class RequestPool implements AutoCloseable {
       throw new IllegalStateException(
           "request waited over %ds behind others".formatted(QUEUE_TIMEOUT.toSeconds()));
     }
+    long startNanos = System.nanoTime();
+    int countAtStart = activeCount.incrementAndGet();
     try {
       T result = request.get();
-      addThread();
+      addThread((System.nanoTime() - startNanos) / Math.max(countAtStart, activeCount.get()));
       return result;
     } catch (ApiCallTimeoutException e) {
       halveThreadCount();
       throw e;
+    } finally {
+      activeCount.decrementAndGet();
     }
   }
 
-  private synchronized void addThread() {
+  /** {@code exclusiveNanos} is what a request takes alone, if the link is the bottleneck. */
+  private synchronized void addThread(long exclusiveNanos) {
+    if (exclusiveNanos * (threads.getCorePoolSize() + 1) > TARGET_LATENCY.toNanos()
+        && ++slowSuccessCount < SLOW_ROUND_COUNT * threads.getCorePoolSize()) {
+      return;
+    }
+    slowSuccessCount = 0;
     int threadCount = Math.min(maxThreadCount, threads.getCorePoolSize() + 1);
     threads.setMaximumPoolSize(threadCount);
     threads.setCorePoolSize(threadCount);

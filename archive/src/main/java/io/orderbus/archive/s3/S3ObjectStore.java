@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.buffer.Unpooled;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.transport.EventLoop;
 import java.io.EOFException;
@@ -48,12 +49,13 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 
 /**
- * An {@link ObjectStore} on the S3 API. Uploads, reads, listings and deletions have separate
- * threads, so that none starves another. The constructor takes about a second: call it before the
- * event loop has work.
+ * An {@link ObjectStore} on the S3 API. Uploads, copies, reads, listings and deletions have
+ * separate threads, so that none starves another. The constructor takes about a second: call it
+ * before the event loop has work.
  */
 public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int UPLOAD_THREAD_COUNT = 48;
+  private static final int COPY_THREAD_COUNT = 48;
   private static final int READ_THREAD_COUNT = 288;
   private static final int LISTING_THREAD_COUNT = 288;
   private static final int DELETION_THREAD_COUNT = 16;
@@ -61,9 +63,16 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration BASE_REQUEST_TIMEOUT = Duration.ofSeconds(4);
 
-  /** A transfer extends the request's timeout by the time that it takes at this rate. */
+  /** Buffers hide progress, so a transfer extends its timeout by its duration at this rate. */
   private static final long MIN_TRANSFER_BYTES_PER_MILLISECOND = 2_000;
 
+  /** A transfer that makes progress ends after this many timeouts, to leave a bad connection. */
+  private static final int MAX_TRANSFER_TIMEOUT_COUNT = 50;
+
+  /** The empty object that shows whether the server applies SSE-KMS. */
+  private static final String ENCRYPTION_PROBE_KEY = ".encryption-probe";
+
+  private static final int STATUS_NO_CONTENT = 204;
   private static final int STATUS_RANGE_NOT_SATISFIABLE = 416;
   private static final int PAGE_BYTES = 8 << 10;
 
@@ -89,16 +98,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private final @Nullable String kmsKeyId;
   private final S3Client client;
   private final RequestPool uploads;
+  private final RequestPool copies;
   private final RequestPool reads;
   private final RequestPool listings;
   private final RequestPool deletions;
-  private final boolean isPlaintext;
 
-  /**
-   * Whether the latest upload's response repeated its CRC32C. Without that or TLS, an upload needs
-   * the SHA-256 of a signed payload against corruption in transit.
-   */
-  private volatile boolean confirmsChecksums;
+  /** Whether the response to the latest upload confirmed SSE-KMS. */
+  private volatile boolean confirmsEncryption;
 
   public S3ObjectStore(S3Config config, EventLoop loop) {
     this(config, loop::execute);
@@ -110,10 +116,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     this.location = config.formatLocation();
     this.kmsKeyId = config.kmsKeyId();
     this.uploads = new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, callbackExecutor);
+    this.copies = new RequestPool("s3-copy-", COPY_THREAD_COUNT, callbackExecutor);
     this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, callbackExecutor);
     this.listings = new RequestPool("s3-list-", LISTING_THREAD_COUNT, callbackExecutor);
     this.deletions = new RequestPool("s3-delete-", DELETION_THREAD_COUNT, callbackExecutor);
-    this.isPlaintext = config.endpoint() != null && "http".equals(config.endpoint().getScheme());
     this.client = createClient(config);
   }
 
@@ -153,54 +159,62 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   @Override
   public void copy(
       String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
-    uploads.submitRequest(() -> copyObject(sourceKey, key), _ -> onCopied.run(), onFailure);
+    copies.submitRequest(() -> copyObject(sourceKey, key), _ -> onCopied.run(), onFailure);
   }
 
   @Override
   public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
-    DeleteObjectRequest request =
-        DeleteObjectRequest.builder()
-            .bucket(bucket)
-            .key(key)
-            .overrideConfiguration(createTimeout(0))
-            .build();
-    deletions.submitRequest(() -> client.deleteObject(request), _ -> onDeleted.run(), onFailure);
+    deletions.submitRequest(() -> deleteObject(key), _ -> onDeleted.run(), onFailure);
   }
 
   /** Aborts all requests. Call it after the event loop has stopped using this store. */
   @Override
   public void close() {
     uploads.close();
+    copies.close();
     reads.close();
     listings.close();
     deletions.close();
     client.close();
   }
 
+  private int deleteObject(String key) {
+    int status =
+        client
+            .deleteObject(
+                DeleteObjectRequest.builder()
+                    .bucket(bucket)
+                    .key(key)
+                    .overrideConfiguration(createTimeout(BASE_REQUEST_TIMEOUT))
+                    .build())
+            .sdkHttpResponse()
+            .statusCode();
+    if (status != STATUS_NO_CONTENT) {
+      throw new IllegalStateException(
+          "the response to DeleteObject has status=%d instead of 204, so it is not from an S3 server"
+              .formatted(status));
+    }
+    return status;
+  }
+
   private String putObject(String key, ByteBuf content) {
     try {
-      String checksum = computeChecksum(content);
-      boolean signsPayload = isPlaintext && !confirmsChecksums;
-      PutObjectResponse response = sendPut(key, content, checksum, signsPayload);
-      String entityTag = requireField("PutObject", "ETag", response.eTag());
-      if (kmsKeyId != null && response.serverSideEncryption() != ServerSideEncryption.AWS_KMS) {
-        throw new IllegalStateException(
-            "object_store.kms_key_id is set, but the server did not confirm SSE-KMS for key="
-                + key);
-      }
-      boolean isConfirmed = checksum.equals(response.checksumCRC32C());
-      confirmsChecksums = isConfirmed;
-      if (isPlaintext && !signsPayload && !isConfirmed) {
-        // Only TCP's checksum has protected that body, and the WAL is trimmed after an upload.
-        return requireField("PutObject", "ETag", sendPut(key, content, checksum, true).eTag());
-      }
-      return entityTag;
+      probeEncryption();
+      return sendPut(key, content);
     } finally {
       content.release();
     }
   }
 
+  /** A server that ignores SSE-KMS shows that only after it has stored the content. */
+  private void probeEncryption() {
+    if (kmsKeyId != null && !confirmsEncryption) {
+      sendPut(ENCRYPTION_PROBE_KEY, Unpooled.EMPTY_BUFFER);
+    }
+  }
+
   private String copyObject(String sourceKey, String key) {
+    probeEncryption();
     try {
       CopyObjectResponse response =
           client.copyObject(
@@ -213,7 +227,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                   .metadataDirective(MetadataDirective.REPLACE)
                   .serverSideEncryption(kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS)
                   .ssekmsKeyId(kmsKeyId)
-                  .overrideConfiguration(createTimeout(0))
+                  .overrideConfiguration(createTimeout(BASE_REQUEST_TIMEOUT))
                   .build());
       CopyObjectResult result = response.copyObjectResult();
       return requireField("CopyObject", "ETag", result == null ? null : result.eTag());
@@ -224,27 +238,38 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     }
   }
 
-  private PutObjectResponse sendPut(
-      String key, ByteBuf content, String checksum, boolean signsPayload) {
+  private String sendPut(String key, ByteBuf content) {
     int length = content.readableBytes();
-    AwsRequestOverrideConfiguration.Builder options = createTimeout(length).toBuilder();
-    if (!signsPayload) {
-      options.putHeader(
-          UnsignedPayloadAuthScheme.HEADER_NAME, UnsignedPayloadAuthScheme.HEADER_VALUE);
-    }
-    return client.putObject(
+    PutObjectRequest request =
         PutObjectRequest.builder()
             .bucket(bucket)
             .key(key)
-            .checksumCRC32C(checksum)
+            .checksumCRC32C(computeChecksum(content))
             .serverSideEncryption(kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS)
             .ssekmsKeyId(kmsKeyId)
-            .overrideConfiguration(options.build())
-            .build(),
-        RequestBody.fromContentProvider(
-            () -> new YieldingInputStream(new ByteBufInputStream(content.duplicate())),
-            length,
-            "application/octet-stream"));
+            .overrideConfiguration(createTransferLimit(length))
+            .build();
+    PutObjectResponse response =
+        TransferTimeout.runRequest(
+            computeTransferTimeout(length),
+            transfer ->
+                client.putObject(
+                    request,
+                    RequestBody.fromContentProvider(
+                        () ->
+                            new YieldingInputStream(
+                                transfer.trackProgress(
+                                    new ByteBufInputStream(content.duplicate()))),
+                        length,
+                        "application/octet-stream")));
+    String entityTag = requireField("PutObject", "ETag", response.eTag());
+    boolean isEncrypted = response.serverSideEncryption() == ServerSideEncryption.AWS_KMS;
+    confirmsEncryption = isEncrypted;
+    if (kmsKeyId != null && !isEncrypted) {
+      throw new IllegalStateException(
+          "object_store.kms_key_id is set, but the server did not confirm SSE-KMS for key=" + key);
+    }
+    return entityTag;
   }
 
   /**
@@ -265,25 +290,28 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     int maxBytes = Math.toIntExact(object.sizeBytes());
     ByteBuf content = downloadAllocator.heapBuffer(maxBytes, maxBytes);
     try {
-      client.getObject(
-          GetObjectRequest.builder()
-              .bucket(bucket)
-              .key(object.key())
-              .range(maxBytes == 0 ? null : "bytes=0-" + (maxBytes - 1))
-              .overrideConfiguration(createTimeout(object.sizeBytes()))
-              .build(),
-          (response, body) -> {
-            requireField("GetObject", "ETag", response.eTag());
-            int receivedBytes =
-                new YieldingInputStream(body)
-                    .readNBytes(content.array(), content.arrayOffset(), maxBytes);
-            if (receivedBytes < maxBytes && !isWholeBody(response, receivedBytes)) {
-              throw new EOFException(
-                  "the response for key=%s ended after %d of %d bytes"
-                      .formatted(object.key(), receivedBytes, maxBytes));
-            }
-            return content.writerIndex(receivedBytes);
-          });
+      TransferTimeout.runRequest(
+          computeTransferTimeout(maxBytes),
+          transfer ->
+              client.getObject(
+                  GetObjectRequest.builder()
+                      .bucket(bucket)
+                      .key(object.key())
+                      .range(maxBytes == 0 ? null : "bytes=0-" + (maxBytes - 1))
+                      .overrideConfiguration(createTransferLimit(maxBytes))
+                      .build(),
+                  (response, body) -> {
+                    requireField("GetObject", "ETag", response.eTag());
+                    int receivedBytes =
+                        new YieldingInputStream(transfer.trackProgress(body))
+                            .readNBytes(content.array(), content.arrayOffset(), maxBytes);
+                    if (receivedBytes < maxBytes && !isWholeBody(response, receivedBytes)) {
+                      throw new EOFException(
+                          "the response for key=%s ended after %d of %d bytes"
+                              .formatted(object.key(), receivedBytes, maxBytes));
+                    }
+                    return content.writerIndex(receivedBytes);
+                  }));
       return decoder.apply(content);
     } catch (NoSuchKeyException _) {
       throw new NoSuchObjectException(object.key());
@@ -314,7 +342,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .prefix(prefix)
             .startAfter(startAfter)
             .maxKeys(maxKeyCount)
-            .overrideConfiguration(createTimeout(0))
+            .overrideConfiguration(createTimeout(BASE_REQUEST_TIMEOUT))
             .build();
     // S3 may return an empty page that is truncated, which only a continuation token can pass.
     for (ListObjectsV2Response page : client.listObjectsV2Paginator(request)) {
@@ -349,11 +377,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return value;
   }
 
-  private static AwsRequestOverrideConfiguration createTimeout(long transferBytes) {
-    return AwsRequestOverrideConfiguration.builder()
-        .apiCallTimeout(
-            BASE_REQUEST_TIMEOUT.plusMillis(transferBytes / MIN_TRANSFER_BYTES_PER_MILLISECOND))
-        .build();
+  private static Duration computeTransferTimeout(long transferBytes) {
+    return BASE_REQUEST_TIMEOUT.plusMillis(transferBytes / MIN_TRANSFER_BYTES_PER_MILLISECOND);
+  }
+
+  private static AwsRequestOverrideConfiguration createTransferLimit(long transferBytes) {
+    return createTimeout(
+        computeTransferTimeout(transferBytes).multipliedBy(MAX_TRANSFER_TIMEOUT_COUNT));
+  }
+
+  private static AwsRequestOverrideConfiguration createTimeout(Duration timeout) {
+    return AwsRequestOverrideConfiguration.builder().apiCallTimeout(timeout).build();
   }
 
   private static S3Client createClient(S3Config config) {
@@ -366,11 +400,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                     ? new CredentialsChain()
                     : StaticCredentialsProvider.create(
                         AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
-            .putAuthScheme(new UnsignedPayloadAuthScheme())
             .httpClientBuilder(
                 Apache5HttpClient.builder()
                     .maxConnections(
                         UPLOAD_THREAD_COUNT
+                            + COPY_THREAD_COUNT
                             + READ_THREAD_COUNT
                             + LISTING_THREAD_COUNT
                             + DELETION_THREAD_COUNT)

@@ -97,12 +97,12 @@ class CredentialsChainTest {
   }
 
   @Test
-  void returnsToTheWebIdentityAfterAFailureOfStsAndCachesIt() throws IOException {
+  void usesNoOtherIdentityWhileStsFailsAndThenCachesTheWebIdentity() throws IOException {
     aws.keyLifetime = Duration.ofHours(1);
     aws.hasInstanceRole = true;
     aws.isStsFailing = true;
     startUploaderWithWebIdentity();
-    assertThat(uploadObject()).startsWith("instance-1 ");
+    assertThat(uploadObject()).contains("no AWS credentials from the web identity");
 
     aws.isStsFailing = false;
     aws.stsRequests.clear();
@@ -110,6 +110,25 @@ class CredentialsChainTest {
     assertThat(uploadObject()).startsWith("sts-1 ");
     assertThat(uploadObject()).startsWith("sts-1 ");
     assertThat(aws.stsRequests).hasSize(1);
+  }
+
+  @Test
+  void usesNoOtherIdentityWhileTheCredentialsFileIsEmpty() throws IOException {
+    aws.hasInstanceRole = true;
+    startUploader(Map.of("AWS_SHARED_CREDENTIALS_FILE", writeFile("credentials", "")));
+    assertThat(uploadObject()).contains("no AWS credentials from the profile");
+
+    writeCredentialsFile("file-1");
+
+    waitForUploadWithKey("file-1");
+  }
+
+  @Test
+  void usesTheInstanceRoleWithAProfileThatHasOnlyARegion() throws IOException {
+    aws.hasInstanceRole = true;
+    startUploader(Map.of("AWS_CONFIG_FILE", writeFile("config", "[default]\nregion = us-east-1")));
+
+    assertThat(uploadObject()).startsWith("instance-1 ");
   }
 
   @Test

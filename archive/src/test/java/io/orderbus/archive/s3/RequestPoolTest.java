@@ -38,6 +38,35 @@ class RequestPoolTest {
     assertThat(runUntilAllSucceed(() -> waitForBarrier(allThreads))).succeedsWithin(TIMEOUT);
   }
 
+  /** A request alone takes 1.1 s, so three at once would exceed the pool's target of 3 s. */
+  @Test
+  void growsNoFurtherThanTheLinkPermits() {
+    for (int count = 0; count < 4; count++) {
+      CompletableFuture<RuntimeException> failure = new CompletableFuture<>();
+      pool.submitRequest(
+          () -> {
+            throw ApiCallTimeoutException.create(1);
+          },
+          _ -> {},
+          failure::complete);
+      assertThat(failure).succeedsWithin(TIMEOUT);
+    }
+    AtomicInteger activeCount = new AtomicInteger();
+    AtomicInteger maxActiveCount = new AtomicInteger();
+    Supplier<Integer> transfer =
+        () -> {
+          activeCount.incrementAndGet();
+          for (int step = 0; step < 11; step++) {
+            LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(100L * activeCount.get()));
+            maxActiveCount.accumulateAndGet(activeCount.get(), Math::max);
+          }
+          return activeCount.decrementAndGet();
+        };
+
+    assertThat(runUntilAllSucceed(transfer)).succeedsWithin(TIMEOUT);
+    assertThat(maxActiveCount).hasValueLessThanOrEqualTo(3);
+  }
+
   private CompletableFuture<Void> runUntilAllSucceed(Supplier<Integer> request) {
     CompletableFuture<?>[] results = new CompletableFuture<?>[THREAD_COUNT];
     for (int i = 0; i < results.length; i++) {

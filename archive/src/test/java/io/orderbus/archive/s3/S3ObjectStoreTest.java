@@ -28,6 +28,8 @@ class S3ObjectStoreTest {
     var put = new CompletableFuture<Object>();
     var get = new CompletableFuture<Object>();
     var list = new CompletableFuture<Object>();
+    var copy = new CompletableFuture<Object>();
+    var deletion = new CompletableFuture<Object>();
     Executor directExecutor = Runnable::run;
     try (var store =
         new S3ObjectStore(
@@ -35,8 +37,10 @@ class S3ObjectStoreTest {
       store.put("key", () -> Unpooled.copyInt(1), () -> put.complete("stored"), put::complete);
       store.get(new ObjectStore.Summary("key", 4), _ -> "read", get::complete, get::complete);
       store.list("key", "key", 1, list::complete, list::complete);
+      store.copy("key", "copy", () -> copy.complete("copied"), copy::complete);
+      store.delete("key", () -> deletion.complete("deleted"), deletion::complete);
 
-      for (CompletableFuture<Object> result : List.of(put, get, list)) {
+      for (CompletableFuture<Object> result : List.of(put, get, list, copy, deletion)) {
         assertThat(result).succeedsWithin(Duration.ofSeconds(60)).isInstanceOf(Exception.class);
       }
     } finally {

@@ -34,7 +34,6 @@ class S3UploadTest {
 
   private enum Response {
     CONFIRM_CHECKSUM,
-    IGNORE_CHECKSUM,
     ENCRYPT,
     BAD_DIGEST,
     NONE
@@ -63,16 +62,11 @@ class S3UploadTest {
   }
 
   @Test
-  void signsPayloadsUnlessTheServerConfirmsChecksums() {
+  void signsEachPayloadOverHttp() {
     assertThat(putObject()).succeedsWithin(TIMEOUT);
     assertThat(putObject()).succeedsWithin(TIMEOUT);
-    assertThat(signedPayloads).containsExactly(true, false);
 
-    response = Response.IGNORE_CHECKSUM;
-    assertThat(putObject()).succeedsWithin(TIMEOUT);
-    assertThat(signedPayloads).containsExactly(true, false, false, true);
-    assertThat(putObject()).succeedsWithin(TIMEOUT);
-    assertThat(signedPayloads).containsExactly(true, false, false, true, true);
+    assertThat(signedPayloads).containsExactly(true, true);
     assertThat(bodies).allSatisfy(body -> assertThat(body).isEqualTo(content));
   }
 
@@ -96,8 +90,9 @@ class S3UploadTest {
         download::completeExceptionally);
 
     assertThat(download).succeedsWithin(TIMEOUT).isEqualTo(content);
-    assertThat(encryptionHeaders).containsExactly(expectedHeaders, expectedHeaders, "null null");
-    assertThat(signedPayloads).containsExactly(true, false);
+    // With a key, the probe precedes the two uploads.
+    assertThat(encryptionHeaders.removeLast()).isEqualTo("null null");
+    assertThat(encryptionHeaders).hasSize(kmsKeyId == null ? 2 : 3).containsOnly(expectedHeaders);
   }
 
   @Test
@@ -109,6 +104,7 @@ class S3UploadTest {
         .failsWithin(TIMEOUT)
         .withThrowableOfType(ExecutionException.class)
         .withMessageContaining("did not confirm SSE-KMS");
+    assertThat(bodies).singleElement().isEqualTo(new byte[0]);
   }
 
   @Test
@@ -178,9 +174,7 @@ class S3UploadTest {
         exchange.getResponseBody().write(xml.getBytes(StandardCharsets.UTF_8));
         return;
       }
-      if (response != Response.IGNORE_CHECKSUM) {
-        exchange.getResponseHeaders().set(CHECKSUM_HEADER, headers.getFirst(CHECKSUM_HEADER));
-      }
+      exchange.getResponseHeaders().set(CHECKSUM_HEADER, headers.getFirst(CHECKSUM_HEADER));
       exchange.sendResponseHeaders(200, -1);
     }
   }

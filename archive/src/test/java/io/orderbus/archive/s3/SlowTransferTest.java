@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.netty.buffer.Unpooled;
 import io.orderbus.archive.ObjectStore;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,7 +18,7 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 
 class SlowTransferTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -64,7 +65,6 @@ class SlowTransferTest {
   }
 
   @Test
-  @ExpectedToFail("The timeout of a transfer measures its total time")
   void completesADownloadThatMakesProgress() {
     store.get(
         new ObjectStore.Summary("slow", BODY.length),
@@ -75,8 +75,46 @@ class SlowTransferTest {
     assertThat(result).succeedsWithin(TIMEOUT).isEqualTo("read");
   }
 
+  /** At the server's rate, it takes twice its timeout of 12 s. */
+  @Test
+  void completesAnUploadThatMakesProgress() {
+    store.put(
+        "slow",
+        () -> Unpooled.wrappedBuffer(new byte[16_000_000]),
+        () -> result.complete("stored"),
+        result::complete);
+
+    assertThat(result).succeedsWithin(TIMEOUT.multipliedBy(3)).isEqualTo("stored");
+  }
+
+  @Test
+  void abortsADownloadThatStops() {
+    store.get(
+        new ObjectStore.Summary("stopped", BODY.length),
+        _ -> "read",
+        result::complete,
+        result::complete);
+
+    assertThat(result).succeedsWithin(TIMEOUT).isInstanceOf(ApiCallTimeoutException.class);
+  }
+
   private static void sendResponse(HttpExchange exchange) throws IOException {
+    if (exchange.getRequestURI().getPath().endsWith("stopped")) {
+      exchange.getResponseHeaders().set("ETag", "1");
+      exchange.sendResponseHeaders(200, BODY.length);
+      exchange.getResponseBody().write(BODY[0]);
+      exchange.getResponseBody().flush();
+      return;
+    }
     try (exchange) {
+      while (exchange.getRequestBody().readNBytes(66_000).length > 0) {
+        LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+      }
+      if (exchange.getRequestMethod().equals("PUT")) {
+        exchange.getResponseHeaders().set("ETag", "1");
+        exchange.sendResponseHeaders(200, -1);
+        return;
+      }
       exchange.getResponseHeaders().set("ETag", "1");
       exchange.sendResponseHeaders(200, BODY.length);
       for (byte value : BODY) {
