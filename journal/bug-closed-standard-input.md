@@ -6,6 +6,7 @@ records of `lib/modules`.
 **Cause.** The launchers passed the closed descriptor on, and the JVM's first file got its number.
 
 **Fix.** Both launchers source `reserve-descriptors.sh`. It refuses `produce` without an input, and occupies any other closed
-standard descriptor. A closed output is reopened read-only, so a lost result is still an error.
+standard descriptor. A closed input or output is reopened on a directory, so its use is still an error. The first fix used
+`/dev/null`, and a model tester found that `snapshot store NAME /dev/stdin` then reopened it and stored an empty snapshot.
 
-**Test.** `StreamCommandsIT.commitsNothingFromAClosedInput`. It fails without the fix.
+**Test.** `StreamCommandsIT.commitsNothingFromAClosedInput`. It fails without the fix, as does `storesNoSnapshotFromAClosedInput`.

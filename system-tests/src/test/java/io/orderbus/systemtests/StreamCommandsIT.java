@@ -195,6 +195,13 @@ class StreamCommandsIT {
   }
 
   @Test
+  void storesNoSnapshotFromAClosedInput() throws Exception {
+    String command = "snapshot store %s /dev/stdin --producer=p --offset=0 ";
+    assertThat(runRedirected(command + "<&-")).isEqualTo(2);
+    assertThat(runRedirected(command + "</dev/null")).isZero();
+  }
+
+  @Test
   void failsIfTheResultCannotBeWritten() throws Exception {
     assertThat(runRedirected("stream describe %s >/dev/full")).isEqualTo(1);
     assertThat(runRedirected("stream describe %s >&-")).isEqualTo(1);
