@@ -6,6 +6,10 @@ A model tester limited a follower's inbound bandwidth. The reader of its zone fe
 
 **Fix.** A follower compares its log with the targets' sync notices, which do not queue behind the owner's entries. While it has lacked an entry for 700 ms, its subscriptions are unavailable.
 
-**Cost.** Those readers use another broker, possibly in another zone. A follower that also gets no notices cannot see its lag.
+**Cost.** Those readers use another broker, possibly in another zone.
 
-**Test.** `ReaderBrokerChoiceTest.leavesFollowerWhoseEntriesAreLate`.
+That version missed a follower that also gets no notices, and the status stayed `HEALTHY`; a model found both by reading. Now a follower needs evidence that it is current:
+a round trip to the owner within 500 ms, or timely links to two members and every entry that any member has reported. A late ping alone is not enough, since forwarded appends can
+saturate that link while the relay works. A lagging follower reports `broker_slow`.
+
+**Tests.** `ReaderBrokerChoiceTest.leavesFollowerWhoseEntriesAreLate` and `reportsFollowerWhoseEntriesAreLate`.

@@ -5,8 +5,12 @@ The new `IdleStreamCheck` of the random runs found it, with a blocked listen por
 **Cause.** The timers ran while the owner believed that it could commit. With a blocked port it can, and gets no heartbeat. When isolated, it ordered
 the ends before its connections timed out, and committed them at the heal.
 
-**Fix.** A silence of 250 ms counts as an outage: of the quorum, or of all followers in other zones. The latter pauses the timers only for as long as a failover can take.
+**Fix.** A silence of 250 ms counts as an outage: of the quorum, or of all followers in other zones. The latter pauses the timers only for as long as a failover can take,
+or while no client and no follower is connected: then nobody could read the event.
 
-**Cost.** Such a silence can delay a crashed producer's event, as a loss of the quorum does. If an owner with a blocked port cannot be replaced, its sessions still end.
+**Cost.** Such a silence can delay a crashed producer's event, as a loss of the quorum does.
 
-**Test.** `LiveSessionTest`, with `OWNER_PORT_BLOCKED` and `OWNER_ISOLATED`.
+**Still open.** If no broker runs in another zone, a blocked port looks like the end of all clients, whose sessions must time out. Sessions also end if the port is blocked only
+for some clients, and the owner cannot be replaced.
+
+**Test.** `LiveSessionTest`, with `OWNER_PORT_BLOCKED` and `OWNER_ISOLATED`, and `keepsSessionsWhileNoControllerCanReplaceBlockedOwner`. `keepsSessionsWhilePortOfOnlyBrokerIsBlocked` is expected to fail.

@@ -3,6 +3,7 @@ package io.orderbus.broker;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.session.ClientConnection;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.protocol.MalformedDataException;
@@ -26,6 +27,7 @@ import java.util.Optional;
 /** Handles the connections that clients and followers open to this broker. */
 final class InboundConnections implements ConnectionHandler {
   private final EventLoop eventLoop;
+  private final BrokerCounters counters;
   private final StreamRegistry streams;
   private final UnversionedCreations creations;
   private final RequestRouter requests;
@@ -36,6 +38,7 @@ final class InboundConnections implements ConnectionHandler {
   InboundConnections(BrokerContext broker, StreamRegistry streams, AccessPolicy policy) {
     this.authorizer = new ClientAuthorizer(broker.eventLoop(), broker.metadata(), policy);
     this.eventLoop = broker.eventLoop();
+    this.counters = broker.counters();
     this.streams = streams;
     this.creations = new UnversionedCreations(broker);
     this.requests = new RequestRouter(broker, streams, creations);
@@ -78,6 +81,7 @@ final class InboundConnections implements ConnectionHandler {
       case CLIENT -> {
         clients.put(connection, new ClientConnection(connection, eventLoop, streams::findStream));
         creations.handleOpen(connection);
+        counters.setClientCount(clients.size());
       }
       case BROKER -> {}
       case STORAGE, CONTROLLER -> connection.close("this address belongs to a broker");
@@ -115,6 +119,7 @@ final class InboundConnections implements ConnectionHandler {
     if (client != null) {
       client.handleClose();
       creations.handleClose(connection);
+      counters.setClientCount(clients.size());
     } else {
       streams.getOwners().forEach(owner -> owner.removeFollower(connection));
     }

@@ -122,6 +122,13 @@ final class StreamRegistry {
         stream.getMonitor().reportProblems(sink);
       }
     }
+    if (streamsById.values().stream().anyMatch(StreamRegistry::isLaggingFollower)) {
+      sink.accept(
+          ReportedProblem.ofNode(
+              Problem.Kind.BROKER_SLOW,
+              "gets the entries of other owners late, so their readers use other brokers.",
+              "Check its processor, and the bandwidth and packet loss of the network to it."));
+    }
   }
 
   void reportFutureTimestamps(Consumer<ReportedProblem> sink) {
@@ -242,6 +249,12 @@ final class StreamRegistry {
       streamsById.remove(metadata.streamId());
       stream.close();
     }
+  }
+
+  /** A follower without a working owner lacks entries for a reason that others report. */
+  private static boolean isLaggingFollower(BrokerStream stream) {
+    return stream.getClients().getAvailability() != Availability.UNAVAILABLE
+        && stream.getRole().isLagging();
   }
 
   private static boolean hasEnded(BrokerStream stream, StreamMetadata metadata) {

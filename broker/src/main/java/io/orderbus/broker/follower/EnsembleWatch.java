@@ -60,6 +60,18 @@ final class EnsembleWatch {
     return minLatencyNanos;
   }
 
+  /**
+   * Returns whether the links to two members are faster than {@code maxDelayNanos}. One of them
+   * then reports each committed entry within that time.
+   */
+  boolean hasTimelyQuorum(long maxDelayNanos) {
+    return segment.ensemble().stream()
+            .filter(member -> getTarget(member).isReachableAs(member))
+            .filter(member -> getTarget(member).getPathDelayNanos() < maxDelayNanos)
+            .count()
+        >= Segment.QUORUM;
+  }
+
   /** Subscribes again. A target forgets a subscription when its connection closes. */
   void handleTargetConnect(Target target) {
     segment.ensemble().stream()

@@ -39,6 +39,9 @@ import org.jspecify.annotations.Nullable;
 public final class Follower implements StreamRole {
   private static final long COMMAND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
 
+  /** With the interval of pings, a slower link cannot show within 1 s that entries are missing. */
+  private static final long MAX_LINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final StreamContext stream;
   private final StreamLog log;
   private final PeerPool peers;
@@ -47,11 +50,21 @@ public final class Follower implements StreamRole {
   private final RelayPolicy relayPolicy;
   private final LagMonitor lagMonitor = new LagMonitor();
 
+  /** Compares the log with {@link #syncedIndex}, which can exceed the stream's commit index. */
+  private final LagMonitor noticeLagMonitor = new LagMonitor();
+
   /** The link to the owner, while this broker follows it. */
   private @Nullable Peer owner;
 
   private @Nullable EnsembleWatch watch;
   private long knownCommitIndex;
+
+  /** The highest index that any one target has reported, in any segment of this epoch. */
+  private long syncedIndex;
+
+  /** Whether neither the owner nor the targets have shown recently that the log is current. */
+  private boolean unconfirmed;
+
   private Availability availability = Availability.UNAVAILABLE;
 
   /** Creates a follower that replicates only while {@code isNeeded}. */
@@ -115,21 +128,30 @@ public final class Follower implements StreamRole {
       watchSegment(metadata.findOpenSegment().orElseThrow());
     }
     if (watch != null) {
+      long nowNanos = stream.broker().eventLoop().getTimeNanos();
       // The targets' notices do not queue behind the entries.
       lagMonitor.addSample(
-          Math.max(knownCommitIndex, watch.getQuorumIndex()),
-          log.getCommitIndex(),
-          stream.broker().eventLoop().getTimeNanos());
+          Math.max(knownCommitIndex, watch.getQuorumIndex()), log.getCommitIndex(), nowNanos);
+      noticeLagMonitor.addSample(syncedIndex, log.getCommitIndex(), nowNanos);
     }
+    unconfirmed =
+        owner != null
+            && watch != null
+            && owner.getMonitor().getDelayNanos() >= MAX_LINK_DELAY_NANOS
+            && (noticeLagMonitor.isLagging(log.getCommitIndex())
+                || !watch.hasTimelyQuorum(MAX_LINK_DELAY_NANOS));
   }
 
   @Override
   public boolean isLagging() {
-    return lagMonitor.isLagging(log.getCommitIndex());
+    return unconfirmed || lagMonitor.isLagging(log.getCommitIndex());
   }
 
   @Override
   public void handleSynced(Target target, Synced synced) {
+    if (Segment.getEpoch(synced.segmentId()) == epoch) {
+      syncedIndex = Math.max(syncedIndex, synced.syncedIndex());
+    }
     if (watch != null && synced.segmentId() == watch.getSegmentId()) {
       watch.handleSynced(target, synced);
       relayPolicy.expectIndex(synced.syncedIndex());

@@ -6,6 +6,8 @@ import io.orderbus.node.TickClock;
 import io.orderbus.protocol.message.Command.PingBroker;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.Link;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.LongSupplier;
 
@@ -32,7 +34,10 @@ final class PeerMonitor {
   private final TickClock clock;
   private final LongSupplier timeoutNanos;
 
-  private int pendingPingCount;
+  /** The send times of the pending pings, which are answered in order. */
+  private final Queue<Long> pingStartNanos = new ArrayDeque<>();
+
+  private long roundTripNanos;
   private long sentBytes;
   private long receivedBytes;
   private long progressNanos;
@@ -54,6 +59,13 @@ final class PeerMonitor {
     return isWaiting() && clock.hasElapsed(timeoutNanos.getAsLong(), progressNanos);
   }
 
+  /** Returns the time of the last round trip, or the age of a pending one if that is longer. */
+  long getDelayNanos() {
+    return pingStartNanos.isEmpty()
+        ? roundTripNanos
+        : Math.max(roundTripNanos, clock.getTimeNanos() - pingStartNanos.element());
+  }
+
   /** Returns whether the link has a recent fault, so that it must not be in standby. */
   boolean isSuspect() {
     return !verified || recovering;
@@ -65,7 +77,7 @@ final class PeerMonitor {
 
   /** Sends a padded ping, unless a ping is pending. It must be a connection's first message. */
   void sendProbe() {
-    if (pendingPingCount == 0) {
+    if (pingStartNanos.isEmpty()) {
       sendPing(recovering ? PROGRESS_BYTES : MIN_PADDING_BYTES);
     }
   }
@@ -92,7 +104,7 @@ final class PeerMonitor {
   }
 
   private boolean isWaiting() {
-    return !verified || pendingPingCount > 0;
+    return !verified || !pingStartNanos.isEmpty();
   }
 
   private void startWaiting() {
@@ -105,7 +117,7 @@ final class PeerMonitor {
     if (link.isConnected()) {
       startWaiting();
       sentBytes = 0;
-      pendingPingCount++;
+      pingStartNanos.add(clock.getTimeNanos());
       link.call(
           new PingBroker(PADDING.slice(0, paddingBytes)), CALL_TIMEOUT_NANOS, this::handleResult);
     }
@@ -113,10 +125,11 @@ final class PeerMonitor {
 
   private void handleResult(Result result) {
     if (result instanceof Result.Done) {
+      roundTripNanos = clock.getTimeNanos() - pingStartNanos.element();
       recovering = isStalled();
       verified = true;
       restartTimeout();
     }
-    pendingPingCount--;
+    pingStartNanos.remove();
   }
 }

@@ -34,6 +34,10 @@ final class InboundMonitor {
       reachableNanos = broker.clock().getTimeNanos();
       return false;
     }
+    // The replacement can take any time. While nobody is connected, nobody waits for an event.
+    if (followers.isEmpty() && broker.counters().getClientCount() == 0) {
+      reachableNanos = broker.clock().getTimeNanos();
+    }
     return !broker.clock().hasElapsed(failoverTimeoutNanos, reachableNanos);
   }
 

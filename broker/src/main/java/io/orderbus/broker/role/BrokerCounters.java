@@ -7,6 +7,7 @@ public final class BrokerCounters {
   private final LatencyRecorder ackLatency = new LatencyRecorder();
   private long throttleCount;
   private long confirmedBytes;
+  private int clientCount;
 
   public LatencyRecorder getAckLatency() {
     return ackLatency;
@@ -29,5 +30,13 @@ public final class BrokerCounters {
 
   public long getThrottleCount() {
     return throttleCount;
+  }
+
+  public int getClientCount() {
+    return clientCount;
+  }
+
+  public void setClientCount(int count) {
+    clientCount = count;
   }
 }

@@ -248,8 +248,8 @@ public final class Target {
         probeLatencyNanos, health.isProbing() ? eventLoop.getTimeNanos() - probeStartNanos : 0);
   }
 
-  /** The same without the disk's part, if that is large. */
-  long getPathDelayNanos() {
+  /** Returns the delay of a probe without the disk's part, if that is large. */
+  public long getPathDelayNanos() {
     return Math.max(roundTripNanos, pinging ? eventLoop.getTimeNanos() - pingStartNanos : 0);
   }
 

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The uplink of the owner's zone carries heartbeats and fence replies, but not the stream. */
 final class ThrottledZoneTest {
@@ -55,6 +56,18 @@ final class ThrottledZoneTest {
 
     verifyHealthyZonesCommit();
     assertThat(load.getOwnerEpochs()).containsExactly(2);
+    assertThat(cluster.getOwner(stream).getZone()).isNotEqualTo(throttledZone);
+  }
+
+  @Test
+  @ExpectedToFail("No other broker has shown that it can send twice as much as the owner")
+  void handsOverWhenUplinkCarriesHalfOfTheLoad() {
+    startCluster(/* brokersPerZone= */ 1);
+    startLoad();
+    throttleZone(/* bytesPerSecond= */ 2_500_000);
+
+    load.runForSeconds(5);
+
     assertThat(cluster.getOwner(stream).getZone()).isNotEqualTo(throttledZone);
   }
 

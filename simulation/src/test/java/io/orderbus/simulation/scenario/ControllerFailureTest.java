@@ -27,6 +27,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ControllerFailureTest {
   enum Damage {
@@ -59,6 +60,22 @@ final class ControllerFailureTest {
     assertThat(venue.getMetadata().epoch()).isEqualTo(1);
     venue.waitForOffload();
     cluster.verifyHistories();
+  }
+
+  @Test
+  @ExpectedToFail("A takeover may fence only the proposed segment, so a commit needs both members")
+  void keepsCommittingWhenMemberOfProposedPairFails() {
+    controllers.forEach(Host::kill);
+    SimulatedDisk slowDisk = venue.getTarget("c").getDisk();
+    slowDisk.setHung(true);
+    venue.runFor(ofSeconds(1));
+    slowDisk.setHung(false);
+    venue.runFor(ofSeconds(1));
+
+    venue.getTarget("b").kill();
+    venue.runFor(ofSeconds(1));
+
+    venue.verifyWritesResume();
   }
 
   @ParameterizedTest

@@ -30,6 +30,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Idle producers in all zones keep the shortest session timeout through overload and faults. */
 final class LiveSessionTest {
@@ -95,6 +96,26 @@ final class LiveSessionTest {
 
     verifyNoSessionEnds();
     assertThat(cluster.getOwner(stream)).isEqualTo(owner);
+  }
+
+  @Test
+  void keepsSessionsWhileNoControllerCanReplaceBlockedOwner() {
+    startCluster(ofMillis(200));
+    cluster.getServers(Role.CONTROLLER).forEach(Host::kill);
+
+    verifyNoSessionEndsDuring(PathFault.OWNER_PORT_BLOCKED, ofSeconds(10));
+  }
+
+  @Test
+  @ExpectedToFail("The only broker cannot tell a blocked port from the end of all its clients")
+  void keepsSessionsWhilePortOfOnlyBrokerIsBlocked() {
+    startCluster(ofMillis(200));
+    cluster.getServers(Role.BROKER).stream()
+        .filter(host -> !host.equals(owner))
+        .forEach(Host::kill);
+    cluster.runFor(ofSeconds(1));
+
+    verifyNoSessionEndsDuring(PathFault.OWNER_PORT_BLOCKED, ofSeconds(10));
   }
 
   @Test

@@ -12,6 +12,7 @@ import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.TracingReader;
 import io.orderbus.transport.Cancellable;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -22,6 +23,7 @@ final class ReaderBrokerChoiceTest {
   enum SlowLink {
     TO_FOLLOWER,
     TO_RETURNING_FOLLOWER,
+    TO_FOLLOWER_WITHOUT_NOTICES,
     TO_CLIENT
   }
 
@@ -40,6 +42,9 @@ final class ReaderBrokerChoiceTest {
       Cancellable cut = venue.network.cutBothWays(follower::equals, owner::equals);
       venue.runFor(ofSeconds(3));
       cut.cancel();
+    }
+    if (link == SlowLink.TO_FOLLOWER_WITHOUT_NOTICES) {
+      venue.network.cutBothWays(follower::equals, LoadedCluster.hasRole(Role.STORAGE));
     }
     long startNanos = venue.getTimeNanos() + ofMillis(600).toNanos();
     // The queue of a link that carries half of the load.
@@ -60,6 +65,26 @@ final class ReaderBrokerChoiceTest {
 
     delay.cancel();
     venue.cluster.verifyHistories();
+  }
+
+  @Test
+  void reportsFollowerWhoseEntriesAreLate() {
+    LoadedCluster venue = new LoadedCluster(LoadedCluster.FULL_SIZE_WAL);
+    Operator operator = new Operator(venue.cluster, venue.getOwner().getZone());
+    ServerHost follower =
+        venue.cluster.getServer("broker-" + venue.getFollowerZones().getFirst() + "1");
+    operator.waitUntilHealthy();
+    long startNanos = venue.getTimeNanos();
+
+    Cancellable delay =
+        venue.network.addDelay(
+            LoadedCluster.hasRole(Role.STORAGE).or(venue.getOwner()::equals),
+            follower::equals,
+            () -> Math.min(venue.getTimeNanos() - startNanos, ofMillis(900).toNanos()));
+
+    assertThat(operator.waitForProblem("broker_slow").description()).contains("readers");
+    delay.cancel();
+    operator.waitUntilHealthy();
   }
 
   @ParameterizedTest
