@@ -4,7 +4,7 @@ import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.BrokerTuning;
+import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerOptions;
 import io.orderbus.protocol.log.EntryType;
