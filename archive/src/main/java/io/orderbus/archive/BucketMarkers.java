@@ -151,7 +151,7 @@ public record BucketMarkers(String clusterId, long incarnation) {
 
   /** It precedes the objects, so a copy in key order has no marker that is newer than they are. */
   String formatGenerationPrefix() {
-    return clusterId + "/.generations/";
+    return clusterId + "/0-generations/";
   }
 
   /** Returns the prefix of the markers that were proposed as generation {@code number}. */
