@@ -52,6 +52,7 @@ public record Continuation(
             Objects.requireNonNull(producers.findByName(state.name()))
                 .createClosedState(CloseReason.RESTORE);
         producers.applyState(closed, result.end());
+        producers.recordTimestamp(EntryType.PRODUCER_CLOSED, result.timestampMicros());
         result = result.appendEntry(EntryType.PRODUCER_CLOSED, ProducerState.CODEC.encode(closed));
       }
     }

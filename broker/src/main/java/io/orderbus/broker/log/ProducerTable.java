@@ -3,6 +3,7 @@ package io.orderbus.broker.log;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.orderbus.protocol.log.Checkpoint;
+import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.EpochShifts;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
@@ -21,11 +22,15 @@ public final class ProducerTable {
   private final PageDirectory pages;
   private EpochShifts epochShifts;
   private LogPosition lastEvent;
+  private long lastRecordMicros;
+  private long lastEventMicros;
 
   public ProducerTable(Checkpoint checkpoint) {
     pages = new PageDirectory(checkpoint.pages());
     epochShifts = checkpoint.epochShifts();
     lastEvent = checkpoint.lastEvent();
+    lastRecordMicros = checkpoint.lastRecordMicros();
+    lastEventMicros = checkpoint.lastEventMicros();
     checkpoint.producers().forEach(this::put);
   }
 
@@ -75,6 +80,15 @@ public final class ProducerTable {
     put(state);
   }
 
+  /** Call it for each entry, in order. */
+  public void recordTimestamp(EntryType type, long timestampMicros) {
+    if (type == EntryType.DATA) {
+      lastRecordMicros = timestampMicros;
+    } else if (type == EntryType.PRODUCER_OPENED || type == EntryType.PRODUCER_CLOSED) {
+      lastEventMicros = timestampMicros;
+    }
+  }
+
   public EpochShifts getEpochShifts() {
     return epochShifts;
   }
@@ -106,6 +120,8 @@ public final class ProducerTable {
         pages.getPages(),
         TimestampResets.NONE,
         epochShifts,
-        lastEvent);
+        lastEvent,
+        lastRecordMicros,
+        lastEventMicros);
   }
 }

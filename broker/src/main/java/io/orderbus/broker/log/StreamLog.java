@@ -287,6 +287,7 @@ public final class StreamLog {
 
   /** Returns whether {@code entry} opened or closed a producer. */
   private boolean apply(Entry entry) {
+    producers.recordTimestamp(entry.getType(), entry.getTimestampMicros());
     switch (entry.getType()) {
       case DATA -> applyBatches(entry);
       case PRODUCER_OPENED, PRODUCER_CLOSED -> {

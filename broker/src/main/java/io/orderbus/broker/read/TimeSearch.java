@@ -1,6 +1,7 @@
 package io.orderbus.broker.read;
 
 import io.orderbus.archive.OffsetRange;
+import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
@@ -126,9 +127,9 @@ public final class TimeSearch implements Cancellable {
     cursor.resumeLater();
   }
 
-  /** No expired record is later than the checkpoint at the retained start. */
+  /** The checkpoint at the retained start dates the last expired record. */
   private boolean visitRetainedStart(Entry checkpoint) {
-    boolean isEarlier = checkpoint.getTimestampMicros() < timestampMicros;
+    boolean isEarlier = Checkpoint.decodeEntry(checkpoint).lastRecordMicros() < timestampMicros;
     step.cancel();
     if (isEarlier) {
       callback.accept(highOffset);

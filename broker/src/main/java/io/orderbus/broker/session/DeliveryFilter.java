@@ -80,7 +80,7 @@ final class DeliveryFilter {
    * retained start, and a reader from a time learns how late the expired events can be.
    */
   void reportExpiredEvents(Entry retainedStart) {
-    sendEmptySelection(0, sentOffset, retainedStart.getTimestampMicros());
+    sendEmptySelection(0, sentOffset, Checkpoint.decodeEntry(retainedStart).lastEventMicros());
   }
 
   void handleEntry(Entry entry) {

@@ -52,7 +52,9 @@ class PageDirectoryTest {
             new TimestampResets(
                 Collections.nCopies(TimestampResets.MAX_COUNT, new TimestampResets.Reset(0, 0))),
             new EpochShifts(Collections.nCopies(100, new EpochShifts.Shift(0, 0))),
-            Checkpoint.NO_EVENT);
+            Checkpoint.NO_EVENT,
+            0,
+            0);
 
     assertThat(Checkpoint.CODEC.encode(checkpoint).readableBytes())
         .isLessThan(Limits.MAX_ENTRY_BYTES - Entry.HEADER_BYTES);

@@ -79,7 +79,7 @@ final class SnapshotTransitions {
     if (last.isEmpty() && names.size() >= Limits.MAX_SNAPSHOTS_PER_STREAM) {
       return Decision.createFailure(
           ErrorCode.LIMIT_EXCEEDED,
-          "stream \"%s\" has its limit of %d producer names with a snapshot: %s"
+          "stream \"%s\" has its limit of %d producer names with a snapshot, or with a store that began in the last hour and has not ended: %s"
               .formatted(stream.name(), Limits.MAX_SNAPSHOTS_PER_STREAM, names));
     }
     long snapshotId = old.lastSnapshotId() + 1;

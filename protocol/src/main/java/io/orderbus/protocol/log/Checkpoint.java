@@ -12,13 +12,17 @@ import java.util.Map;
  * @param pages the locations of the evicted rows, oldest first
  * @param lastEvent the last earlier entry that opened or closed a producer, or an upper bound of it
  *     in a log of an earlier format. Index 0 and offset -1 mean that there is none.
+ * @param lastRecordMicros the timestamp of the last earlier record, or likewise an upper bound
+ * @param lastEventMicros the same for {@code lastEvent}
  */
 public record Checkpoint(
     List<ProducerState> producers,
     List<ProducerPage> pages,
     TimestampResets timestampResets,
     EpochShifts epochShifts,
-    LogPosition lastEvent) {
+    LogPosition lastEvent,
+    long lastRecordMicros,
+    long lastEventMicros) {
   public static final LogPosition NO_EVENT = LogPosition.atIndex(0);
 
   /** Stands for the field in formats that lack it, until {@link #decodeEntry} replaces it. */
@@ -47,16 +51,16 @@ public record Checkpoint(
     private static Checkpoint decodeCheckpoint(ByteBuf input) {
       Version3 body = CODEC.decode(input);
       return new Checkpoint(
-          body.producers, body.pages, body.timestampResets, EpochShifts.NONE, UNKNOWN_EVENT);
+          body.producers, body.pages, body.timestampResets, EpochShifts.NONE, UNKNOWN_EVENT, 0, 0);
     }
   }
 
   /** Creates the checkpoint of a table that has evicted no row, and shifted no epoch. */
   public Checkpoint(List<ProducerState> producers) {
-    this(producers, List.of(), TimestampResets.NONE, EpochShifts.NONE, NO_EVENT);
+    this(producers, List.of(), TimestampResets.NONE, EpochShifts.NONE, NO_EVENT, 0, 0);
   }
 
-  /** Decodes the body of {@code entry}, and bounds {@code lastEvent} if its format lacks it. */
+  /** Decodes the body of {@code entry}, and bounds the fields that its format lacks. */
   public static Checkpoint decodeEntry(Entry entry) {
     Checkpoint body = CODEC.decode(entry.getBody());
     if (!body.lastEvent.equals(UNKNOWN_EVENT)) {
@@ -70,17 +74,31 @@ public record Checkpoint(
                 .max()
                 .orElse(LogPosition.UNKNOWN_OFFSET)
             : entry.getBaseOffset();
-    return body.withLastEvent(
+    return new Checkpoint(
+        body.producers,
+        body.pages,
+        body.timestampResets,
+        body.epochShifts,
         maxOffset == LogPosition.UNKNOWN_OFFSET
             ? NO_EVENT
-            : new LogPosition(entry.getIndex(), maxOffset));
+            : new LogPosition(entry.getIndex(), maxOffset),
+        entry.getTimestampMicros(),
+        entry.getTimestampMicros());
   }
 
   public Checkpoint withTimestampResets(TimestampResets resets) {
-    return new Checkpoint(producers, pages, resets, epochShifts, lastEvent);
+    return new Checkpoint(
+        producers, pages, resets, epochShifts, lastEvent, lastRecordMicros, lastEventMicros);
   }
 
   public Checkpoint withLastEvent(LogPosition position) {
-    return new Checkpoint(producers, pages, timestampResets, epochShifts, position);
+    return new Checkpoint(
+        producers,
+        pages,
+        timestampResets,
+        epochShifts,
+        position,
+        lastRecordMicros,
+        lastEventMicros);
   }
 }

@@ -48,6 +48,18 @@ class BodyCodecTest {
     assertThat(decodeLastEvent(/* openHex= */ "00")).isEqualTo(new LogPosition(900, 800));
   }
 
+  @Test
+  void boundsTheTimestampsOfACheckpointThatLacksThem() {
+    ByteBuf bytes =
+        Unpooled.buffer()
+            .writeZero(Entry.HEADER_BYTES)
+            .writeBytes(Bytes.parseHex("fffffffe 00000000"));
+
+    assertThat(Checkpoint.decodeEntry(Entry.fillHeader(bytes, EntryType.CHECKPOINT, 9, 8, 0, 77)))
+        .returns(77L, Checkpoint::lastRecordMicros)
+        .returns(77L, Checkpoint::lastEventMicros);
+  }
+
   private static LogPosition decodeLastEvent(String openHex) {
     ByteBuf body =
         Bytes.parseHex("fffffffe 00000001 " + ROW_HEX.formatted(openHex) + " 00000000 00");

@@ -82,6 +82,16 @@ final class ExpiredEventsTest {
         .startsWith("an event before offset 0 has expired");
   }
 
+  @Test
+  void startsAReaderAtATimeBetweenTheLastEventAndTheRetainedCheckpoint() {
+    cluster.runFor(ofSeconds(1));
+    Instant afterEvents = Instant.EPOCH.plusNanos(cluster.getTimeNanos());
+    expireAllEntries();
+    venue.appendRecords(producer, 1);
+
+    assertThat(readWithEvents(ReaderOptions.fromTime(afterEvents))).containsExactly("old 0");
+  }
+
   private void expireAllEntries() {
     cluster.runFor(ofSeconds(10));
     operator.execute(admin -> admin.setRetentionAsync(STREAM, ofSeconds(1)));

@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.StreamDescriptor;
+import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.client.AppendResult;
-import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.StreamDescription;
@@ -25,7 +25,6 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RetentionTest {
   private final ArchiveCluster venue = new ArchiveCluster();
@@ -169,9 +168,6 @@ class RetentionTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A time in the idle period is reported as EXPIRED",
-      withExceptions = OrderbusException.class)
   void startsAtATimeAfterTheLastExpiredRecordOfAnIdleStream() {
     venue.setRetention(ofSeconds(1));
     venue.appendRecords(producer, 1);
@@ -183,6 +179,33 @@ class RetentionTest {
 
     assertThat(venue.readRecords(openReader(ReaderOptions.fromTime(startTime))))
         .containsExactly("old 1");
+  }
+
+  @Test
+  void datesTheLastExpiredRecordAcrossOwnersAndARestore() {
+    venue.appendRecords(producer, 1);
+    Instant earlierTime = getTime();
+    cluster.runFor(ofSeconds(1));
+    venue.appendRecords(producer, 1);
+    Instant laterTime = getTime();
+    venue.restartBrokers();
+    venue.setRetention(ofSeconds(1));
+    cluster.runFor(ofSeconds(20));
+    ArchiveCluster restored = venue.restoreAs("new", GapPolicy.FAIL);
+    restored.cluster.runFor(ofSeconds(40));
+    restored.setRetention(ofSeconds(1));
+    restored.cluster.runFor(ofSeconds(20));
+
+    restored.getExpiryMessage(
+        () ->
+            restored.waitForResult(
+                restored.client.openReaderAsync(STREAM, ReaderOptions.fromTime(earlierTime))));
+    assertThat(
+            restored
+                .waitForResult(
+                    restored.client.openReaderAsync(STREAM, ReaderOptions.fromTime(laterTime)))
+                .getNextOffset())
+        .isEqualTo(2);
   }
 
   @Test

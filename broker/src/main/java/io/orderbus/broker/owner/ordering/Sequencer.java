@@ -284,6 +284,7 @@ public final class Sequencer {
         Entry.fillHeader(nextEntry, type, index, baseOffset, pendingRecordCount, entryMicros);
     log.append(entry);
     timestampResets = timestampResets.applyEntry(entry, timestampMicros);
+    producers.recordTimestamp(type, entryMicros);
     timestampMicros = entryMicros;
     bytesSinceCheckpoint += nextEntry.readableBytes();
     bytesSinceObjectEnd += nextEntry.readableBytes();
