@@ -33,6 +33,7 @@ public final class Archive {
   private final ArchiveCleaner cleaner;
   private final SnapshotArchive snapshots;
   private final ObjectRenewal renewal;
+  private final FindingMarkers findingMarkers;
 
   /** Creates the archive of a cluster. {@code origins} returns those of a stream, by its id. */
   public Archive(
@@ -50,12 +51,17 @@ public final class Archive {
     this.catalog = new ObjectCatalog(clusterId, storeWithCopies, origins);
     this.snapshots = new SnapshotArchive(clusterId, storeWithCopies, retries, copies);
     this.renewal = new ObjectRenewal(clusterId, loop, storeWithCopies, retries);
+    this.findingMarkers = new FindingMarkers(clusterId, store);
     this.cleaner = new ArchiveCleaner(clusterId, loop, store, retries, this);
     this.cache = new ObjectCache(loop, storeWithCopies, catalog, CACHE_BYTES);
   }
 
   public SnapshotArchive getSnapshots() {
     return snapshots;
+  }
+
+  public FindingMarkers getFindingMarkers() {
+    return findingMarkers;
   }
 
   /** Returns the number of uploads and reads that failed and were retried. */

@@ -45,9 +45,13 @@ public final class HistoryScan {
     this.depth = depth;
   }
 
-  /** Starts one scan of each depth over the streams that {@code broker} owns. */
+  /**
+   * Starts a scan of the marked ranges, and one of each depth, over the streams that {@code broker}
+   * owns.
+   */
   public static void startScans(
       EventLoop loop, ClusterMetadata metadata, NodeInfo broker, UnreadableHistory history) {
+    new MarkedRangeScan(loop, metadata, broker, history).scheduleCycle();
     for (Depth depth : Depth.values()) {
       new HistoryScan(
               loop,

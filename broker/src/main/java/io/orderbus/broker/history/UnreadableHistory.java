@@ -1,6 +1,8 @@
 package io.orderbus.broker.history;
 
 import io.orderbus.archive.Archive;
+import io.orderbus.archive.FindingMarkers;
+import io.orderbus.archive.FindingMarkers.Marker;
 import io.orderbus.archive.RangeCheck.Depth;
 import io.orderbus.archive.RangeCheck.Inconclusive;
 import io.orderbus.archive.RangeCheck.Outcome;
@@ -130,6 +132,19 @@ public final class UnreadableHistory {
         });
   }
 
+  FindingMarkers getMarkers() {
+    return archive.getFindingMarkers();
+  }
+
+  List<Marker> listFindings() {
+    return findingsByStreamId.entrySet().stream()
+        .flatMap(
+            stream ->
+                stream.getValue().byEndIndex.values().stream()
+                    .map(finding -> Marker.of(stream.getKey(), finding)))
+        .toList();
+  }
+
   /** Returns {@code position}, or the stream's retained start if it has expired. */
   static LogPosition skipExpiredEntries(StreamMetadata stream, LogPosition position) {
     LogPosition start = stream.getRetainedStart();
@@ -160,6 +175,7 @@ public final class UnreadableHistory {
     }
     if (known == null) {
       LOG.error("History is unreadable: {}", range.describe(stream.name()));
+      getMarkers().storeMarker(Marker.of(stream.streamId(), found), () -> {}, () -> {});
     }
     Unreadable merged =
         known != null && known.range().start().offset() <= range.start().offset()

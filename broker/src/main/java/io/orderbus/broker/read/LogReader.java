@@ -42,6 +42,7 @@ public final class LogReader {
   }
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
+  private static final long OUTAGE_POLL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final StreamLog log;
   private final Supplier<StreamMetadata> metadata;
@@ -164,7 +165,7 @@ public final class LogReader {
   public void expireFetches() {
     for (Fetch fetch : fetches) {
       if (isExpired(fetch.position)) {
-        fetch.pending.cancel();
+        fetch.cancelRequests();
         fetch.start();
       }
     }
@@ -195,6 +196,27 @@ public final class LogReader {
   Cancellable estimateOffset(
       long timestampMicros, OffsetRange range, Consumer<OffsetRange> onEstimate) {
     return archive.estimateOffset(log.getStreamId(), timestampMicros, range, onEstimate);
+  }
+
+  /** Runs {@code task} once, at the first multiple of 1 s at which the object store is failing. */
+  Cancellable scheduleAtOutage(Runnable task) {
+    class Poll implements Cancellable {
+      private Cancellable timer = eventLoop.schedule(OUTAGE_POLL_NANOS, this::checkStore);
+
+      @Override
+      public void cancel() {
+        timer.cancel();
+      }
+
+      private void checkStore() {
+        if (archive.getRecentFailure().isEmpty()) {
+          timer = eventLoop.schedule(OUTAGE_POLL_NANOS, this::checkStore);
+        } else {
+          task.run();
+        }
+      }
+    }
+    return new Poll();
   }
 
   /**
@@ -309,6 +331,10 @@ public final class LogReader {
     private final Runnable onExpired;
     private final Consumer<UnreadableRange> onUnreadable;
     private Cancellable pending = Cancellable.NONE;
+
+    /** Beside a read from the object store: the next attempt at the targets, or its timer. */
+    private Cancellable targetRetry = Cancellable.NONE;
+
     private boolean searchingGap;
 
     Fetch(
@@ -327,7 +353,12 @@ public final class LogReader {
     @Override
     public void cancel() {
       fetches.remove(this);
+      cancelRequests();
+    }
+
+    void cancelRequests() {
       pending.cancel();
+      targetRetry.cancel();
     }
 
     void start() {
@@ -335,16 +366,25 @@ public final class LogReader {
         pending = eventLoop.schedule(0, this::expire);
         return;
       }
+      pending = requestFromTargets(this::handleTargetsFailed);
+    }
+
+    private Cancellable requestFromTargets(Runnable onFailure) {
       // A first fetch stops at the cache. If later ones did, they would chase its eviction forever.
       long lastIndex = scale == 1 ? log.getFirstCachedIndex() - 1 : log.getCommitIndex();
-      pending =
-          readFromTargets(
-              position,
-              lastIndex,
-              scale * fetchBytes,
-              targets::sortForReading,
-              entries -> complete(entries, /* isFromTargets= */ true),
-              this::handleTargetsFailed);
+      return readFromTargets(
+          position,
+          lastIndex,
+          scale * fetchBytes,
+          targets::sortForReading,
+          entries -> complete(entries, /* isFromTargets= */ true),
+          onFailure);
+    }
+
+    /** A target that was slow or unreachable may still have the entries. */
+    private void scheduleTargetRetry() {
+      targetRetry =
+          scheduleAtOutage(() -> targetRetry = requestFromTargets(this::scheduleTargetRetry));
     }
 
     private void handleTargetsFailed() {
@@ -356,6 +396,7 @@ public final class LogReader {
                 scale * fetchBytes,
                 entries -> complete(entries, /* isFromTargets= */ false),
                 this::diagnoseRead);
+        scheduleTargetRetry();
         return;
       }
       // The entries may have been trimmed or moved, which newer metadata will show.
@@ -391,7 +432,7 @@ public final class LogReader {
     }
 
     private void complete(ByteBuf entries, boolean isFromTargets) {
-      fetches.remove(this);
+      cancel();
       onEntries.handleEntries(entries, isFromTargets);
     }
   }

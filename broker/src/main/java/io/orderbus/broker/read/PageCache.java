@@ -24,11 +24,13 @@ final class PageCache {
   /** One read, and the searches that wait for it. */
   private final class SharedRead {
     private final long pageId;
+    private final long entryIndex;
     private final SequencedSet<Waiter> waiters = new LinkedHashSet<>();
     private final PageRead read;
 
     SharedRead(ProducerPage page) {
       this.pageId = page.pageId();
+      this.entryIndex = page.position().index();
       this.read =
           new PageRead(
               reader,
@@ -39,7 +41,7 @@ final class PageCache {
 
     void removeWaiter(Waiter waiter) {
       if (waiters.remove(waiter) && waiters.isEmpty()) {
-        readsByPageId.remove(pageId, this);
+        readsByEntryIndex.remove(entryIndex, this);
         read.cancel();
       }
     }
@@ -53,7 +55,7 @@ final class PageCache {
     }
 
     private void notifyWaiters(Consumer<Waiter> action) {
-      readsByPageId.remove(pageId);
+      readsByEntryIndex.remove(entryIndex);
       // A callback can cancel other waiters.
       while (!waiters.isEmpty()) {
         action.accept(waiters.removeFirst());
@@ -65,7 +67,7 @@ final class PageCache {
 
   private final LogReader reader;
   private final SequencedMap<Long, List<ProducerState>> rowsByPageId = new LinkedHashMap<>();
-  private final Map<Long, SharedRead> readsByPageId = new HashMap<>();
+  private final Map<Long, SharedRead> readsByEntryIndex = new HashMap<>();
 
   PageCache(LogReader reader) {
     this.reader = reader;
@@ -78,7 +80,8 @@ final class PageCache {
   /** Starts or joins a {@link PageRead}. One of the callbacks runs once, in a later task. */
   Cancellable readRows(
       ProducerPage page, Consumer<List<ProducerState>> callback, Consumer<Failure> onFailure) {
-    SharedRead read = readsByPageId.computeIfAbsent(page.pageId(), _ -> new SharedRead(page));
+    SharedRead read =
+        readsByEntryIndex.computeIfAbsent(page.position().index(), _ -> new SharedRead(page));
     var waiter = new Waiter(callback, onFailure);
     read.waiters.add(waiter);
     return () -> read.removeWaiter(waiter);

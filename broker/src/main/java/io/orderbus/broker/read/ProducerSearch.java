@@ -115,7 +115,18 @@ public final class ProducerSearch implements Cancellable {
                     recordRows(page, rows);
                     finishRead(this::advanceRequest);
                   },
-                  failure -> finishRead(request -> request.onFailure.accept(failure)));
+                  failure -> finishRead(request -> handleReadFailure(request, page, failure)));
+    }
+  }
+
+  /** A page is copied before its entry expires, which a read or a lagging table can have missed. */
+  private void handleReadFailure(Request request, ProducerPage page, Failure failure) {
+    if (!request.table.get().getPages().findCandidates(producerName).contains(page)) {
+      advanceRequest(request);
+    } else if (log.getCommitIndex() < reader.getRetainedStart().index()) {
+      request.onFailure.accept(Failure.createUnavailable("the producer table is out of date"));
+    } else {
+      request.onFailure.accept(failure);
     }
   }
 

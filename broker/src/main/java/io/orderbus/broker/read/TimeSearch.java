@@ -32,6 +32,11 @@ public final class TimeSearch implements Cancellable {
   private long lowOffset;
   private long highOffset;
   private @Nullable OffsetRange estimate;
+  private Cancellable outageTimer = Cancellable.NONE;
+
+  /** How far the last probe could be below {@code highOffset}; 0 unless the estimate has failed. */
+  private long probeDistance;
+
   private Cancellable step = Cancellable.NONE;
 
   /**
@@ -68,15 +73,17 @@ public final class TimeSearch implements Cancellable {
       readEntry(retained, this::visitRetainedStart, onUnreadable);
     } else if (lowOffset >= highOffset) {
       callback.accept(highOffset);
-    } else if (estimate == null && reader.isCold(highOffset - 1)) {
+    } else if (estimate == null && probeDistance == 0 && reader.isCold(highOffset - 1)) {
       step =
           reader.estimateOffset(
               timestampMicros,
               new OffsetRange(lowOffset, highOffset),
               range -> {
+                outageTimer.cancel();
                 estimate = range;
                 start();
               });
+      outageTimer = reader.scheduleAtOutage(this::skipEstimate);
     } else {
       unreadableProbes.startProbe(chooseProbe(), lowOffset, highOffset, this::probeOffset);
     }
@@ -85,10 +92,22 @@ public final class TimeSearch implements Cancellable {
   @Override
   public void cancel() {
     step.cancel();
+    outageTimer.cancel();
+  }
+
+  /** Targets have the newest offloaded entries, so the probes go back from the end. */
+  private void skipEstimate() {
+    step.cancel();
+    probeDistance = 1;
+    start();
   }
 
   private long chooseProbe() {
     long middleOffset = lowOffset + (highOffset - lowOffset) / 2;
+    if (probeDistance > 0) {
+      probeDistance = Math.min(2 * probeDistance, highOffset - lowOffset);
+      return Math.max(middleOffset, highOffset - probeDistance);
+    }
     if (estimate == null) {
       long tierOffset = reader.clampToTier(lowOffset, highOffset);
       return tierOffset > lowOffset ? tierOffset : middleOffset;

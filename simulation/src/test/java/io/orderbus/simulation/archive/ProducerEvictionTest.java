@@ -14,7 +14,11 @@ import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerPosition;
 import io.orderbus.client.WriteId;
 import io.orderbus.client.internal.DefaultClient;
+import io.orderbus.protocol.message.ClientMessage.AttachProducer;
+import io.orderbus.protocol.message.ClientMessage.ProducerEnded;
+import io.orderbus.protocol.message.ClientMessage.ProducerExpired;
 import io.orderbus.protocol.message.Command.OpenProducer;
+import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClientHost;
@@ -131,6 +135,38 @@ class ProducerEvictionTest {
     venue.cluster.getObjectStore().setFault(Fault.NONE, 0);
     venue.cluster.runFor(ofSeconds(10));
     assertGatewayReopensAt(venue, 3, 2);
+  }
+
+  @Test
+  void followsAPageThatIsCopiedDuringItsRead() {
+    evictGateway();
+    offloadAndRestartBrokers();
+    venue.moveStream(venue.cluster.getServer("broker-a1"));
+    venue.cluster.runFor(ofSeconds(10));
+    var follower = venue.cluster.getServer("broker-c1");
+    follower.setObjectStorePartitioned(true);
+    List<Message> answers = new ArrayList<>();
+    venue
+        .cluster
+        .getNetwork()
+        .addObserver(
+            (source, _, message) -> {
+              if (source.equals(follower.getName())
+                  && (message instanceof ProducerExpired || message instanceof ProducerEnded)) {
+                answers.add(message);
+              }
+            });
+    long epoch = gateway.getInitialPosition().producerEpoch();
+    new RawConnection(venue.cluster, venue.clientHost, DefaultClient.IDENTITY, follower)
+        .send(new AttachProducer(gateway.getStreamId(), 0, "gateway", epoch, 3));
+    venue.cluster.runFor(ofSeconds(1));
+    assertThat(answers).isEmpty();
+
+    venue.expireAllRecords();
+    follower.setObjectStorePartitioned(false);
+    venue.cluster.runFor(ofSeconds(10));
+
+    assertThat(answers).singleElement().isInstanceOf(ProducerEnded.class);
   }
 
   @Test

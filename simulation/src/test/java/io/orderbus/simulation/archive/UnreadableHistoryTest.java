@@ -135,6 +135,45 @@ class UnreadableHistoryTest {
   }
 
   @Test
+  void reportsCorruptionInALongHistoryAgainAfterARestart() {
+    venue.appendObjects(producer, 40);
+    damageObject(Damage.CORRUPT, 10);
+    restartBrokers();
+    verifyUnreadable(() -> venue.readRecords(10), formatOffsets(10));
+    cluster.runFor(ofSeconds(1));
+
+    for (int count = 0; count < 3; count++) {
+      restartBrokers();
+      cluster.runFor(ofSeconds(10));
+      assertThat(operator.execute(Admin::getClusterStatusAsync).problems())
+          .anyMatch(problem -> problem.description().contains(formatOffsets(10)));
+    }
+
+    repairObjects();
+    operator.waitUntilHealthy();
+    cluster.runFor(ofSeconds(15));
+    assertThat(listMarkerKeys()).isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true", "false"})
+  void deletesTheMarkerOfARangeThatIsGone(boolean deletesStream) {
+    damageObject(Damage.MISSING, 10);
+    operator.waitForProblem(PROBLEM_KIND);
+    cluster.runFor(ofSeconds(1));
+    assertThat(listMarkerKeys()).hasSize(1);
+
+    if (deletesStream) {
+      operator.execute(admin -> admin.deleteStreamAsync(STREAM));
+    } else {
+      venue.expireAllRecords();
+    }
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(listMarkerKeys()).isEmpty();
+  }
+
+  @Test
   void clearsTheProblemWhenTheRangeExpires() {
     damageObject(Damage.MISSING, 10);
     verifyUnreadable(() -> venue.readRecords(0), formatOffsets(10));
@@ -247,6 +286,10 @@ class UnreadableHistoryTest {
       case CORRUPT -> content[content.length - 1] ^= 1;
       case ARCHIVED -> cluster.getObjectStore().getArchivedKeys().add(key);
     }
+  }
+
+  private List<String> listMarkerKeys() {
+    return List.copyOf(venue.getObjects().subMap(".unreadable/", ".unreadable/~").keySet());
   }
 
   private void repairObjects() {
