@@ -32,9 +32,10 @@ public final class TimeSearch implements Cancellable {
   private long lowOffset;
   private long highOffset;
   private @Nullable OffsetRange estimate;
+  private Cancellable estimateRequest = Cancellable.NONE;
   private Cancellable outageTimer = Cancellable.NONE;
 
-  /** How far the last probe could be below {@code highOffset}; 0 unless the estimate has failed. */
+  /** How far the last probe could be below {@code highOffset}; 0 unless the estimate is overdue. */
   private long probeDistance;
 
   private Cancellable step = Cancellable.NONE;
@@ -52,15 +53,27 @@ public final class TimeSearch implements Cancellable {
       LongConsumer callback,
       Runnable onExpired,
       Consumer<UnreadableRange> onUnreadable) {
-    this.unreadableProbes = new UnreadableProbes(onUnreadable);
-    this.onExpired = onExpired;
-    this.onUnreadable = onUnreadable;
+    this.onExpired =
+        () -> {
+          cancel();
+          onExpired.run();
+        };
+    this.onUnreadable =
+        range -> {
+          cancel();
+          onUnreadable.accept(range);
+        };
+    this.unreadableProbes = new UnreadableProbes(this.onUnreadable);
     this.reader = reader;
     this.timestampMicros = timestampMicros;
     this.startOffset = startOffset;
     this.lowOffset = startOffset;
     this.highOffset = endOffset;
-    this.callback = callback;
+    this.callback =
+        offset -> {
+          cancel();
+          callback.accept(offset);
+        };
   }
 
   /** Starts the search. Each probe is a background step. The callback may run within this call. */
@@ -74,16 +87,17 @@ public final class TimeSearch implements Cancellable {
     } else if (lowOffset >= highOffset) {
       callback.accept(highOffset);
     } else if (estimate == null && probeDistance == 0 && reader.isCold(highOffset - 1)) {
-      step =
+      estimateRequest =
           reader.estimateOffset(
               timestampMicros,
               new OffsetRange(lowOffset, highOffset),
               range -> {
-                outageTimer.cancel();
+                cancel();
+                probeDistance = 0;
                 estimate = range;
                 start();
               });
-      outageTimer = reader.scheduleAtOutage(this::skipEstimate);
+      outageTimer = reader.scheduleAtOutage(this::probeWithoutEstimate);
     } else {
       unreadableProbes.startProbe(chooseProbe(), lowOffset, highOffset, this::probeOffset);
     }
@@ -92,12 +106,15 @@ public final class TimeSearch implements Cancellable {
   @Override
   public void cancel() {
     step.cancel();
+    estimateRequest.cancel();
     outageTimer.cancel();
   }
 
-  /** Targets have the newest offloaded entries, so the probes go back from the end. */
-  private void skipEstimate() {
-    step.cancel();
+  /**
+   * Targets have the newest offloaded entries, so the probes go back from the end until the
+   * estimate arrives.
+   */
+  private void probeWithoutEstimate() {
     probeDistance = 1;
     start();
   }

@@ -9,6 +9,7 @@ import static io.orderbus.simulation.archive.SnapshotCluster.createContent;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.InMemoryObjectStore.Fault;
@@ -87,7 +88,10 @@ final class SnapshotFaultTest {
     cluster.runFor(ofSeconds(2));
     venue.clientHost.setPaused(false);
 
-    assertFailure(Code.PRECONDITION_FAILED, "is fenced", () -> venue.waitForResult(upload));
+    // The client gets the answer to the late commit, or to its own retry after a timeout.
+    assertThatThrownBy(() -> venue.waitForResult(upload))
+        .hasFieldOrPropertyWithValue("code", Code.PRECONDITION_FAILED)
+        .hasMessageMatching(".*(is fenced|has begun a later one).*");
     assertThat(lateCommitCount).hasPositiveValue();
     assertThat(snapshots.listSnapshots()).containsExactly(stored);
     assertThat(new SnapshotCluster(venue.restoreAs("new", GapPolicy.FAIL)).loadContent())
