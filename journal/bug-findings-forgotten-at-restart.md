@@ -7,7 +7,7 @@ The journal had noted it, and a model reproduced it in the simulation: after a r
 **Fix.** A finding gets an empty marker under `.unreadable/`. Every 5 s, a stream's owner checks the marked ranges that it has no finding of, and deletes the markers of those that
 pass. A marker says only where to look, so no conclusion from a failed read is stored.
 
-**Cost.** One listing every 5 s on each broker. The status lacks the problem for the first seconds after a restart.
+**Cost.** Up to one listing every 5 s on each broker. The status lacks the problem for the first seconds after a restart.
 
 **Test.** `UnreadableHistoryTest.reportsCorruptionInALongHistoryAgainAfterARestart` and `deletesTheMarkerOfARangeThatIsGone`.
 

@@ -41,7 +41,18 @@ final class MarkedRangeScan {
   }
 
   void scheduleCycle() {
-    loop.schedule(INTERVAL_NANOS, () -> markers.listMarkers(this::planSteps, this::scheduleCycle));
+    loop.schedule(INTERVAL_NANOS, this::startCycle);
+  }
+
+  private void startCycle() {
+    if (metadata.getStreams().stream()
+            .anyMatch(stream -> stream.isOwnedBy(broker) && stream.offloadedIndex() > 0)
+        || !metadata.getDeletedStreams().isEmpty()
+        || !history.listFindings().isEmpty()) {
+      markers.listMarkers(this::planSteps, this::scheduleCycle);
+    } else {
+      scheduleCycle();
+    }
   }
 
   private void planSteps(List<Marker> stored) {
