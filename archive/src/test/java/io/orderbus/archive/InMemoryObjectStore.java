@@ -8,6 +8,7 @@ import io.orderbus.transport.EventLoop;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
@@ -56,6 +57,7 @@ public final class InMemoryObjectStore {
   private final RandomGenerator random;
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private final Set<String> archivedKeys = new HashSet<>();
+  private final IdentityHashMap<byte[], byte[]> originalsByCorruptContent = new IdentityHashMap<>();
   private String location = "in-memory";
   private Fault fault = Fault.NONE;
   private Consumer<String> deletionObserver = _ -> {};
@@ -131,6 +133,15 @@ public final class InMemoryObjectStore {
     return objects;
   }
 
+  /** Flips one bit of an object. A later put must still have the original content. */
+  public void corruptObject(String key, int byteIndex) {
+    byte[] original = objects.get(key);
+    byte[] corrupt = original.clone();
+    corrupt[byteIndex] ^= 1;
+    originalsByCorruptContent.put(corrupt, original);
+    objects.put(key, corrupt);
+  }
+
   /** Returns the live set of the keys that are in an archive tier, and cannot be read. */
   public Set<String> getArchivedKeys() {
     return archivedKeys;
@@ -167,7 +178,8 @@ public final class InMemoryObjectStore {
 
   private String storeObject(String key, byte[] content) {
     byte[] previous = objects.put(key, content);
-    if (previous != null && !Arrays.equals(previous, content)) {
+    if (previous != null
+        && !Arrays.equals(originalsByCorruptContent.getOrDefault(previous, previous), content)) {
       throw new InvariantViolationError("different contents were stored under key=" + key);
     }
     putObserver.accept(key);

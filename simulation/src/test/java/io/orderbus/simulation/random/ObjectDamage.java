@@ -39,11 +39,7 @@ record ObjectDamage(StreamHistory stream, long offset, Runnable repair) {
     switch (damageKind) {
       case 0 -> store.getObjects().remove(text);
       case 1 -> store.getArchivedKeys().add(text);
-      default -> {
-        byte[] corrupt = content.clone();
-        corrupt[sampler.drawInt(0, corrupt.length - 1)] ^= 1;
-        store.getObjects().put(text, corrupt);
-      }
+      default -> store.corruptObject(text, sampler.drawInt(0, content.length - 1));
     }
     Runnable repair =
         () -> {
