@@ -13,14 +13,17 @@ import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
+import java.util.EnumMap;
 import java.util.LinkedHashSet;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The client's one connection to a broker. It sends the batches that all producers add during an
- * iteration of the event loop as one {@link ClientMessage.Append}.
+ * The client's connection to a broker for one {@link TrafficClass}. It sends the batches that all
+ * producers add during an iteration of the event loop as one {@link ClientMessage.Append}.
  */
 final class BrokerLink {
   /** Bounds the size of a frame while producers send a backlog. */
@@ -35,7 +38,13 @@ final class BrokerLink {
   private static final long FLAPPING_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private final EventLoop eventLoop;
+  private final Network network;
   private final SessionTable sessions;
+  private final TrafficClass trafficClass;
+
+  /** The broker's links, which share this map. It is empty after {@link #close}. */
+  private final Map<TrafficClass, BrokerLink> linksByClass;
+
   private final Link link;
   private final DeliveryMonitor deliveries;
   private final long creationNanos;
@@ -45,8 +54,28 @@ final class BrokerLink {
   private long reconnectNanos;
   private boolean flapping;
 
+  /** Starts to connect the link for {@link TrafficClass#WRITES}. */
   BrokerLink(EventLoop eventLoop, Network network, Address address, SessionTable sessions) {
+    this(
+        eventLoop,
+        network,
+        address,
+        sessions,
+        TrafficClass.WRITES,
+        new EnumMap<>(TrafficClass.class));
+  }
+
+  private BrokerLink(
+      EventLoop eventLoop,
+      Network network,
+      Address address,
+      SessionTable sessions,
+      TrafficClass trafficClass,
+      Map<TrafficClass, BrokerLink> linksByClass) {
     this.eventLoop = eventLoop;
+    this.network = network;
+    this.trafficClass = trafficClass;
+    this.linksByClass = linksByClass;
     this.sessions = sessions;
     this.creationNanos = eventLoop.getTimeNanos();
     this.reconnectNanos = creationNanos - FLAPPING_WINDOW_NANOS;
@@ -55,6 +84,26 @@ final class BrokerLink {
     this.appends =
         new MessageBatcher(
             eventLoop, FULL_APPEND_BYTES, batches -> link.send(new ClientMessage.Append(batches)));
+    linksByClass.put(trafficClass, this);
+  }
+
+  TrafficClass getTrafficClass() {
+    return trafficClass;
+  }
+
+  /** Returns this broker's link for {@code linkClass}, and connects it at the first call. */
+  BrokerLink getLink(TrafficClass linkClass) {
+    if (linksByClass.isEmpty()) {
+      return this;
+    }
+    BrokerLink existing = linksByClass.get(linkClass);
+    return existing != null
+        ? existing
+        : new BrokerLink(eventLoop, network, getAddress(), sessions, linkClass, linksByClass);
+  }
+
+  boolean hasSameBroker(@Nullable BrokerLink other) {
+    return other != null && getAddress().equals(other.getAddress());
   }
 
   Address getAddress() {
@@ -120,10 +169,14 @@ final class BrokerLink {
     return link.call(command, timeoutNanos, callback);
   }
 
+  /** Closes all links to this broker. */
   void close() {
-    appends.flush();
-    link.close();
-    appends.close();
+    for (BrokerLink closing : linksByClass.values()) {
+      closing.appends.flush();
+      closing.link.close();
+      closing.appends.close();
+    }
+    linksByClass.clear();
   }
 
   private final class LinkListener implements Link.Listener {

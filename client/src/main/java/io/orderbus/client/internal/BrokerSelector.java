@@ -41,6 +41,11 @@ final class BrokerSelector {
     /** {@link BrokerSelector#getSelected} has changed. */
     default void handleSelectionChange() {}
 
+    /** Returns the links on which sessions may be, best first. */
+    default List<BrokerLink> getLinks(Route route) {
+      return route.getBrokers();
+    }
+
     /** Returns whether the status of a new session would show that {@code broker} works. */
     default boolean canTestBroker(BrokerLink broker) {
       return true;
@@ -167,7 +172,7 @@ final class BrokerSelector {
 
   /** Handles a connect or a disconnect. A session ends with its connection. */
   void handleLinkChange(BrokerLink broker) {
-    if (broker.isConnected() && broker.isFlapping()) {
+    if (broker.isConnected() && broker.isFlapping() && owner.getLinks(route).contains(broker)) {
       rankLast(broker, FLAPPING_DEMOTION_NANOS);
     }
     detachSession(broker);
@@ -191,6 +196,9 @@ final class BrokerSelector {
       demoteSilentBrokers();
     }
     List<BrokerLink> ranked = rankBrokers(nowNanos);
+    if (sessions.size() > 1 || !sessions.containsKey(selected)) {
+      detachUnranked(ranked);
+    }
     int bestRank = findBestAvailable(ranked);
     BrokerLink best = bestRank < 0 ? null : ranked.get(bestRank);
     boolean changed = !Objects.equals(best, selected);
@@ -216,7 +224,7 @@ final class BrokerSelector {
    * The controllers replace a silent owner by now. If all are silent, the cause is the client's.
    */
   private void demoteSilentBrokers() {
-    List<BrokerLink> brokers = route.getBrokers();
+    List<BrokerLink> brokers = owner.getLinks(route);
     if (brokers.stream().anyMatch(broker -> broker.isConnected() && !broker.isSilent())) {
       for (BrokerLink broker : brokers) {
         if (broker.isSilent()) {
@@ -241,9 +249,9 @@ final class BrokerSelector {
       demoted.clear();
     }
     if (demoted.isEmpty()) {
-      return route.getBrokers();
+      return owner.getLinks(route);
     }
-    List<BrokerLink> ranked = new ArrayList<>(route.getBrokers());
+    List<BrokerLink> ranked = new ArrayList<>(owner.getLinks(route));
     // A demoted broker stays among the preferred ones, since it may be the only available one.
     int preferredCount = Math.min(PREFERRED_BROKER_COUNT, ranked.size());
     Comparator<BrokerLink> byDemotion = Comparator.comparingInt(demoted::indexOf);
@@ -327,7 +335,7 @@ final class BrokerSelector {
     for (int rank = 0; rank < selectedRank; rank++) {
       BrokerLink broker = ranked.get(rank);
       Session session = sessions.get(broker);
-      if (rank >= PREFERRED_BROKER_COUNT) {
+      if (rank >= PREFERRED_BROKER_COUNT && !broker.hasSameBroker(selected)) {
         detachSession(broker);
       } else if (broker.isConnected()
           && owner.canTestBroker(broker)
@@ -337,6 +345,15 @@ final class BrokerSelector {
     }
     if (sessions.size() > 1) {
       detachBelow(ranked, selectedRank);
+    }
+  }
+
+  private void detachUnranked(List<BrokerLink> ranked) {
+    if (!ranked.containsAll(sessions.keySet())) {
+      sessions.keySet().stream()
+          .filter(broker -> !ranked.contains(broker))
+          .toList()
+          .forEach(this::detachSession);
     }
   }
 

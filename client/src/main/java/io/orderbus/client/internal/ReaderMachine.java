@@ -14,6 +14,7 @@ import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +56,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private final PrefetchWindow window;
   private final SessionTable sessions;
   private final Route route;
+  private final ReaderLinks links;
   private final BrokerSelector selector;
   private final ReaderHandle handle;
   private final ReaderOptions options;
@@ -70,6 +72,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
    */
   private long nextIndex;
 
+  private final long startOffset;
   private long receivedBytes;
   private int invalidEntryCount;
 
@@ -89,7 +92,11 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     this.route = route;
     this.options = options;
     this.minTimestampMicros = minTimestampMicros;
+    this.startOffset = start.offset();
     this.nextOffset = start.offset();
+    this.links =
+        new ReaderLinks(
+            route, options.getStartOffset().isEmpty() && options.getStartTime().isEmpty());
     this.nextIndex = start.index();
     this.selector = new BrokerSelector(context.getEventLoop(), route, this);
     this.handle =
@@ -224,10 +231,16 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     handle.setConnected(selector.getSelected() != null);
   }
 
-  /** Without credit, a broker fetches nothing. */
+  @Override
+  public List<BrokerLink> getLinks(Route unusedRoute) {
+    return links.getLinks(selector.getSelected());
+  }
+
+  /** Without credit, a broker fetches nothing. The selected one needs no test. */
   @Override
   public boolean canTestBroker(BrokerLink broker) {
-    return getFreeBytes() > 0 && !broker.getDeliveryMonitor().isDelayed();
+    return broker.hasSameBroker(selector.getSelected())
+        || (getFreeBytes() > 0 && !broker.getDeliveryMonitor().isDelayed());
   }
 
   @Override
@@ -235,6 +248,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     Route.End end = route.findEnd();
     if (end == null) {
       demoteDelayedBroker();
+      updateTrafficClass(nowNanos);
       selector.updateSessions();
     } else if (selector.isRunning()) {
       selector.stop();
@@ -271,6 +285,15 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private boolean isStart(Entry entry) {
     return entry.getTimestampMicros() >= minTimestampMicros
         && (entry.getType() != EntryType.SELECTION || entry.getRecordCount() > 0);
+  }
+
+  private void updateTrafficClass(long nowNanos) {
+    if (selector.getSelected() != null) {
+      double bytesPerRecord = (receivedBytes + 1.0) / Math.max(1, nextOffset - startOffset);
+      links.updateTrafficClass(
+          bytesPerRecord * (handle.getKnownEndOffset() - nextOffset),
+          window.updateSize(handle.getConsumedBytes(), nowNanos));
+    }
   }
 
   private void demoteDelayedBroker() {

@@ -8,7 +8,9 @@ import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -31,6 +33,8 @@ final class Route {
   private final Command.LookupStream lookup;
   private final int streamId;
   private final int generation;
+  private final Map<TrafficClass, List<BrokerLink>> linksByClass =
+      new EnumMap<>(TrafficClass.class);
   private List<BrokerLink> brokers;
   private @Nullable Cancellable refresh;
   private long lastRefreshNanos;
@@ -74,6 +78,16 @@ final class Route {
     return brokers;
   }
 
+  /** Returns the links of {@link #getBrokers} for {@code trafficClass}, which stay connected. */
+  List<BrokerLink> getLinks(TrafficClass trafficClass) {
+    List<BrokerLink> links = linksByClass.get(trafficClass);
+    if (links == null) {
+      links = brokers.stream().map(broker -> broker.getLink(trafficClass)).toList();
+      linksByClass.put(trafficClass, links);
+    }
+    return links;
+  }
+
   /** Starts a session on {@code broker} for the epoch of {@code writes}. */
   void attachProducer(BrokerLink broker, String producerName, TransmittedWrites writes) {
     broker.send(
@@ -107,6 +121,7 @@ final class Route {
                     .formatted(lookup.name()));
       } else if (route.streamId() == streamId) {
         brokers = pool.rankBrokers(route.brokers());
+        linksByClass.clear();
         lastLookupNanos = eventLoop.getTimeNanos();
       }
     } else if (result instanceof Result.Failure failure
@@ -155,7 +170,9 @@ final class Route {
     }
     stale = false;
     List<BrokerLink> candidates =
-        Stream.concat(Stream.ofNullable(servingBroker), pool.getBrokers().stream())
+        Stream.concat(
+                Stream.ofNullable(servingBroker).map(link -> link.getLink(TrafficClass.WRITES)),
+                pool.getBrokers().stream())
             .distinct()
             .toList();
     refresh =

@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A producer shares a connection of 100 Mbit/s with 48 readers that replay another stream. */
+/**
+ * A producer and a tail reader share a client, whose connections have 100 Mbit/s, with 48 readers
+ * that replay another stream.
+ */
 final class SharedConnectionTest {
   private static final long BYTES_PER_SECOND = 12_500_000;
 
@@ -24,6 +26,7 @@ final class SharedConnectionTest {
   private final RecordingProducer gateway = load.producers.getLast();
   private final Map<String, Long> transferEndNanos = new HashMap<>();
   private long maxQueueNanos;
+  private long maxTailLagRecordCount;
   private List<RecordingReader> readers = List.of();
 
   @BeforeEach
@@ -48,12 +51,18 @@ final class SharedConnectionTest {
               }
             });
 
+    RecordingReader tailReader = gateway.getHost().openReader(gateway.getStream(), 0);
+    load.cluster.runFor(Duration.ofMillis(100));
     readers =
         IntStream.range(0, 48)
             .mapToObj(_ -> gateway.getHost().openReader(bulk.getStream(), 0))
             .toList();
     gateway.startLoad(Duration.ofMillis(50), 1, 200);
-    load.runForSeconds(8);
+    for (int step = 0; step < 800; step++) {
+      load.cluster.runFor(Duration.ofMillis(10));
+      maxTailLagRecordCount =
+          Math.max(maxTailLagRecordCount, gateway.getWrites().size() - tailReader.getNextOffset());
+    }
     gateway.stopLoad();
     load.runForSeconds(2);
   }
@@ -68,8 +77,12 @@ final class SharedConnectionTest {
   }
 
   @Test
-  @ExpectedToFail("An acknowledgement waits behind up to 4 MiB of deliveries")
   void delaysNoAcknowledgement() {
     assertThat(WriteStatistics.of(List.of(gateway)).maxLatencyMillis()).isLessThan(200);
+  }
+
+  @Test
+  void delaysNoTailReader() {
+    assertThat(maxTailLagRecordCount).isLessThan(4);
   }
 }

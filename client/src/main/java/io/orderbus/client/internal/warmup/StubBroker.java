@@ -75,17 +75,21 @@ final class StubBroker implements ConnectionHandler {
       Subscription subscription = subscriptionsById.get(grant.subscriptionId());
       if (subscription != null) {
         subscription.creditBytes += grant.creditBytes();
-        subscription.deliverEntries(connection);
+        subscription.deliverEntries();
       }
+    } else if (message instanceof ClientMessage.Unsubscribe request) {
+      subscriptionsById.remove(request.subscriptionId());
     } else if (message instanceof ClientMessage.Subscribe request) {
       Log log = getLog(request.streamId());
-      subscriptionsById.put(request.subscriptionId(), new Subscription(request, log));
+      Subscription subscription = new Subscription(connection, request, log);
+      subscriptionsById.put(request.subscriptionId(), subscription);
       connection.send(
           new ClientMessage.SubscriptionStatus(
               request.subscriptionId(),
               SubscriptionState.AVAILABLE,
               log.committedOffset,
               log.entries.size() + 1L));
+      subscription.deliverEntries();
     } else if (message instanceof ClientMessage.AttachProducer attach) {
       connection.send(new ClientMessage.ProducerReady(attach.streamId(), attach.producerEpoch()));
     } else if (message instanceof Message.AnnounceIncarnation) {
@@ -144,7 +148,7 @@ final class StubBroker implements ConnectionHandler {
       connection.send(new Acks(pendingAcks));
       pendingAcks.clear();
       logs.forEach(Log::commitPendingBatches);
-      subscriptionsById.values().forEach(subscription -> subscription.deliverEntries(connection));
+      subscriptionsById.values().forEach(Subscription::deliverEntries);
     }
   }
 
@@ -176,20 +180,26 @@ final class StubBroker implements ConnectionHandler {
     }
   }
 
-  /** Starts at the log's first entry. */
   private static final class Subscription {
+    final Connection connection;
     final int id;
     final Log log;
     int creditBytes;
     int deliveredEntryCount;
 
-    Subscription(ClientMessage.Subscribe request, Log log) {
+    Subscription(Connection connection, ClientMessage.Subscribe request, Log log) {
+      this.connection = connection;
       this.id = request.subscriptionId();
       this.log = log;
       this.creditBytes = request.creditBytes();
+      this.deliveredEntryCount =
+          (int)
+              log.entries.stream()
+                  .filter(entry -> entry.getEndOffset() <= request.fromOffset())
+                  .count();
     }
 
-    void deliverEntries(Connection connection) {
+    void deliverEntries() {
       while (creditBytes > 0 && deliveredEntryCount < log.entries.size()) {
         Entry entry = log.entries.get(deliveredEntryCount++);
         creditBytes -= entry.getLength();

@@ -1,0 +1,47 @@
+package io.orderbus.client.internal;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Chooses the {@link TrafficClass} of one reader's subscriptions from its lag. */
+final class ReaderLinks {
+  /**
+   * A reader is behind once it lacks this many prefetch windows. A window holds 100 ms, so a reader
+   * that has just reached the last reported end is below that.
+   */
+  private static final int MAX_TAIL_LAG_WINDOWS = 2;
+
+  private final Route route;
+  private TrafficClass trafficClass;
+
+  ReaderLinks(Route route, boolean startsAtEnd) {
+    this.route = route;
+    this.trafficClass = startsAtEnd ? TrafficClass.TAIL_READS : TrafficClass.CATCH_UP_READS;
+  }
+
+  /**
+   * Takes the estimated {@code lagBytes} of a reader whose broker has reported the stream's end.
+   */
+  void updateTrafficClass(double lagBytes, int windowBytes) {
+    if (lagBytes <= 0) {
+      trafficClass = TrafficClass.TAIL_READS;
+    } else if (lagBytes > (double) MAX_TAIL_LAG_WINDOWS * windowBytes) {
+      trafficClass = TrafficClass.CATCH_UP_READS;
+    }
+  }
+
+  /**
+   * Returns the links of the current class, best first. A {@code selected} link of the previous
+   * class follows its replacement, and so stays in use until that is available.
+   */
+  List<BrokerLink> getLinks(@Nullable BrokerLink selected) {
+    List<BrokerLink> links = route.getLinks(trafficClass);
+    if (selected == null || selected.getTrafficClass() == trafficClass) {
+      return links;
+    }
+    List<BrokerLink> merged = new ArrayList<>(links);
+    merged.add(links.indexOf(selected.getLink(trafficClass)) + 1, selected);
+    return merged;
+  }
+}
