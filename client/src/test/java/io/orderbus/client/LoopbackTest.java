@@ -27,6 +27,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
@@ -37,7 +38,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The client on its own thread, with application threads and a real socket. */
 @Timeout(60)
@@ -51,7 +51,7 @@ class LoopbackTest {
   private final CountingListener listener = new CountingListener();
   private OrderbusClient client;
 
-  private static final class CountingListener implements AppendListener {
+  private static class CountingListener implements AppendListener {
     final AtomicLong committedCount = new AtomicLong();
     final AtomicLong failedCount = new AtomicLong();
     final AtomicReference<Runnable> nextCommitTask = new AtomicReference<>();
@@ -255,9 +255,6 @@ class LoopbackTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Listeners run on the client's only thread",
-      withExceptions = AssertionError.class)
   void commitsOtherProducersWritesWhileAListenerBlocks() {
     Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
     Producer other = client.openProducer(ScriptedStream.NAME, "other");
@@ -271,6 +268,97 @@ class LoopbackTest {
     } finally {
       semaphore.release();
     }
+  }
+
+  @Test
+  void completesTheFutureForWhichAListenerWaits() {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    listener.nextCommitTask.set(
+        () -> CompletableFuture.allOf(producer.appendRecordAsync(new byte[1])).join());
+
+    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+
+    Awaitility.await().until(() -> listener.committedCount.get() == 1);
+  }
+
+  @Test
+  void continuesWhileSeveralDependentsOfFuturesBlock() {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    StreamReader reader = client.openReader(ScriptedStream.NAME, 0);
+    Semaphore semaphore = new Semaphore(0);
+    // On the event loop, so that each future is still incomplete when it gets its dependent.
+    listener.nextCommitTask.set(
+        () -> {
+          for (int index = 0; index < 3; index++) {
+            producer.appendRecordAsync(new byte[1]).thenRun(semaphore::acquireUninterruptibly);
+            client
+                .getEndOffsetAsync(ScriptedStream.NAME)
+                .thenRun(semaphore::acquireUninterruptibly);
+          }
+        });
+    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+
+    try {
+      Awaitility.await().until(() -> semaphore.getQueueLength() == 6);
+      assertThat(producer.appendRecordAsync(new byte[1]).join()).isEqualTo(new Committed(4));
+      while (reader.getNextOffset() < 5) {
+        reader.pollRecords((offset, timestampMicros, payload) -> {}, 5, Duration.ofHours(1));
+      }
+    } finally {
+      semaphore.release(6);
+    }
+  }
+
+  @Test
+  void holdsTheResultsOfASharedListenerWhileItSpins() {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    Producer other = client.openProducer(ScriptedStream.NAME, "other", listener);
+    AtomicBoolean spinning = new AtomicBoolean();
+    listener.nextCommitTask.set(
+        () -> {
+          spinning.set(true);
+          while (spinning.get()) {
+            Thread.onSpinWait();
+          }
+        });
+    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+    Awaitility.await().untilTrue(spinning);
+
+    try {
+      other.tryAppendRecord(ByteBuffer.allocate(1), 0);
+      assertThat(other.appendRecordAsync(new byte[1])).succeedsWithin(Duration.ofSeconds(20));
+      assertThat(listener.committedCount).hasValue(0);
+    } finally {
+      spinning.set(false);
+    }
+    other.close();
+    assertThat(listener.committedCount).hasValue(2);
+  }
+
+  @Test
+  void transmitsAWriteOnlyAfterItsBlockedTransmitCall() {
+    Semaphore semaphore = new Semaphore(0);
+    var blockingListener =
+        new CountingListener() {
+          @Override
+          public void handleTransmit(long correlationId, long producerEpoch, long sequence) {
+            semaphore.acquireUninterruptibly();
+          }
+        };
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", blockingListener);
+    Producer other = client.openProducer(ScriptedStream.NAME, "other");
+    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+    Awaitility.await().until(semaphore::hasQueuedThreads);
+
+    try {
+      assertThat(other.appendRecordAsync(new byte[1]))
+          .succeedsWithin(Duration.ofSeconds(20))
+          .isEqualTo(new Committed(0));
+    } finally {
+      semaphore.release();
+    }
+    producer.close();
+    assertThat(blockingListener.committedCount).hasValue(1);
   }
 
   @Test

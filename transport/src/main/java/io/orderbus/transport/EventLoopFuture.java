@@ -10,15 +10,15 @@ import java.util.concurrent.TimeoutException;
  * thread would deadlock, so it throws {@link IllegalStateException} instead.
  */
 public final class EventLoopFuture<T> extends CompletableFuture<T> {
-  private final Thread eventLoopThread;
+  private final EventLoop eventLoop;
 
-  public EventLoopFuture(Thread eventLoopThread) {
-    this.eventLoopThread = eventLoopThread;
+  public EventLoopFuture(EventLoop eventLoop) {
+    this.eventLoop = eventLoop;
   }
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new EventLoopFuture<>(eventLoopThread);
+    return new EventLoopFuture<>(eventLoop);
   }
 
   @Override
@@ -40,9 +40,8 @@ public final class EventLoopFuture<T> extends CompletableFuture<T> {
     return super.get(timeout, unit);
   }
 
-  @SuppressWarnings("ReferenceEquality")
   private void checkBlockingAllowed() {
-    if (Thread.currentThread() == eventLoopThread && !isDone()) {
+    if (!isDone() && eventLoop.isOwnThread()) {
       throw new IllegalStateException(
           "join() or get() was called on the event loop that completes the future:"
               + " use thenAccept(), or wait on another thread");

@@ -116,10 +116,13 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
         new ProducerGate(context.getConfig().producerQueueBytes(), context.getMemoryBudget());
     this.reporter =
         new ResultReporter(
+            eventLoop,
+            context.getCallbacks(),
             route.getStreamName(),
             route.getStreamId(),
             producerName,
-            options.getListener().orElse(null));
+            options.getListener().orElse(null),
+            this::requestTransmission);
     this.pipeline =
         new WritePipeline(eventLoop.getAllocator(), route.getStreamId(), gate, reporter);
     Consumer<RejectReason> onResume = cause -> rejectBacklogIfDue(writeTimeoutNanos / 4, cause);
@@ -259,6 +262,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
       LOGGER.warn("{} closes: {}", reporter, end.message());
       finishClose();
     }
+  }
+
+  private void requestTransmission() {
+    sender.requestTransmission();
   }
 
   private void updateAdmission(long nowNanos) {

@@ -143,7 +143,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
         transmissionEnabled
             && stallTimeoutFactor == 1
             && eventLoop.getTimeNanos() - lastAckNanos < writeTimeoutNanos / 4 * 3;
-    return progressing || overloadedBrokers.contains(broker)
+    return progressing || pipeline.isWaitingForListener() || overloadedBrokers.contains(broker)
         ? RejectReason.OVERLOADED
         : RejectReason.UNAVAILABLE;
   }
@@ -203,7 +203,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   /** Replaces a stalled session. The stall timeout starts after the recent {@code latencyNanos}. */
   void handleTick(long nowNanos, long latencyNanos) {
     BrokerLink broker = selector.getSelected();
-    boolean idle = transmissionEnabled && pipeline.isEmpty();
+    boolean idle = transmissionEnabled && (pipeline.isEmpty() || isBlockedByListener());
     if (broker == null && !searchingBrokers.isEmpty()) {
       searchTickCount++;
     }
@@ -251,6 +251,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
     }
     pipeline.getWindow().rewind();
     requestTransmission();
+  }
+
+  private boolean isBlockedByListener() {
+    return pipeline.isWaitingForListener() && pipeline.getWindow().getSentBytes() == 0;
   }
 
   /** The first timeout leaves half of the write timeout to the next session. */

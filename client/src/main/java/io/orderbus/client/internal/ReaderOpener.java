@@ -59,9 +59,7 @@ final class ReaderOpener {
     }
     StreamReader reader =
         new ReaderMachine(context, route, options, start, minTimestampMicros).getHandle();
-    if (!operation.complete(reader)) {
-      reader.close();
-    }
+    operation.complete(reader, reader::close);
   }
 
   /** Rounds up, and saturates. */

@@ -134,7 +134,14 @@ final class WritePipeline {
   }
 
   boolean canTransmit() {
-    return window.hasCapacity() && (needsRetransmission() || !queuedWrites.isEmpty());
+    return window.hasCapacity()
+        && !isWaitingForListener()
+        && (needsRetransmission() || !queuedWrites.isEmpty());
+  }
+
+  /** Returns whether a batch is unsent because the listener has not taken its writes' ids. */
+  boolean isWaitingForListener() {
+    return reporter.hasPendingTransmit();
   }
 
   /** Transmits the next batches that the session lacks. Requires {@link #canTransmit}. */
@@ -180,8 +187,11 @@ final class WritePipeline {
     gate.releaseBytes(writeBytes);
     int batchLength = output.writerIndex() - batchIndex;
     unacknowledgedBytes += batchLength;
-    window.handleSent(batchLength);
-    broker.addBatches(output, batchIndex, batchLength);
+    // Otherwise it is sent later, like a batch that a new session lacks.
+    if (!isWaitingForListener()) {
+      window.handleSent(batchLength);
+      broker.addBatches(output, batchIndex, batchLength);
+    }
   }
 
   /** Transmits the first unsent batches again, unchanged, up to the end of their chunk. */
@@ -273,6 +283,7 @@ final class WritePipeline {
   void clear() {
     queuedWrites.clear();
     transmittedWrites.clear();
+    reporter.releaseMemoryIfIdle();
     transmittedBatches.clear();
     transmittedWriteBytes = 0;
     gate.setTransmittedBytes(0);
