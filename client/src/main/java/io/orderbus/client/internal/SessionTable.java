@@ -11,9 +11,10 @@ import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.SuspendReason;
 import java.nio.ByteBuffer;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,9 +55,12 @@ final class SessionTable {
   private final IntObjectMap<ReaderMachine> readersBySubscriptionId = new IntObjectHashMap<>();
   private final ClientMessage.Acks.Handler ackHandler = this::handleAck;
 
-  /** Replaced on every change, so that a participant can leave while the list is iterated. */
-  private List<Participant> participants = List.of();
+  private final Set<Participant> participants = new LinkedHashSet<>();
 
+  /** A copy, so that a participant can leave during an iteration. Null after a change. */
+  private @Nullable List<Participant> snapshot;
+
+  private int readerCount;
   private int lastId;
 
   /** Returns an id for a producer or a subscription. */
@@ -70,24 +74,33 @@ final class SessionTable {
 
   /** Returns whether one connection could carry another reader, as it must after a failover. */
   boolean canAddReader() {
-    return countReaders() < Limits.MAX_SUBSCRIPTIONS;
+    return readerCount < Limits.MAX_SUBSCRIPTIONS;
   }
 
   /** The same, for another producer or ended epoch. */
   boolean canAddProducerSession() {
-    return participants.size() - countReaders() < Limits.MAX_PRODUCER_SESSIONS;
-  }
-
-  private long countReaders() {
-    return participants.stream().filter(ReaderMachine.class::isInstance).count();
+    return participants.size() - readerCount < Limits.MAX_PRODUCER_SESSIONS;
   }
 
   void addParticipant(Participant participant) {
-    participants = Stream.concat(participants.stream(), Stream.of(participant)).toList();
+    if (participants.add(participant)) {
+      readerCount += participant instanceof ReaderMachine ? 1 : 0;
+      snapshot = null;
+    }
   }
 
   void removeParticipant(Participant participant) {
-    participants = participants.stream().filter(other -> !other.equals(participant)).toList();
+    if (participants.remove(participant)) {
+      readerCount -= participant instanceof ReaderMachine ? 1 : 0;
+      snapshot = null;
+    }
+  }
+
+  private List<Participant> getSnapshot() {
+    if (snapshot == null) {
+      snapshot = List.copyOf(participants);
+    }
+    return snapshot;
   }
 
   void addProducer(int producerId, ProducerMachine producer) {
@@ -123,22 +136,22 @@ final class SessionTable {
   }
 
   void handleTick(long nowNanos) {
-    List<Participant> snapshot = participants;
-    for (int index = 0; index < snapshot.size(); index++) {
-      snapshot.get(index).handleTick(nowNanos);
+    List<Participant> current = getSnapshot();
+    for (int index = 0; index < current.size(); index++) {
+      current.get(index).handleTick(nowNanos);
     }
   }
 
   void handleLinkChange(BrokerLink broker) {
-    participants.forEach(participant -> participant.handleLinkChange(broker));
+    getSnapshot().forEach(participant -> participant.handleLinkChange(broker));
   }
 
   void closeAll() {
-    participants.forEach(Participant::beginClose);
+    getSnapshot().forEach(Participant::beginClose);
   }
 
   void abortAll(String message) {
-    participants.forEach(participant -> participant.abort(message));
+    getSnapshot().forEach(participant -> participant.abort(message));
   }
 
   void handleMessage(BrokerLink broker, Message message) {
