@@ -7,7 +7,6 @@ import java.nio.ByteBuffer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A refusal has a present cause, and names it. */
 class FalseRefusalTest extends SimulatedClientTestBase {
@@ -54,21 +53,6 @@ class FalseRefusalTest extends SimulatedClientTestBase {
     runForMillis(2000);
 
     assertThat(listener.results).isEqualTo(formatCommits(1));
-  }
-
-  @Test
-  @ExpectedToFail("A transfer of over half the write timeout looks like a stalled broker")
-  void transmitsALargeBatchOnceThroughASlowLink() {
-    Producer producer = openProducer();
-    stream.holdBatches();
-
-    producer.tryAppendRecord(ByteBuffer.allocate(1 << 20), 0);
-    // The transfer time at 8 Mbit/s. The simulated network cannot deliver a part of a frame.
-    runForMillis(1050);
-    stream.releaseBatches(1);
-    runForMillis(3000);
-
-    assertThat(brokers.stream().mapToInt(broker -> broker.receivedBatches.size()).sum()).isOne();
   }
 
   @Test

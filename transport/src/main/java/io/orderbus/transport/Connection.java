@@ -38,6 +38,11 @@ public interface Connection {
    */
   boolean isWritable();
 
+  /** Returns how much has arrived of a message that is incomplete, or 0. */
+  default int getPartialMessageBytes() {
+    return 0;
+  }
+
   /** Returns whether the open connection has received nothing for half of its idle timeout. */
   default boolean isSilent() {
     return false;

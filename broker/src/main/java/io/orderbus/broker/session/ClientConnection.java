@@ -41,6 +41,7 @@ public final class ClientConnection {
   private final EventLoop eventLoop;
   private final IntFunction<Optional<ServedStream>> streams;
   private final MessageBatcher acks;
+  private final AppendProgressReporter progress;
   private final BatchReader batchReader = new BatchReader();
 
   /** By stream id, then by producer epoch: a lookup per batch must not allocate a key. */
@@ -64,6 +65,7 @@ public final class ClientConnection {
     this.eventLoop = eventLoop;
     this.streams = streams;
     this.acks = new MessageBatcher(eventLoop, MAX_ACKS_BYTES, this::sendAcks);
+    this.progress = new AppendProgressReporter(connection, eventLoop);
   }
 
   public void handleMessage(Message message) {
@@ -136,6 +138,7 @@ public final class ClientConnection {
     }
     subscriptions.values().forEach(Subscription::close);
     acks.close();
+    progress.close();
   }
 
   void sendAck(BatchReader batch, long baseOffset) {
@@ -177,6 +180,7 @@ public final class ClientConnection {
   }
 
   private void appendBatches(ByteBuf batches) {
+    progress.recordAppend(batches.readableBytes());
     long arrivalNanos = eventLoop.getTimeNanos();
     // A batch of this message must not be acknowledged at an earlier time.
     hasAckTime = false;
@@ -215,6 +219,7 @@ public final class ClientConnection {
         .computeIfAbsent(attach.streamId(), _ -> new LongObjectHashMap<>())
         .put(attach.producerEpoch(), session);
     sessionCount++;
+    progress.start();
     session.update();
     stream.getRole().update();
   }

@@ -50,6 +50,7 @@ final class BrokerLink {
   private final long creationNanos;
   private final MessageBatcher appends;
   private final Set<DeferredTask> blockedTasks = new LinkedHashSet<>();
+  private UploadMonitor uploads = new UploadMonitor();
   private boolean everConnected;
   private long reconnectNanos;
   private boolean flapping;
@@ -118,6 +119,11 @@ final class BrokerLink {
     return deliveries;
   }
 
+  /** Returns the monitor of the current connection. */
+  UploadMonitor getUploadMonitor() {
+    return uploads;
+  }
+
   boolean isSilent() {
     return link.isSilent();
   }
@@ -156,6 +162,7 @@ final class BrokerLink {
 
   /** Adds whole batches to this iteration's append. */
   void addBatches(ByteBuf source, int index, int length) {
+    uploads.recordSend(length);
     appends.startItem().writeBytes(source.internalNioBuffer(index, length));
   }
 
@@ -188,11 +195,16 @@ final class BrokerLink {
         reconnectNanos = nowNanos;
       }
       everConnected = true;
+      uploads = new UploadMonitor();
       sessions.handleLinkChange(BrokerLink.this);
     }
 
     @Override
     public void handleMessage(Message message) {
+      if (message instanceof ClientMessage.AppendProgress progress) {
+        uploads.handleProgress(progress, eventLoop.getTimeNanos());
+        return;
+      }
       if (message instanceof ClientMessage.Deliver) {
         deliveries.handleDelivery();
       }

@@ -23,8 +23,8 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private static final long MIN_STALL_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
 
   /**
-   * How long a batch of 1 MiB or more may be in transit, which the socket's buffers hide. A smaller
-   * one gets its fraction. A stalled broker is still left within the 5 s of a failover.
+   * How long a batch of 1 MiB or more may take from its broker to the targets. A smaller one gets
+   * its fraction. A stalled broker is still left within the 5 s of a failover.
    */
   private static final long MAX_TRANSFER_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -210,7 +210,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
     if (ackedSinceTick) {
       lastAckNanos = nowNanos;
     }
-    if (broker == null || idle || ackedSinceTick) {
+    if (broker == null || idle || ackedSinceTick || isUploadingInTime(broker, nowNanos)) {
       waitingSinceNanos = nowNanos;
       ackedSinceTick = false;
     } else if (nowNanos - waitingSinceNanos >= latencyNanos + getStallTimeoutNanos()) {
@@ -251,6 +251,17 @@ final class ProducerSender implements BrokerSelector.Sessions {
     }
     pipeline.getWindow().rewind();
     requestTransmission();
+  }
+
+  /** Returns whether the oldest batch is on its way, and will reach the broker before it is due. */
+  private boolean isUploadingInTime(BrokerLink broker, long nowNanos) {
+    return transmissionEnabled
+        && broker
+            .getUploadMonitor()
+            .isArrivingWithin(
+                pipeline.getWindow().getOldestEndPosition(),
+                pipeline.getRemainingNanos(nowNanos),
+                nowNanos);
   }
 
   private boolean isBlockedByListener() {

@@ -189,8 +189,7 @@ final class WritePipeline {
     unacknowledgedBytes += batchLength;
     // Otherwise it is sent later, like a batch that a new session lacks.
     if (!isWaitingForListener()) {
-      window.handleSent(batchLength);
-      broker.addBatches(output, batchIndex, batchLength);
+      sendBatches(broker, output, batchIndex, batchLength);
     }
   }
 
@@ -200,12 +199,16 @@ final class WritePipeline {
     for (ByteBuf chunk : transmittedBatches.getChunks()) {
       int length = chunk.readableBytes() - skippedBytes;
       if (length > 0) {
-        window.handleSent(length);
-        broker.addBatches(chunk, chunk.readerIndex() + skippedBytes, length);
+        sendBatches(broker, chunk, chunk.readerIndex() + skippedBytes, length);
         return;
       }
       skippedBytes = -length;
     }
+  }
+
+  private void sendBatches(BrokerLink broker, ByteBuf source, int index, int length) {
+    broker.addBatches(source, index, length);
+    window.handleSent(length, broker.getUploadMonitor().getSentBytes());
   }
 
   /**

@@ -91,7 +91,7 @@ public final class Permissions {
       case ClientMessage.Subscribe subscribe -> new RightById(Action.READ, subscribe.streamId());
       case ClientMessage.ProducerReady _, ClientMessage.ProducerSuspended _ -> Sender.BROKER;
       case ClientMessage.SubscriptionExpired _, ClientMessage.ProducerExpired _ -> Sender.BROKER;
-      case ClientMessage.SubscriptionUnreadable _ -> Sender.BROKER;
+      case ClientMessage.SubscriptionUnreadable _, ClientMessage.AppendProgress _ -> Sender.BROKER;
       case ClientMessage.ProducerEnded _, ClientMessage.Acks _ -> Sender.BROKER;
       case ClientMessage.Deliver _, ClientMessage.SubscriptionStatus _ -> Sender.BROKER;
     };

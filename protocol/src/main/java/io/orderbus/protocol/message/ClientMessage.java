@@ -231,6 +231,16 @@ public sealed interface ClientMessage extends Message {
   record SubscriptionUnreadable(int subscriptionId, UnreadableRange range)
       implements ClientMessage {}
 
+  /**
+   * Broker to client, from wire version 3: a message is still arriving on a connection that has had
+   * a producer session. It is repeated every 100 ms while more arrives.
+   *
+   * @param appendBytes the length of the batches in the connection's complete appends
+   * @param partialBytes how much has arrived of that message
+   */
+  @TypeId(25)
+  record AppendProgress(long appendBytes, int partialBytes) implements ClientMessage {}
+
   /** Whether a broker can deliver a subscription. */
   enum SubscriptionState {
     UNAVAILABLE,

@@ -60,6 +60,11 @@ final class FrameReader {
     maxFrameBytes = byteCount;
   }
 
+  /** Returns how much it holds of an incomplete frame. */
+  int getPartialBytes() {
+    return partial == null ? 0 : partial.readableBytes();
+  }
+
   void release() {
     if (partial != null) {
       partial.release();

@@ -153,6 +153,11 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   }
 
   @Override
+  public int getPartialMessageBytes() {
+    return reader.getPartialBytes();
+  }
+
+  @Override
   public boolean isSilent() {
     return state == State.OPEN && idleTimeout.isHalfExceededBy((ticksSinceRead - 1) * TICK_NANOS);
   }

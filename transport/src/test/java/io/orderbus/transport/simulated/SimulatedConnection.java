@@ -38,6 +38,7 @@ final class SimulatedConnection implements Connection {
   private SimulatedConnection remote;
   private State state = State.OPENING;
   private long queuedBytes;
+  private int partialMessageBytes;
 
   /** Changes only with {@code queuedBytes}, so a new watermark loses no writable event. */
   private boolean aboveWatermark;
@@ -103,9 +104,12 @@ final class SimulatedConnection implements Connection {
     long limitedNanos = network.reserveBandwidthNanos(this, length);
     bandwidthLimited |= limitedNanos > 0;
     // The parts of a slow frame keep the connection alive.
+    long totalNanos = limitedNanos;
     for (; limitedNanos > TICK_NANOS; limitedNanos -= TICK_NANOS) {
       transferEndNanos += TICK_NANOS;
-      sendToPeer(() -> {});
+      int arrivedBytes =
+          (int) ((double) length * (totalNanos - limitedNanos + TICK_NANOS) / totalNanos);
+      sendToPeer(() -> remote.partialMessageBytes = arrivedBytes);
     }
     transferEndNanos += limitedNanos;
     sendToPeer(
@@ -119,6 +123,11 @@ final class SimulatedConnection implements Connection {
   @Override
   public boolean isWritable() {
     return state == State.OPEN && !aboveWatermark;
+  }
+
+  @Override
+  public int getPartialMessageBytes() {
+    return partialMessageBytes;
   }
 
   @Override
@@ -206,6 +215,7 @@ final class SimulatedConnection implements Connection {
   }
 
   private void handleFrame(ByteBuf frame) {
+    partialMessageBytes = 0;
     if (state != State.OPEN) {
       return;
     }

@@ -1,5 +1,8 @@
 package io.orderbus.client.internal.write;
 
+import java.util.ArrayDeque;
+import java.util.Queue;
+
 /**
  * Limits the unacknowledged bytes that a producer has sent on its current session. The limit
  * shrinks by a quarter when the broker drops a batch, and grows by a constant for each acknowledged
@@ -10,6 +13,16 @@ package io.orderbus.client.internal.write;
  * oldest writes would otherwise wait behind the whole backlogs of the others.
  */
 public final class SendWindow {
+  /** {@code startBytes} counts like {@link #totalAckedBytes}. */
+  private record Transfer(long startBytes, int length, long endPosition) {
+    long getEndBytes() {
+      return startBytes + length;
+    }
+  }
+
+  /** Sending a smaller batch again costs little. */
+  private static final int MIN_LARGE_TRANSFER_BYTES = 4 << 10;
+
   private static final int MIN_BYTES = 64 << 10;
   private static final int INCREMENT_BYTES = 8 << 10;
 
@@ -18,6 +31,8 @@ public final class SendWindow {
 
   private static final int SLOW_START_BYTES = 32 << 10;
 
+  private final Queue<Transfer> largeTransfers = new ArrayDeque<>();
+  private long totalAckedBytes;
   private int limitBytes = MAX_BYTES;
   private int slowStartLimitBytes = MAX_BYTES;
   private int sentBytes;
@@ -32,12 +47,32 @@ public final class SendWindow {
     return sentBytes;
   }
 
-  public void handleSent(int length) {
+  /**
+   * Returns where the oldest sent batch ends in its connection's appends. For a small one, returns
+   * where the next large one starts, or 0 if there is none.
+   */
+  public long getOldestEndPosition() {
+    Transfer oldest = largeTransfers.peek();
+    if (oldest == null) {
+      return 0;
+    }
+    return oldest.endPosition() - (oldest.startBytes() <= totalAckedBytes ? 0 : oldest.length());
+  }
+
+  /** {@code endPosition} is where the batches end in their connection's appends. */
+  public void handleSent(int length, long endPosition) {
+    if (length >= MIN_LARGE_TRANSFER_BYTES) {
+      largeTransfers.add(new Transfer(totalAckedBytes + sentBytes, length, endPosition));
+    }
     sentBytes += length;
   }
 
   public void handleAck(int length) {
     sentBytes = Math.max(0, sentBytes - length);
+    totalAckedBytes += length;
+    while (!largeTransfers.isEmpty() && largeTransfers.peek().getEndBytes() <= totalAckedBytes) {
+      largeTransfers.remove();
+    }
     slowStartLimitBytes = Math.min(MAX_BYTES, slowStartLimitBytes + length);
     if (limitBytes < MAX_BYTES) {
       int incrementBytes = (int) (1 + (long) length * INCREMENT_BYTES / limitBytes);
@@ -66,5 +101,6 @@ public final class SendWindow {
   /** Marks every unacknowledged batch as not sent. */
   public void rewind() {
     sentBytes = 0;
+    largeTransfers.clear();
   }
 }
