@@ -120,20 +120,20 @@ class LateOutcomeTest extends SimulatedClientTestBase {
   }
 
   @Test
-  void waitsInsteadOfDetachingNinthEpoch() {
+  void continuesHoweverManyEpochsWaitForOutcomes() {
     Producer producer = openProducer();
     stream.setFirstReadableOffset(Long.MAX_VALUE);
-    for (int id = 0; id < 10; id++) {
+    for (int id = 0; id < 20; id++) {
       appendRecords(producer, id, id + 1);
       runForMillis(2000);
     }
-    assertThat(stream.getRecords()).hasSize(9);
-    assertThat(listener.results).endsWith("8 unknown", "9 rejected UNAVAILABLE");
+    assertThat(stream.getRecords()).hasSize(20);
+    assertThat(listener.results).endsWith("18 unknown", "19 unknown");
 
     listener.results.clear();
     stream.setFirstReadableOffset(0);
     runForMillis(20);
-    assertThat(listener.results).containsExactlyInAnyOrderElementsOf(formatCommits(9));
+    assertThat(listener.results).containsExactlyInAnyOrderElementsOf(formatCommits(20));
     assertThat(producer.getState()).isEqualTo(Producer.State.OPEN);
   }
 

@@ -10,6 +10,7 @@ import io.orderbus.client.AppendResult.Committed;
 import io.orderbus.client.AppendResult.Unknown;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.netty.NettyRuntime;
 import java.io.IOException;
@@ -167,6 +168,27 @@ class LoopbackTest {
 
     assertThat(results.get(99).join()).isEqualTo(new Committed(99));
     assertThat(client.getEndOffset(ScriptedStream.NAME)).isEqualTo(100);
+  }
+
+  @Test
+  void startsNoSecondTimeoutForAnAppendThatWaitedBehindFailedWrites() {
+    client.close();
+    ScriptedBroker broker = stream.brokers.get(0);
+    client =
+        OrderbusClient.builder()
+            .bootstrap(broker.info.address().toString())
+            .writeTimeout(Duration.ofSeconds(4))
+            .producerQueueBytes(4 << 20)
+            .build();
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    brokerRuntime.getEventLoop().execute(() -> broker.suspend(SuspendReason.UNAVAILABLE));
+    ByteBuffer payload = ByteBuffer.allocate(Producer.MAX_RECORD_BYTES);
+    Awaitility.await()
+        .during(Duration.ofMillis(500))
+        .until(() -> producer.tryAppendRecord(payload, 0) == AppendStatus.BACKPRESSURE);
+
+    assertThatThrownBy(() -> producer.appendRecordAsync(payload))
+        .hasMessageContaining("has a full queue");
   }
 
   @Test

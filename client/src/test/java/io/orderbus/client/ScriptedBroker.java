@@ -39,6 +39,7 @@ final class ScriptedBroker implements ConnectionHandler {
     long creditBytes;
     int nextEntryIndex;
     boolean reportedAvailable;
+    boolean denied;
   }
 
   final NodeInfo info;
@@ -242,6 +243,16 @@ final class ScriptedBroker implements ConnectionHandler {
 
   private void updateSubscription(Key key, Subscription subscription) {
     int subscriptionId = (int) key.id();
+    if (suspendReason == SuspendReason.PERMISSION_DENIED && !subscription.denied) {
+      subscription.denied = true;
+      key.connection()
+          .send(
+              new ClientMessage.SubscriptionStatus(
+                  subscriptionId, SubscriptionState.PERMISSION_DENIED, 0, 0));
+    }
+    if (subscription.denied) {
+      return;
+    }
     if (subscription.reportedAvailable == isCutOff()) {
       subscription.reportedAvailable = !isCutOff();
       key.connection()

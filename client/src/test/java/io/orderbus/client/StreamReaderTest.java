@@ -33,6 +33,24 @@ class StreamReaderTest extends SimulatedClientTestBase {
   }
 
   @Test
+  void failsOnlyWhenEveryBrokerDeniesTheRight() {
+    Producer producer = openProducer();
+    StreamReader reader = openReader(0);
+    brokers.get(0).suspend(SuspendReason.PERMISSION_DENIED);
+    runForMillis(5000);
+    appendRecords(producer, 0, 1);
+    runForMillis(50);
+    assertThat(reader.pollRecords(handler, 2)).isOne();
+    assertThat(reader.getState()).isEqualTo(StreamReader.State.CAUGHT_UP);
+
+    suspendBrokers(SuspendReason.PERMISSION_DENIED);
+    runForMillis(300);
+
+    assertThatThrownBy(() -> reader.pollRecords(handler, 2))
+        .hasMessageContaining("no right to read");
+  }
+
+  @Test
   void waitsBeyondTheEndOfTheStream() {
     StreamReader reader = openReader(3);
     Producer producer = openProducer();

@@ -127,7 +127,9 @@ public final class Gateway implements AutoCloseable {
 
   /** Returns false while reports may be missing. Silence means no trade only while this is true. */
   public boolean isConnected() {
-    return reader.getState() != StreamReader.State.DISCONNECTED;
+    boolean waitsForEpochCheck =
+        !received.isEmpty() && received.element().producerEpoch() != matcherEpoch;
+    return !waitsForEpochCheck && reader.getState() != StreamReader.State.DISCONNECTED;
   }
 
   /** Returns the offset from which a later instance gets the reports that this one has not. */

@@ -154,6 +154,11 @@ public final class Link {
     };
   }
 
+  /** Closes the current connection, so that the link dials again. */
+  public void reconnect(String reason) {
+    connection.close(reason);
+  }
+
   /** Closes the connection for good. Pending calls fail later. */
   public void close() {
     closed = true;

@@ -39,6 +39,7 @@ public final class OffsetSearch implements Cancellable {
   private long probeOffset;
   private long stepRecords = FIRST_STEP_RECORDS;
   private Cancellable cursor = Cancellable.NONE;
+  private Runnable onColdProbe = () -> {};
 
   /**
    * Prepares a search for {@code sequence}, which {@code epoch} must have committed. If the write
@@ -75,6 +76,11 @@ public final class OffsetSearch implements Cancellable {
     this.highOffset = epoch.endOffset() - (epoch.lastSequence() - sequence);
   }
 
+  /** Sets what runs before each read of a cold offset. It must not cancel the search. */
+  public void setColdProbeListener(Runnable listener) {
+    onColdProbe = listener;
+  }
+
   /** Starts the search. Each probe is a background step, so many searches cannot block appends. */
   public void start() {
     long retainedOffset = reader.getRetainedStart().offset();
@@ -104,6 +110,9 @@ public final class OffsetSearch implements Cancellable {
 
   private void scanFrom(long offset) {
     probeOffset = offset;
+    if (reader.isCold(offset)) {
+      onColdProbe.run();
+    }
     LogCursor opened =
         reader.openCursor(
             LogPosition.atOffset(offset), this::visit, this::start, this::handleUnreadable);

@@ -227,6 +227,7 @@ final class ProducerSession {
       search = offsetSearch;
       searchingObjects = getReader().isCold(epoch.endOffset() - 1);
       updateReadiness();
+      offsetSearch.setColdProbeListener(this::reportColdSearch);
       offsetSearch.start();
     } else if (!producer.isOpen(producerEpoch)) {
       boolean isSuperseded = producer.getProducerEpoch() != producerEpoch;
@@ -243,6 +244,12 @@ final class ProducerSession {
       searchingObjects = false;
       updateReadiness();
     }
+  }
+
+  /** The first missing acknowledgement can be cold although the last one is not. */
+  private void reportColdSearch() {
+    searchingObjects = true;
+    updateReadiness();
   }
 
   /** Acknowledges the epoch's batches from {@code offset} on, and then looks for newer ones. */

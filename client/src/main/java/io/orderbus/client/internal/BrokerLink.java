@@ -46,6 +46,7 @@ final class BrokerLink {
   private final Map<TrafficClass, BrokerLink> linksByClass;
 
   private final Link link;
+  private final PeerCheck peerCheck;
   private final DeliveryMonitor deliveries;
   private final long creationNanos;
   private final MessageBatcher appends;
@@ -81,6 +82,7 @@ final class BrokerLink {
     this.creationNanos = eventLoop.getTimeNanos();
     this.reconnectNanos = creationNanos - FLAPPING_WINDOW_NANOS;
     this.link = new Link(eventLoop, network, address, new LinkListener());
+    this.peerCheck = new PeerCheck(eventLoop, network, link);
     this.deliveries = new DeliveryMonitor(eventLoop, link);
     this.appends =
         new MessageBatcher(
@@ -98,9 +100,18 @@ final class BrokerLink {
       return this;
     }
     BrokerLink existing = linksByClass.get(linkClass);
-    return existing != null
-        ? existing
-        : new BrokerLink(eventLoop, network, getAddress(), sessions, linkClass, linksByClass);
+    if (existing != null) {
+      return existing;
+    }
+    var created =
+        new BrokerLink(eventLoop, network, getAddress(), sessions, linkClass, linksByClass);
+    created.peerCheck.setExpectedNodeId(peerCheck.getExpectedNodeId());
+    return created;
+  }
+
+  /** Sets the broker that all links to this address should reach. */
+  void setExpectedNodeId(String nodeId) {
+    linksByClass.values().forEach(each -> each.peerCheck.setExpectedNodeId(nodeId));
   }
 
   boolean hasSameBroker(@Nullable BrokerLink other) {
@@ -180,6 +191,7 @@ final class BrokerLink {
   void close() {
     for (BrokerLink closing : linksByClass.values()) {
       closing.appends.flush();
+      closing.peerCheck.stop();
       closing.link.close();
       closing.appends.close();
     }
@@ -196,6 +208,7 @@ final class BrokerLink {
       }
       everConnected = true;
       uploads = new UploadMonitor();
+      peerCheck.restart();
       sessions.handleLinkChange(BrokerLink.this);
     }
 
@@ -219,6 +232,7 @@ final class BrokerLink {
 
     @Override
     public void handleDisconnect(String reason) {
+      peerCheck.restart();
       appends.discardItems();
       blockedTasks.clear();
       sessions.handleLinkChange(BrokerLink.this);

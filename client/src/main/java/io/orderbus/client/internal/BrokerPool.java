@@ -46,7 +46,13 @@ final class BrokerPool {
    */
   List<BrokerLink> rankBrokers(List<NodeInfo> route) {
     Set<BrokerLink> ranked = new LinkedHashSet<>();
-    route.forEach(broker -> ranked.add(getOrCreateLink(broker.address())));
+    for (NodeInfo broker : route) {
+      BrokerLink link = getOrCreateLink(broker.address());
+      // Two nodes can have registered one address. The better one is more likely to run.
+      if (ranked.add(link)) {
+        link.setExpectedNodeId(broker.nodeId());
+      }
+    }
     closeExpiredLinks();
     ranked.addAll(links.values());
     return List.copyOf(ranked);

@@ -5,8 +5,8 @@ import java.util.Set;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Restarts the producer sessions that brokers have denied. A denial ends the session on the broker,
- * which therefore does not report that the right has returned.
+ * Restarts the sessions that brokers have denied. A denial ends the session on the broker, which
+ * therefore does not report that the right has returned.
  */
 final class DeniedSessions {
   /** The interval between restarts while nothing has a deadline. */

@@ -138,9 +138,14 @@ final class ProducerHandle implements Producer {
     long futureId = reporter.addFuture(future);
     try {
       long startNanos = eventLoop.getTimeNanos();
+      int failureCount = gate.getFailureCount();
       AppendStatus status = offer.apply(futureId);
       while (status == AppendStatus.BACKPRESSURE && canWait(startNanos)) {
         LockSupport.parkNanos(BACKPRESSURE_PARK_NANOS);
+        // The space of failed writes would only start a second timeout in the same outage.
+        if (gate.getFailureCount() != failureCount && !gate.isClosed()) {
+          break;
+        }
         status = offer.apply(futureId);
       }
       return switch (status) {

@@ -56,9 +56,6 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   /** How long an ended epoch's outcomes may delay the next epoch, to be reported before it. */
   private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
-  /** With this many epochs that wait for outcomes, the producer waits instead of adding one. */
-  private static final int MAX_ENDED_EPOCH_COUNT = 8;
-
   /** How long a close waits for the end of the epoch, once every write has a first result. */
   static final long CLOSE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
@@ -342,7 +339,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
    * @param info the producer's newest epoch after the end, which may be another instance's
    */
   private void detachEpoch(Result.ProducerInfo info) {
-    if (endedEpochs.size() >= MAX_ENDED_EPOCH_COUNT || !sessions.canAddProducerSession()) {
+    if (!sessions.canAddProducerSession()) {
       scheduleDetach(info);
       return;
     }

@@ -46,6 +46,8 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     /** Whether the broker has reported expired events that all precede the reader's start time. */
     boolean maySkipExpiredEvents;
 
+    boolean denied;
+
     Subscription(int id, long creditBytes) {
       this.id = id;
       this.creditBytes = creditBytes;
@@ -58,6 +60,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private final Route route;
   private final ReaderLinks links;
   private final BrokerSelector selector;
+  private final DeniedSessions deniedSessions;
   private final ReaderHandle handle;
   private final ReaderOptions options;
   private final long minTimestampMicros;
@@ -99,6 +102,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
             route, options.getStartOffset().isEmpty() && options.getStartTime().isEmpty());
     this.nextIndex = start.index();
     this.selector = new BrokerSelector(context.getEventLoop(), route, this);
+    this.deniedSessions = new DeniedSessions(selector, this, eventLoop.getTimeNanos());
     this.handle =
         new ReaderHandle(
             context, start, new TagFilter(options.getTags()), this::grantCredits, this::stop);
@@ -114,10 +118,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     SubscriptionState state = status.state();
     handle.raiseKnownEnd(status.endOffset(), options.hasProducerEvents() ? status.endIndex() : 0);
     if (state == SubscriptionState.PERMISSION_DENIED) {
-      selector.stop();
-      handle.failAfterEntries(
-          Code.PERMISSION_DENIED,
-          "the client has no right to read stream " + route.getStreamName());
+      handleDenial(broker);
     } else if (state == SubscriptionState.FETCHING) {
       selector.setReading(broker);
     } else {
@@ -219,6 +220,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
 
   @Override
   public void detach(BrokerLink broker) {
+    deniedSessions.removeSession(broker);
     Subscription subscription = subscriptions.remove(broker);
     if (subscription != null) {
       sessions.removeSubscription(subscription.id);
@@ -250,6 +252,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
       demoteDelayedBroker();
       updateTrafficClass(nowNanos);
       selector.updateSessions();
+      deniedSessions.restartIfDue(nowNanos, DeniedSessions.IDLE_INTERVAL_NANOS);
     } else if (selector.isRunning()) {
       selector.stop();
       handle.failAfterEntries(end.code(), end.message());
@@ -285,6 +288,23 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private boolean isStart(Entry entry) {
     return entry.getTimestampMicros() >= minTimestampMicros
         && (entry.getType() != EntryType.SELECTION || entry.getRecordCount() > 0);
+  }
+
+  /** Each broker has its own copy of the rights, so only a denial by all ends the reader. */
+  private void handleDenial(BrokerLink broker) {
+    getSubscription(broker).denied = true;
+    deniedSessions.addSession(broker);
+    selector.setAvailable(broker, false);
+    if (selector.getSelected() == null
+        && getLinks(route).stream()
+            .limit(BrokerSelector.PREFERRED_BROKER_COUNT)
+            .filter(link -> link.isConnected() || link.isStarting(eventLoop.getTimeNanos()))
+            .allMatch(link -> subscriptions.containsKey(link) && getSubscription(link).denied)) {
+      selector.stop();
+      handle.failAfterEntries(
+          Code.PERMISSION_DENIED,
+          "the client has no right to read stream " + route.getStreamName());
+    }
   }
 
   private void updateTrafficClass(long nowNanos) {

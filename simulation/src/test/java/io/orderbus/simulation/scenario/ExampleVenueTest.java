@@ -27,6 +27,7 @@ import io.orderbus.examples.Message.Request;
 import io.orderbus.examples.Message.Side;
 import io.orderbus.examples.MessageCodec;
 import io.orderbus.examples.OrderBook;
+import io.orderbus.protocol.message.Command;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.Host;
@@ -69,6 +70,29 @@ final class ExampleVenueTest {
         () -> traders.getFirst().reports.size() > reportCount);
     cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.NONE, 0);
     verifyReports();
+  }
+
+  @Test
+  void gatewayIsNotConnectedWhileItWithholdsReportsForAnEpochCheck() {
+    startVenue(1);
+    Trader trader = traders.getFirst();
+    cluster.runFor(ofSeconds(1));
+    List<Boolean> states = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            (source, _, message) -> {
+              if (source.equals(trader.host.getName())
+                  && message instanceof io.orderbus.protocol.message.Message.Request request
+                  && request.command() instanceof Command.CheckEpoch) {
+                states.add(trader.gateway.isConnected());
+              }
+            });
+
+    getActiveHosts().getFirst().powerOff();
+    verifyReports();
+
+    assertThat(states).containsOnly(false);
   }
 
   @Test

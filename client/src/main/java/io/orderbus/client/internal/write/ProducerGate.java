@@ -27,6 +27,7 @@ public final class ProducerGate {
   private final AtomicLong queuedBytes = new AtomicLong();
 
   private final AtomicInteger generation = new AtomicInteger();
+  private final AtomicInteger failureCount = new AtomicInteger();
   private final AtomicReference<@Nullable ProducerPosition> resumePosition =
       new AtomicReference<>();
   private volatile Producer.State state = Producer.State.OPEN;
@@ -79,6 +80,11 @@ public final class ProducerGate {
       haltingEnabled = true;
     }
     return generation.get();
+  }
+
+  /** Returns a number that changes whenever the accepted writes have failed. */
+  public int getFailureCount() {
+    return failureCount.get();
   }
 
   public void enableHalting() {
@@ -143,6 +149,7 @@ public final class ProducerGate {
 
   /** Invalidates every write that was appended before this call. */
   public void invalidateWrites() {
+    failureCount.incrementAndGet();
     // The increment precedes the read of haltingEnabled, so no write with a cursor can be
     // invalidated
     // without a halt.
