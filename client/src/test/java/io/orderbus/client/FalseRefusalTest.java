@@ -56,6 +56,22 @@ class FalseRefusalTest extends SimulatedClientTestBase {
   }
 
   @Test
+  void leavesABrokerThatDropsEveryBatchAsOverloaded() {
+    Producer producer = openProducer();
+    brokers.get(0).dropsBatches = true;
+
+    appendRecords(producer, 0, 1);
+    for (int count = 0; count < 50; count++) {
+      brokers.get(0).suspend(SuspendReason.OVERLOADED);
+      runForMillis(15);
+      brokers.get(0).resume();
+      runForMillis(5);
+    }
+
+    assertThat(listener.results).isEqualTo(formatCommits(1));
+  }
+
+  @Test
   void commitsInOrderABurstThatExceedsTheRing() {
     Producer producer = openProducer();
     Producer other = await(client.openProducerAsync(ScriptedStream.NAME, "other"));

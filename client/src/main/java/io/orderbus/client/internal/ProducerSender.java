@@ -154,10 +154,15 @@ final class ProducerSender implements BrokerSelector.Sessions {
     searchingBrokers.remove(broker);
     searchTickCount = 0;
     deniedSessions.removeSession(broker);
-    overloadedBrokers.remove(broker);
+    boolean wasThrottled = overloadedBrokers.remove(broker) && selector.isSelected(broker);
+    long previousWaitingSinceNanos = waitingSinceNanos;
     selector.setAvailable(broker, true);
     if (selector.isSelected(broker)) {
       handleSelectionChange();
+    }
+    // A follower that cannot forward drops every batch, and is ready again each time.
+    if (wasThrottled && selector.isSelected(broker)) {
+      waitingSinceNanos = previousWaitingSinceNanos;
     }
   }
 
