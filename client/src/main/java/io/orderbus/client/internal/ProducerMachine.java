@@ -169,6 +169,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   @Override
   public void handleSuspended(BrokerLink broker, SuspendReason reason) {
+    if (reason == SuspendReason.OVERLOADED) {
+      admission.handleDrop();
+    }
     sender.handleSuspended(broker, reason);
   }
 

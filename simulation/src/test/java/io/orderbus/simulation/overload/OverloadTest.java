@@ -156,7 +156,7 @@ final class OverloadTest {
     assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
   }
 
-  /** Each producer's share is near the smallest send window, so some writes miss their deadline. */
+  /** Each producer's share is near the smallest send window. */
   @Test
   void keepsOwnersAndStarvesNoProducerFarAboveLimitOnUncommittedBytes() {
     var load = new OverloadCluster(CONFIG.withTuning(createTuning(512 << 10)), 6, 6);
@@ -189,7 +189,6 @@ final class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail("The client accepts more writes than can commit within their timeout")
   void failsNoAcceptedWriteFarAboveLimitOnUncommittedBytes() {
     var load = new OverloadCluster(CONFIG.withTuning(createTuning(512 << 10)), 6, 6);
     load.setDiskThroughput(CAPACITY);
@@ -201,6 +200,24 @@ final class OverloadTest {
     LongSummaryStatistics shares = getShares(load.producers, startNanos, endNanos);
     assertNoAcceptedWriteFailed(load);
     assertThat(shares.getMax()).isLessThan(2 * shares.getMin());
+  }
+
+  /** Each of 90 producers gets 44 kB/s, so no single backlog is large. */
+  @Test
+  void failsNoAcceptedWriteOfManySmallProducers() {
+    var load = new OverloadCluster(CONFIG, 6, 15);
+    List<Integer> epochs = load.getOwnerEpochs();
+    load.setDiskThroughput(CAPACITY);
+    load.setTotalRate(2 * CAPACITY);
+    long startNanos = load.runForSeconds(3);
+    long endNanos = load.runForSeconds(3);
+    load.cluster.verifyHistories();
+
+    LongSummaryStatistics shares = getShares(load.producers, startNanos, endNanos);
+    assertNoAcceptedWriteFailed(load);
+    assertThat(shares.getSum() * RECORD_BYTES / 3).isGreaterThan(CAPACITY * 8 / 10);
+    assertThat(shares.getMax()).isLessThan(2 * shares.getMin());
+    assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
   }
 
   @Test

@@ -22,8 +22,12 @@ public final class AdmissionControl {
   /** A producer that was idle can queue this much during a stall. */
   private static final long MIN_STALL_LIMIT_BYTES = 256 << 10;
 
-  /** A smaller backlog is too few writes for a meaningful rate, and never counts as overload. */
+  /**
+   * A smaller backlog is too few writes for a precise rate, and counts only as a severe overload.
+   */
   private static final long MIN_OVERLOAD_BYTES = 128 << 10;
+
+  private static final long MIN_SEVERE_OVERLOAD_BYTES = 8 << 10;
 
   /**
    * The limit exceeds the measured bytes by their geometric mean with this value, up to a cap. That
@@ -40,6 +44,9 @@ public final class AdmissionControl {
 
   /** A shorter delay is no overload, however low the rate that was measured during it. */
   private final long minOverloadAgeNanos;
+
+  /** From this delay on, a small backlog can be an overload too. */
+  private final long smallBacklogAgeNanos;
 
   private final long maxIntervalNanos;
 
@@ -62,6 +69,10 @@ public final class AdmissionControl {
   /** The latency at the start of the current interval; 0 while no interval runs. */
   private long latencyNanos;
 
+  // The start of the first of the consecutive intervals.
+  private long lateStartNanos;
+  private long lateStartAckedBytes;
+
   private long startNanos;
   private long startBacklogBytes;
   private long startAckedBytes;
@@ -76,6 +87,7 @@ public final class AdmissionControl {
     this.targetLatencyNanos = writeTimeoutNanos / 10;
     this.overloadLatencyNanos = writeTimeoutNanos / 4;
     this.minOverloadAgeNanos = writeTimeoutNanos * 14 / 100;
+    this.smallBacklogAgeNanos = writeTimeoutNanos * 3 / 10;
     this.maxIntervalNanos = writeTimeoutNanos * 4 / 10;
     this.lastAckNanos = nowNanos;
     this.lastLateAckNanos = nowNanos;
@@ -135,6 +147,13 @@ public final class AdmissionControl {
     }
   }
 
+  /** Handles a batch that the broker has dropped, which shows an overload without a measurement. */
+  public void handleDrop() {
+    if (overloadLimitBytes == NO_LIMIT && !failingOver && ageNanos >= lateLatencyNanos) {
+      overloadLimitBytes = Math.max(FAIRNESS_BYTES, (long) (recentRate * overloadLatencyNanos));
+    }
+  }
+
   private long getStallLimit() {
     return failingOver
         ? NO_LIMIT
@@ -163,17 +182,43 @@ public final class AdmissionControl {
     }
     lastLateAckNanos = nowNanos;
     if (latencyNanos == 0 || gapNanos > 2 * latencyNanos) {
+      lateStartNanos = nowNanos;
+      lateStartAckedBytes = ackedBytes;
       startInterval(nowNanos);
     } else if (nowNanos - startNanos >= Math.min(latencyNanos, maxIntervalNanos)) {
       updateOverloadLimit((double) (ackedBytes - startAckedBytes) / (nowNanos - startNanos));
       startInterval(nowNanos);
     }
+    if (overloadLimitBytes == NO_LIMIT && !failingOver) {
+      limitSevereOverload(nowNanos);
+    }
+  }
+
+  /**
+   * Starts a limit at once if the backlog would take most of the write timeout to drain. The end of
+   * an interval would come too late, and many producers can overload a stream with a small backlog
+   * each.
+   */
+  private void limitSevereOverload(long nowNanos) {
+    if (nowNanos - lateStartNanos >= ageNanos / 2 && ageNanos >= minOverloadAgeNanos) {
+      double rate = (double) (ackedBytes - lateStartAckedBytes) / (nowNanos - lateStartNanos);
+      double severeBytes = Math.max(rate, recentRate) * writeTimeoutNanos * 6 / 10;
+      long minBytes =
+          ageNanos < smallBacklogAgeNanos ? MIN_OVERLOAD_BYTES : MIN_SEVERE_OVERLOAD_BYTES;
+      if (acceptedBytes - ackedBytes > Math.max(severeBytes, minBytes)) {
+        overloadLimitBytes = computeLimitBytes(rate);
+      }
+    }
+  }
+
+  private long computeLimitBytes(double rate) {
+    double drainedBytes = rate * targetLatencyNanos;
+    double extraBytes = Math.min(1.25 * drainedBytes, Math.sqrt(drainedBytes * FAIRNESS_BYTES));
+    return (long) Math.ceil(drainedBytes + extraBytes);
   }
 
   private void updateOverloadLimit(double rate) {
-    double drainedBytes = rate * targetLatencyNanos;
-    double extraBytes = Math.min(1.25 * drainedBytes, Math.sqrt(drainedBytes * FAIRNESS_BYTES));
-    long limitBytes = (long) Math.ceil(drainedBytes + extraBytes);
+    long limitBytes = computeLimitBytes(rate);
     boolean isOverloaded;
     if (overloadLimitBytes == NO_LIMIT) {
       // The large group commits of a catch-up raise the backlog's peaks while it drains.
