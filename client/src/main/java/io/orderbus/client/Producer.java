@@ -66,7 +66,8 @@ public interface Producer extends AutoCloseable {
 
   /**
    * Queues one record. The future never fails, and the listener is not called. While the queue is
-   * full, this waits for at most the write timeout, and on the event loop thread not at all.
+   * full, this waits for at most the write timeout or until the earlier writes fail, and on the
+   * event loop thread not at all.
    *
    * @throws OrderbusException if the write was not accepted: {@code BACKPRESSURE} or {@code CLOSED}
    */
