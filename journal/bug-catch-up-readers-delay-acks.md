@@ -1,14 +1,17 @@
-# Acknowledgements wait behind the same client's readers (open)
+# Acknowledgements waited behind the same client's readers
 
 Found by a model tester. With 48 readers behind the tail cache on a link of 100 Mbit/s, writes of the same client were unknown or
 rejected.
 
-**Cause.** Deliveries and acknowledgements share one connection. Each reader also passed the check of its watermark before any of
-them had sent, so the send queue grew by one entry per reader.
+**Cause.** Deliveries and acknowledgements shared one connection, whose send queue and socket buffers hold several MiB. Each reader
+also passed the check of its watermark before any of them had sent, so the queue grew by one entry per reader.
 
-**Fix.** Only of the second cause: a cursor checks the connection before each entry, and blocked readers resume in turn. In the
-simulation, the queue fell from 3.9 s to under 0.42 s. On real processes the case still fails, with 6 of 25 writes unknown or
-rejected. Socket buffers, and several brokers on one link, probably add the rest; that was not isolated. Readers need their own
-connection, which was not built. A second client for them avoids the bug.
+**First fix.** A cursor checks the connection before each entry, and blocked readers resume in turn. In the simulation, the queue
+fell from 3.9 s to under 0.42 s. On real processes, 6 of 25 writes still failed.
 
-**Test.** `SharedConnectionTest`, whose `delaysNoAcknowledgement` is expected to fail.
+**Fix.** A client has up to three connections to a broker: for writes and requests, for readers at the tail, and for readers that
+are behind. A reader changes its connection as it would its broker, so the old subscription delivers until the new one is available.
+
+**Cost.** Up to three times the connections and keepalives. A broker writes to two sockets for a client that both appends and reads.
+
+**Test.** `SharedConnectionTest`.

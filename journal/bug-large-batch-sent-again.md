@@ -1,14 +1,17 @@
-# A large batch in transit is sent again (partly open)
+# A large batch in transit was sent again
 
 Found by a model tester. `produce` of 1 MiB records through 8 Mbit/s sent each more than twice, and failed with `OVERLOADED`.
 
-**Cause.** The transfer took longer than the 400 ms after which a producer leaves a broker that acknowledges nothing.
+**Cause.** The transfer took longer than the 400 ms after which a producer leaves a broker that acknowledges nothing. Socket buffers
+hide the progress from the client.
 
-**Fix.** The stall timeout grows with the oldest batch, to 3 s for 1 MiB. The case then sent 20 MiB for 20 MiB of records. This is
-an allowance, since socket buffers hide the real progress. The timeout stays within half the write timeout, so a longer transfer
-is still repeated. A full fix needs the broker to report the bytes that it has received.
+**First fix.** The stall timeout grows with the oldest batch, to 3 s for 1 MiB, but stays within half the write timeout. A longer
+transfer was still repeated. That allowance remains, for the way from the broker to the targets.
 
-**Cost.** A producer of batches above 136 KiB leaves a stalled broker later.
+**Fix.** While an append is incomplete, the broker reports its progress (`AppendProgress`). The stall timeout does not run while the
+oldest batch is arriving at a rate that meets its deadline. At a lower rate the producer still moves, since another path may be faster.
 
-**Test.** `transmitsALargeBatchOnceThroughASlowLink` in `LongWriteTimeoutTest`. With the default write timeout, in
-`FalseRefusalTest`, it is expected to fail.
+**Cost.** One message type, and a timer of 100 ms for each connection with producers. Both ends need wire version 3.
+
+**Test.** `SlowUploadTest`. It replaces a case of `FalseRefusalTest` whose broker had received the batch and held it, which is a
+stall and no slow transfer.

@@ -1,0 +1,10 @@
+# A burst of opens blocked the client's thread
+
+Found by a model tester. 8,000 concurrent `openProducerAsync` calls delayed another producer's result by 3.9 s, and its session
+timed out. Closing 16,000 producers took 3 to 4 s.
+
+**Cause.** `SessionTable` copied or scanned all participants at each change. The fix for cancelled opens had made that four passes per open.
+
+**Fix.** A set and a counter. The list for iterations is copied only when one needs it.
+
+**Test.** `SessionTableTest`.
