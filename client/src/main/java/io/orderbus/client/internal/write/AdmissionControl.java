@@ -205,7 +205,7 @@ public final class AdmissionControl {
       double severeBytes = Math.max(rate, recentRate) * writeTimeoutNanos * 6 / 10;
       long minBytes =
           ageNanos < smallBacklogAgeNanos ? MIN_OVERLOAD_BYTES : MIN_SEVERE_OVERLOAD_BYTES;
-      if (acceptedBytes - ackedBytes > Math.max(severeBytes, minBytes)) {
+      if (acceptedBytes - ackedBytes > Math.max(severeBytes, (double) minBytes)) {
         overloadLimitBytes = computeLimitBytes(rate);
       }
     }
