@@ -143,6 +143,12 @@ final class ProducerSession {
     }
   }
 
+  /** Returns whether the epoch is open, and the client has all its acknowledgements. */
+  boolean isUpToDate() {
+    Producer producer = log.getProducers().findOpen(producerEpoch);
+    return caughtUp && producer != null && producer.getLastSequence() == ackedSequence;
+  }
+
   /** Brings the client up to date with the stream's availability and producer table. */
   void update() {
     updateReadiness();

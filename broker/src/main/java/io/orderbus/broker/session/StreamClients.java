@@ -39,7 +39,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   @Override
   public void handleCommit(boolean producersChanged) {
     if (producersChanged) {
-      updateSessions();
+      updateOutdatedSessions();
     }
     subscriptions.forEach(Subscription::deliver);
   }
@@ -162,6 +162,19 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   private List<ProducerSession> getSessions(long producerEpoch) {
     List<ProducerSession> sessions = sessionsByEpoch.get(producerEpoch);
     return sessions == null ? List.of() : sessions;
+  }
+
+  /** Thousands of producers can open or close in turn, and each changes only its own sessions. */
+  private void updateOutdatedSessions() {
+    List<ProducerSession> outdated = new ArrayList<>();
+    for (List<ProducerSession> sessions : sessionsByEpoch.values()) {
+      for (int index = 0; index < sessions.size(); index++) {
+        if (!sessions.get(index).isUpToDate()) {
+          outdated.add(sessions.get(index));
+        }
+      }
+    }
+    outdated.forEach(ProducerSession::update);
   }
 
   private void updateSessions() {
