@@ -8,10 +8,12 @@ uncommitted bytes left 1,232 writes unknown, and a sudden loss of capacity 3,167
 **Cause.** Each producer could hold 128 to 256 KiB whatever its share, and ignored that its broker was dropping batches. With 90
 producers at twice the capacity, half of the accepted writes were unknown, and the goodput fell to 30%.
 
-**Fix.** A dropped batch starts the overload limit. So does a backlog that needs 60% of the write timeout at the measured rate,
-without waiting for the end of an interval; a small one from a delay of 450 ms.
+**Fix.** A dropped batch starts the overload limit. So does a growing backlog of any size, from a delay of 450 ms, once it needs
+60% of the write timeout at the measured rate. That rate needs three ticks with acknowledgements. With four, 2 of 8 seeds still failed
+writes. Without that condition and the growth, `SlowDisksTest` committed under a third of its writes.
 
-**Cost.** A small producer can get `BACKPRESSURE` when its acknowledgements trickle for 450 ms.
+**Cost.** A small producer can get `BACKPRESSURE` on disks with a high latency. With all syncs at 300 to 800 ms, 2 of 10 seeds refused a
+quarter of the writes, which would have committed. The margin is small: the 90 producers' slowest write takes up to 1.4 s.
 
 **Test.** `OverloadTest.failsNoAcceptedWriteFarAboveLimitOnUncommittedBytes` and `failsNoAcceptedWriteOfManySmallProducers`. Each
 load also passed with five further seeds.
@@ -24,6 +26,8 @@ nothing (`AdmissionControlTest.refusesNothingWhileAcknowledgementsSlowDownBriefl
 the first ends, so no rule passes both, except by a size in bytes that fits one of the loads. And no rule covers every k.
 
 A step to four times the capacity is within that bound, but still fails its first wave of writes. Acknowledgements come in a few
-large groups at first, which look like the ends of stalls.
+large groups at first, which look like the ends of stalls. After a loss of half the disks' throughput, about 600 writes are unknown,
+because `GroupSizeLimit` remembers the old throughput and the groups double up to 1 s. Forgetting it when two successive writes show a
+lower one left none unknown. That was not kept: by reading, a rising sync latency looks the same, and small groups would then cut the throughput.
 
 **Test.** `OverloadTest.failsNoAcceptedWriteAtSuddenLossOfCapacity` is expected to fail.

@@ -28,6 +28,7 @@ public final class AdmissionControl {
   private static final long MIN_OVERLOAD_BYTES = 128 << 10;
 
   private static final long MIN_SEVERE_OVERLOAD_BYTES = 8 << 10;
+  private static final int MIN_SEVERE_ACK_COUNT = 3;
 
   /**
    * The limit exceeds the measured bytes by their geometric mean with this value, up to a cap. That
@@ -46,7 +47,7 @@ public final class AdmissionControl {
   private final long minOverloadAgeNanos;
 
   /** From this delay on, a small backlog can be an overload too. */
-  private final long smallBacklogAgeNanos;
+  private final long severeAgeNanos;
 
   private final long maxIntervalNanos;
 
@@ -72,6 +73,10 @@ public final class AdmissionControl {
   // The start of the first of the consecutive intervals.
   private long lateStartNanos;
   private long lateStartAckedBytes;
+  private long lateStartAcceptedBytes;
+
+  /** The ticks with acknowledgements since then. */
+  private long lateAckCount;
 
   private long startNanos;
   private long startBacklogBytes;
@@ -87,7 +92,7 @@ public final class AdmissionControl {
     this.targetLatencyNanos = writeTimeoutNanos / 10;
     this.overloadLatencyNanos = writeTimeoutNanos / 4;
     this.minOverloadAgeNanos = writeTimeoutNanos * 14 / 100;
-    this.smallBacklogAgeNanos = writeTimeoutNanos * 3 / 10;
+    this.severeAgeNanos = writeTimeoutNanos * 3 / 10;
     this.maxIntervalNanos = writeTimeoutNanos * 4 / 10;
     this.lastAckNanos = nowNanos;
     this.lastLateAckNanos = nowNanos;
@@ -181,9 +186,12 @@ public final class AdmissionControl {
       return;
     }
     lastLateAckNanos = nowNanos;
+    lateAckCount++;
     if (latencyNanos == 0 || gapNanos > 2 * latencyNanos) {
       lateStartNanos = nowNanos;
       lateStartAckedBytes = ackedBytes;
+      lateStartAcceptedBytes = acceptedBytes;
+      lateAckCount = 0;
       startInterval(nowNanos);
     } else if (nowNanos - startNanos >= Math.min(latencyNanos, maxIntervalNanos)) {
       updateOverloadLimit((double) (ackedBytes - startAckedBytes) / (nowNanos - startNanos));
@@ -200,14 +208,18 @@ public final class AdmissionControl {
    * each.
    */
   private void limitSevereOverload(long nowNanos) {
-    if (nowNanos - lateStartNanos >= ageNanos / 2 && ageNanos >= minOverloadAgeNanos) {
-      double rate = (double) (ackedBytes - lateStartAckedBytes) / (nowNanos - lateStartNanos);
-      double severeBytes = Math.max(rate, recentRate) * writeTimeoutNanos * 6 / 10;
-      long minBytes =
-          ageNanos < smallBacklogAgeNanos ? MIN_OVERLOAD_BYTES : MIN_SEVERE_OVERLOAD_BYTES;
-      if (acceptedBytes - ackedBytes > Math.max(severeBytes, (double) minBytes)) {
-        overloadLimitBytes = computeLimitBytes(rate);
-      }
+    if (ageNanos < severeAgeNanos || lateAckCount < MIN_SEVERE_ACK_COUNT) {
+      return;
+    }
+    long elapsedNanos = nowNanos - lateStartNanos;
+    long newlyAckedBytes = ackedBytes - lateStartAckedBytes;
+    double rate = (double) newlyAckedBytes / elapsedNanos;
+    double severeBytes = Math.max(rate, recentRate) * writeTimeoutNanos * 6 / 10;
+    // Disks with a high latency hold a long backlog too, but it does not keep growing.
+    boolean isQueueing = acceptedBytes - lateStartAcceptedBytes > newlyAckedBytes * 3 / 2;
+    if (isQueueing
+        && acceptedBytes - ackedBytes > Math.max(severeBytes, (double) MIN_SEVERE_OVERLOAD_BYTES)) {
+      overloadLimitBytes = computeLimitBytes(rate);
     }
   }
 
