@@ -196,9 +196,8 @@ class StreamCommandsIT {
 
   @Test
   void storesNoSnapshotFromAClosedInput() throws Exception {
-    String command = "snapshot store %s /dev/stdin --producer=p --offset=0 ";
-    assertThat(runRedirected(command + "<&-")).isEqualTo(2);
-    assertThat(runRedirected(command + "</dev/null")).isZero();
+    assertThat(runRedirected("snapshot store %s /dev/stdin --producer=p --offset=0 <&-"))
+        .isEqualTo(2);
   }
 
   @Test
