@@ -196,8 +196,9 @@ class StreamCommandsIT {
 
   @Test
   void storesNoSnapshotFromAClosedInput() throws Exception {
-    assertThat(runRedirected("snapshot store %s /dev/stdin --producer=p --offset=0 <&-"))
-        .isEqualTo(2);
+    String command = "snapshot store %s /dev/stdin --producer=p --offset=0 ";
+    assertThat(runRedirected(command + "<&-")).isEqualTo(2);
+    assertThat(runRedirected(command + "</dev/null")).isZero();
   }
 
   @Test
