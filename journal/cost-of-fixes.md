@@ -10,3 +10,13 @@ Every run passed, with no rejection and no change of owner. The figures are for 
 
 The median p99 is 4% higher, with overlapping ranges, and the servers use under 1% more CPU time. In the run with 32.2 ms, the
 machine's CPUs waited 7.6 s for the host, against 1.0 to 4.0 s in the others. Venue peak and TLS were not measured.
+
+The same comparison for cd00458, which adds the client's separate connections and its standby thread:
+
+| | Ack p50, ms | p99, ms | p99.99, ms | Server cores |
+|---|---|---|---|---|
+| 68925da | 2.21, 2.15, 2.21 | 5.40, 5.29, 5.44 | 9.2, 9.3, 8.8 | 7.44, 7.43, 7.46 |
+| cd00458 | 2.21, 2.24, 2.22 | 5.46, 5.68, 5.53 | 16.7, 10.3, 13.7 | 7.61, 7.65, 7.63 |
+
+The median p99 is 2.5% higher, the median p99.99 48% higher, and the servers use 2.5% more CPU time. All three are outside the range of 68925da.
+Every run passed, and steal time was at most 0.24 cores. Which fix costs the p99.99 was not isolated.
