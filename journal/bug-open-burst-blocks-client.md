@@ -7,4 +7,7 @@ timed out. Closing 16,000 producers took 3 to 4 s.
 
 **Fix.** A set and a counter. The list for iterations is copied only when one needs it.
 
+**What remains.** On cold servers and a starved machine, 8,000 concurrent opens still failed one to four writes of another producer. The
+client of 68925da failed one there too. The opens probably queue ahead of the writes; that was not isolated.
+
 **Test.** `SessionTableTest`.

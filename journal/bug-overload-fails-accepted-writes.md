@@ -13,7 +13,9 @@ producers at twice the capacity, half of the accepted writes were unknown, and t
 writes. Without that condition and the growth, `SlowDisksTest` committed under a third of its writes.
 
 **Cost.** A small producer can get `BACKPRESSURE` on disks with a high latency. With all syncs at 300 to 800 ms, 2 of 10 seeds refused a
-quarter of the writes, which would have committed. The margin is small: the 90 producers' slowest write takes up to 1.4 s.
+quarter of the writes, which would have committed. A producer below its share can be refused while an overload sets in: 6 to 48
+appends of three such producers. At first that lasted in 4 of 8 seeds, so such a limit now ends after an interval in which it was not reached.
+The margin is small: the 90 producers' slowest write takes up to 1.4 s.
 
 **Test.** `OverloadTest.failsNoAcceptedWriteFarAboveLimitOnUncommittedBytes` and `failsNoAcceptedWriteOfManySmallProducers`. Each
 load also passed with five further seeds.

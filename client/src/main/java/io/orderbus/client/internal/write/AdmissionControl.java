@@ -61,6 +61,10 @@ public final class AdmissionControl {
   private boolean hadReadyBroker = true;
   private boolean failingOver;
   private boolean overloadSuspected;
+  private boolean hasSmallBacklogLimit;
+
+  /** Whether the backlog has reached the overload limit in the current interval. */
+  private boolean limitReached;
 
   // The state at the last tick. During an update, that is the state before the acknowledgements.
   private long backlogBytes;
@@ -125,6 +129,7 @@ public final class AdmissionControl {
       updateInterval(nowNanos, gapNanos);
     }
     backlogBytes = newBacklogBytes;
+    limitReached |= backlogBytes >= overloadLimitBytes;
     ageNanos = newAgeNanos;
     if (backlogBytes > 0) {
       lastBacklogNanos = nowNanos;
@@ -220,6 +225,7 @@ public final class AdmissionControl {
     if (isQueueing
         && acceptedBytes - ackedBytes > Math.max(severeBytes, (double) MIN_SEVERE_OVERLOAD_BYTES)) {
       overloadLimitBytes = computeLimitBytes(rate);
+      hasSmallBacklogLimit = acceptedBytes - ackedBytes < MIN_OVERLOAD_BYTES;
     }
   }
 
@@ -251,9 +257,14 @@ public final class AdmissionControl {
       overloadSuspected = isOverloaded;
       isOverloaded &= wasSuspected || isSevere;
     } else {
-      isOverloaded = backlogBytes > Math.min(overloadLimitBytes, limitBytes) / 2;
+      // A small producer that has not reached its limit needs less than its share.
+      isOverloaded =
+          backlogBytes > Math.min(overloadLimitBytes, limitBytes) / 2
+              && (limitReached || !hasSmallBacklogLimit);
     }
     failingOver &= !isOverloaded;
+    hasSmallBacklogLimit &= isOverloaded;
+    limitReached = false;
     overloadLimitBytes = isOverloaded ? limitBytes : NO_LIMIT;
   }
 
