@@ -99,8 +99,7 @@ final class AcceptedLossTest {
   void combinesRecordsOfTwoCorruptTargets() {
     long endOffset = loaded.stream.getKnownEndOffset();
     corruptWal("b", 0.25);
-    // In a file with only one or two groups, both targets would lose the same entry.
-    corruptWal("c", 0.75, /* minSpanBytes= */ 16 << 10);
+    corruptWal("c", 0.75);
     loseDisks("a");
 
     assertThat(acceptLoss()).isGreaterThanOrEqualTo(endOffset);
@@ -337,12 +336,8 @@ final class AcceptedLossTest {
   }
 
   private void corruptWal(String zone, double fraction) {
-    corruptWal(zone, fraction, /* minSpanBytes= */ 0);
-  }
-
-  private void corruptWal(String zone, double fraction, int minSpanBytes) {
     loaded.getTarget(zone).kill();
-    PayloadCorruption.corruptDataFiles(loaded.getTarget(zone).getDisk(), fraction, minSpanBytes);
+    PayloadCorruption.corruptDataFiles(loaded.getTarget(zone).getDisk(), fraction);
     loaded.getTarget(zone).start();
   }
 
