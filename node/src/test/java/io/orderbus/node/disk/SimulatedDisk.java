@@ -55,6 +55,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   private final SplittableRandom random;
+  private final Map<String, Long> latenciesByThreadName = new TreeMap<>();
   private final List<Block> unreadableBlocks = new ArrayList<>();
   private final Map<Path, SimulatedInode> files = new TreeMap<>();
   private final Map<Path, SimulatedInode> durableFiles = new TreeMap<>();
@@ -86,6 +87,11 @@ public final class SimulatedDisk implements Disk {
     maxLatencyNanos = maxNanos;
   }
 
+  /** Adds {@code latencyNanos} to each task of the threads that are named {@code threadName}. */
+  public void setThreadLatency(String threadName, long latencyNanos) {
+    latenciesByThreadName.put(threadName, latencyNanos);
+  }
+
   /** Limits the rate of each thread's {@link Mode#DIRECT_SYNC} writes; by default unlimited. */
   public void setThroughput(long bytesPerSecond) {
     this.bytesPerSecond = bytesPerSecond;
@@ -104,6 +110,14 @@ public final class SimulatedDisk implements Disk {
   /** Makes every read of the block at {@code position} fail, until the block is written again. */
   public void addUnreadableBlock(Path file, long position) {
     unreadableBlocks.add(new Block(files.get(file), position - position % BLOCK_BYTES));
+  }
+
+  /** The same for a random block of {@code file} that is not all zeros, if there is one. */
+  public void addRandomUnreadableBlock(Path file) {
+    long position = files.get(file).pickWrittenPosition(random);
+    if (position >= 0) {
+      addUnreadableBlock(file, position);
+    }
   }
 
   /** Makes all blocks of {@link #addUnreadableBlock} readable again, with their contents. */
@@ -336,7 +350,9 @@ public final class SimulatedDisk implements Disk {
     threads.add(
         new SimulatedIoThread(
             eventLoop,
-            () -> random.nextLong(minLatencyNanos, maxLatencyNanos + 1),
+            () ->
+                random.nextLong(minLatencyNanos, maxLatencyNanos + 1)
+                    + latenciesByThreadName.getOrDefault(name, 0L),
             () -> transferNanos,
             () -> hung || hungThreadNames.test(name)));
     return threads.getLast();

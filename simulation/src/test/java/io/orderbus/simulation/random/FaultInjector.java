@@ -9,6 +9,7 @@ import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.simulated.SimulatedEventLoop;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -90,6 +91,7 @@ final class FaultInjector {
       }
       case SLOW_DISK -> slowDisk(getHostWithDisk(host).getDisk(), sampler.drawNanos(5, 1000));
       case FAILING_DISK -> breakDisk(getHostWithDisk(host), SimulatedDisk::setSyncFailing);
+      case UNREADABLE_BLOCKS -> addUnreadableBlocks();
       case FULL_DISK -> fillDisk(getHostWithDisk(host));
       case ALL_DISKS_FULL -> {
         List<Cancellable> faults =
@@ -269,6 +271,34 @@ final class FaultInjector {
       setBroken.accept(host.getDisk(), false);
       host.start();
     };
+  }
+
+  private Cancellable addUnreadableBlocks() {
+    List<ServerHost> targets = cluster.getServers(Role.STORAGE);
+    List<Cancellable> faults = new ArrayList<>();
+    for (ServerHost target :
+        sampler.drawBoolean(0.5) ? targets : List.of(sampler.drawElement(targets))) {
+      faults.add(breakDisk(target, this::setBlocksUnreadable));
+      if (target.isRunning() && sampler.drawBoolean(0.7)) {
+        target.powerOff();
+        target.start();
+      }
+    }
+    return () -> faults.forEach(Cancellable::cancel);
+  }
+
+  private void setBlocksUnreadable(SimulatedDisk disk, boolean unreadable) {
+    if (!unreadable) {
+      disk.clearUnreadableBlocks();
+      return;
+    }
+    for (Path file : disk.listFiles()) {
+      if (file.getFileName().toString().matches("(wal|spill)-.*")) {
+        for (int count = sampler.drawInt(0, 3); count > 0; count--) {
+          disk.addRandomUnreadableBlock(file);
+        }
+      }
+    }
   }
 
   private Cancellable fillDisk(ServerHost host) {

@@ -44,6 +44,8 @@ enum FaultKind {
   RESET,
   SLOW_DISK,
   FAILING_DISK,
+  /** Reads of some blocks fail on one or all targets, which may lose power and start with them. */
+  UNREADABLE_BLOCKS,
   FULL_DISK,
   /** The disks of all targets, or of all controllers, are full. */
   ALL_DISKS_FULL,

@@ -64,6 +64,7 @@ final class RandomRun {
               FaultKind.KILL_DURING_SYNC,
               FaultKind.RESET,
               FaultKind.ALL_DISKS_FULL,
+              FaultKind.UNREADABLE_BLOCKS,
               FaultKind.ROLLING_WRONG_DIRECTORY,
               FaultKind.CLOCK_JUMP));
 
