@@ -7,8 +7,7 @@ rejections.
 
 **Fix.** `DeferredEntries` holds them back, before the fence is checked. A broker's limit on uncommitted bytes bounds what a
 member of the quorum gets. A target that is 128 MiB further behind closes the connection. That simulation then had no rejection,
-failed write or change of owner; it is too large for the test suite. A WAL that has no free file still answers `NO_SPACE`, even if
-spill is only slow.
+failed write or change of owner; it is too large for the test suite.
 
 **Cost.** A stalled target holds up to 1 GiB more of direct memory.
 

@@ -1,7 +1,6 @@
 package io.orderbus.storage;
 
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
-import io.orderbus.storage.wal.WalWriter;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
@@ -11,10 +10,11 @@ import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 
 /**
- * Holds back the entries that arrive while the WAL's write queue is full. They are not accepted
- * yet, so for fences and probes they are still in the network.
+ * Holds back the entries that arrive while the WAL's write queue is full, or the WAL waits for
+ * spill. They are not accepted yet, so for fences and probes they are still in the network.
  *
  * <p>The flow control is a broker's limit on its uncommitted bytes. Only a target that is far
  * behind the quorum gets more than that from one broker.
@@ -29,7 +29,7 @@ final class DeferredEntries {
   private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final EventLoop eventLoop;
-  private final WalWriter writer;
+  private final BooleanSupplier mustDefer;
   private final BiConsumer<Connection, StoreEntry> handler;
   private final Queue<Item> items = new ArrayDeque<>();
   private final Map<Connection, Long> bytesByConnection = new HashMap<>();
@@ -37,17 +37,15 @@ final class DeferredEntries {
   private Cancellable retryTimer = Cancellable.NONE;
 
   DeferredEntries(
-      EventLoop eventLoop, WalWriter writer, BiConsumer<Connection, StoreEntry> handler) {
+      EventLoop eventLoop, BooleanSupplier mustDefer, BiConsumer<Connection, StoreEntry> handler) {
     this.eventLoop = eventLoop;
-    this.writer = writer;
+    this.mustDefer = mustDefer;
     this.handler = handler;
   }
 
-  /**
-   * Passes {@code request} to the handler, after all earlier ones, once the write queue has room.
-   */
+  /** Passes {@code request} to the handler, after all earlier ones, once the WAL has room. */
   void submitEntry(Connection connection, StoreEntry request) {
-    if (items.isEmpty() && !writer.isQueueFull()) {
+    if (items.isEmpty() && !mustDefer.getAsBoolean()) {
       handler.accept(connection, request);
       return;
     }
@@ -74,7 +72,7 @@ final class DeferredEntries {
   }
 
   private void passEntries() {
-    while (!items.isEmpty() && !writer.isQueueFull()) {
+    while (!items.isEmpty() && !mustDefer.getAsBoolean()) {
       Item item = items.remove();
       handler.accept(item.connection(), item.request());
       releaseItem(item);

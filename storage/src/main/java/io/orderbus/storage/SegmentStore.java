@@ -190,7 +190,14 @@ final class SegmentStore implements Closeable {
 
   /** Returns the level of the WAL, which holds the part of the reserve that spill cannot free. */
   SpaceLevel getSpaceLevel() {
-    return pool.getSpaceLevel(getReservedBytes() - getUsableSpillBytes());
+    SpaceLevel level = pool.getSpaceLevel(getReservedBytes() - getUsableSpillBytes());
+    return level == SpaceLevel.LOW && canWaitForSpill() ? SpaceLevel.AVAILABLE : level;
+  }
+
+  /** Returns whether the next entry must wait for a write, or for spill to free a file. */
+  boolean mustDeferEntries() {
+    return writer.isQueueFull()
+        || (pool.getAvailableBytes() < writer.getQueuedFileBytes() && canWaitForSpill());
   }
 
   /** Returns about how much more the WAL and spill can hold before the level is {@code LOW}. */
@@ -269,6 +276,11 @@ final class SegmentStore implements Closeable {
   @Override
   public void close() {
     closeResources(resources);
+  }
+
+  /** A spill that has space and is only slow is overload, which brokers' flow control handles. */
+  private boolean canWaitForSpill() {
+    return spiller.canFreeWalFile() && getReservedBytes() <= getUsableSpillBytes();
   }
 
   private long getUsableSpillBytes() {

@@ -48,7 +48,8 @@ final class TargetService implements ConnectionHandler {
     this.store = store;
     this.bootId = bootId;
     store.recordBootId(bootId);
-    this.deferredEntries = new DeferredEntries(eventLoop, store.getWriter(), this::handleEntry);
+    this.deferredEntries =
+        new DeferredEntries(eventLoop, store::mustDeferEntries, this::handleEntry);
   }
 
   @Override

@@ -125,6 +125,11 @@ public final class WalWriter implements Closeable {
     return queuedGroups.size() >= MAX_QUEUED_GROUPS;
   }
 
+  /** Returns the size of the files that the queued groups need if they are full. */
+  public long getQueuedFileBytes() {
+    return (long) countFiles(queuedGroups.size()) * geometry.fileBytes();
+  }
+
   /** Returns whether a write has just failed, so that entries are rejected. */
   public boolean isFailed() {
     return failed;
@@ -163,9 +168,12 @@ public final class WalWriter implements Closeable {
 
   /** Returns whether {@code groupCount} full groups fit in the queue and in the free files. */
   private boolean hasCapacity(int groupCount) {
-    int fileCount = Math.ceilDiv(groupCount, geometry.fileBytes() / geometry.getMaxGroupBytes());
     return groupCount <= MAX_QUEUED_GROUPS
-        && fileCount + WalGeometry.PROBE_FILE_COUNT <= pool.getFreeFileCount();
+        && countFiles(groupCount) + WalGeometry.PROBE_FILE_COUNT <= pool.getFreeFileCount();
+  }
+
+  private int countFiles(int groupCount) {
+    return Math.ceilDiv(groupCount, geometry.fileBytes() / geometry.getMaxGroupBytes());
   }
 
   /** A short group takes the queue space of a full one, so this leaves space for full ones. */

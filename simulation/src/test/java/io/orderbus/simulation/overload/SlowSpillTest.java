@@ -1,0 +1,41 @@
+package io.orderbus.simulation.overload;
+
+import static io.orderbus.simulation.overload.OverloadCluster.CONFIG;
+import static java.time.Duration.ofMillis;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.client.RejectReason;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.history.Write;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A full WAL whose spill is only slow is overload, not a lack of space. */
+final class SlowSpillTest {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void keepsOwnerAndReportsNoLackOfSpaceWhileSpillProgresses(int producerCount) {
+    var load = new OverloadCluster(CONFIG, 1, producerCount);
+    List<Integer> epochs = load.getOwnerEpochs();
+    load.cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.FAIL, 1);
+    // A copy of 4 MiB then takes two tasks of 200 ms.
+    for (ServerHost target : load.cluster.getServers(Role.STORAGE)) {
+      target.getDisk().setThreadLatency("spill", ofMillis(200).toNanos());
+    }
+    load.setTotalRate(30 << 20);
+
+    load.runForSeconds(5);
+    load.setTotalRate(1 << 20);
+    load.cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.NONE, 0);
+    load.cluster.verifyHistories();
+
+    assertThat(load.cluster.getStreams().getFirst().getWrites())
+        .filteredOn(Write::isRejected)
+        .extracting(Write::getRejectReason)
+        .doesNotContain(RejectReason.NO_SPACE, RejectReason.UNAVAILABLE);
+    assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
+  }
+}
