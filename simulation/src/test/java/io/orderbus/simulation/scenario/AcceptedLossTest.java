@@ -42,6 +42,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -98,8 +99,9 @@ final class AcceptedLossTest {
   @Test
   void combinesRecordsOfTwoCorruptTargets() {
     long endOffset = loaded.stream.getKnownEndOffset();
-    corruptWal("b", 0.25);
-    corruptWal("c", 0.75);
+    // The zones' producers write at different times, so no group has writes of both sets.
+    corruptWrites("b", client -> client.getZone().equals("a"));
+    corruptWrites("c", client -> !client.getZone().equals("a"));
     loseDisks("a");
 
     assertThat(acceptLoss()).isGreaterThanOrEqualTo(endOffset);
@@ -338,6 +340,14 @@ final class AcceptedLossTest {
   private void corruptWal(String zone, double fraction) {
     loaded.getTarget(zone).kill();
     PayloadCorruption.corruptDataFiles(loaded.getTarget(zone).getDisk(), fraction);
+    loaded.getTarget(zone).start();
+  }
+
+  private void corruptWrites(String zone, Predicate<Host> clients) {
+    loaded.getTarget(zone).kill();
+    PayloadCorruption.corruptWrites(
+        loaded.getTarget(zone).getDisk(),
+        LoadedCluster.getWritesSince(loaded.getProducers(clients), 0));
     loaded.getTarget(zone).start();
   }
 

@@ -1,8 +1,12 @@
 package io.orderbus.simulation.scenario;
 
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
 import io.orderbus.node.disk.SimulatedDisk;
+import io.orderbus.simulation.history.Write;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -23,6 +27,19 @@ public final class PayloadCorruption {
   /** The same, in the files whose first and last payload are {@code minSpanBytes} apart. */
   static void corruptDataFiles(SimulatedDisk disk, double fraction, int minSpanBytes) {
     listDataFiles(disk).forEach(file -> corruptPayload(disk, file, fraction, minSpanBytes));
+  }
+
+  /** Flips one bit in each WAL and spill file, in the first payload of one of {@code writes}. */
+  static void corruptWrites(SimulatedDisk disk, List<Write> writes) {
+    for (Path file : listDataFiles(disk)) {
+      ByteBuf content = Unpooled.wrappedBuffer(readFile(disk, file));
+      writes.stream()
+          .map(write -> Unpooled.wrappedBuffer(write.createPayload(0)))
+          .mapToInt(payload -> ByteBufUtil.indexOf(payload, content))
+          .filter(position -> position >= 0)
+          .min()
+          .ifPresent(position -> disk.flipBit(file, position, 0));
+    }
   }
 
   /** Makes the block of the last payload in each WAL and spill file unreadable. */
