@@ -11,6 +11,7 @@ Any command can use up the space, so sessions now also end at `EXHAUSTED`. No ep
 
 **Still open.** About one WAL file is left for them: by calculation, 4,096 such times by default, and 512 with the smallest WAL. Beyond that, the targets reject entries, and streams are
 unavailable until offload frees space; in the simulation they then resumed within 2.5 s. A reserve for each session was not built: 10,000 sessions would need more than the smallest WAL.
+A last share of spill for these ends was considered and not built: the level would have to stay `EXHAUSTED` while it is used, and it only raises the number.
 `endsMoreSessionsThanOneWalFileHoldsAfterTheSpaceIsUsedUp` is expected to fail.
 
 **Test.** `SessionTimeoutTest.keepsEpochWhileWritesAreRejectedForLackOfSpace` and `endsOnlyTheSilentProducerAfterCommandsHaveUsedUpTheSpace`.

@@ -293,6 +293,10 @@ public final class Owner implements StreamRole {
       serving.sequencer.orderCheckpoint();
     }
     fullMemberCount = newFullMemberCount;
+    if (availability == Availability.AVAILABLE) {
+      // A takeover whose tail exceeds a member's free space needs offload to free the rest.
+      serving.sequencer.limitBytesSinceCheckpoint(chain.getMinFreeBytes());
+    }
     orderCheckpointIfDue(serving.sequencer);
     serving.repair.update();
     if (canOrderControlEntries()) {

@@ -88,10 +88,28 @@ final class RecoveryReserveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "No checkpoint follows the backlog, so offload cannot free the space that the tail needs")
   void resumesWithLargeTailAfterRestartOfFullTargets() {
     resumesWithTailThatOnlyOneTargetHolds(/* producerCount= */ 24, /* restartsTargets= */ true);
+  }
+
+  /** The tail takes 11 of the 15 WAL files. */
+  @Test
+  void resumesWithTailOfMostOfTheWalAfterCheckpoint() {
+    commitBacklog(/* freeFileCount= */ 10);
+    cluster.runFor(ofSeconds(6));
+    sendTailAndFailOver(/* producerCount= */ 32, /* restartsTargets= */ true);
+
+    verifyWritesResumeWithObjectStore();
+  }
+
+  @Test
+  @ExpectedToFail(
+      "No checkpoint follows the backlog, so offload cannot free the space that the tail needs")
+  void resumesWithTailOfMostOfTheWalBeforeCheckpoint() {
+    commitBacklog(/* freeFileCount= */ 10);
+    sendTailAndFailOver(/* producerCount= */ 32, /* restartsTargets= */ true);
+
+    verifyWritesResumeWithObjectStore();
   }
 
   @ParameterizedTest
@@ -127,9 +145,13 @@ final class RecoveryReserveTest {
         .containsOnly(RejectReason.NO_SPACE);
   }
 
-  /** Each producer adds 64 KiB to the tail. */
   private void failOverWithTailOnOneTarget(int producerCount, boolean restartsTargets) {
     commitBacklog(/* freeFileCount= */ 6);
+    sendTailAndFailOver(producerCount, restartsTargets);
+  }
+
+  /** Each producer adds 64 KiB to the tail. */
+  private void sendTailAndFailOver(int producerCount, boolean restartsTargets) {
     List<RecordingProducer> burstProducers =
         IntStream.range(0, producerCount)
             .mapToObj(index -> client.openProducer(stream, "burst-" + index))

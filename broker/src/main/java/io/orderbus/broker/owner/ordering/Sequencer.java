@@ -214,6 +214,14 @@ public final class Sequencer {
     endObject();
   }
 
+  /** Orders a checkpoint if more than {@code byteCount} follow the last one, and outweigh it. */
+  public void limitBytesSinceCheckpoint(long byteCount) {
+    if (bytesSinceCheckpoint
+        > Math.max(byteCount, (long) CHECKPOINT_OVERHEAD_DIVISOR * checkpointLength)) {
+      orderCheckpoint();
+    }
+  }
+
   /** Extends the log by an entry without records. The next periodic checkpoint follows it. */
   public void orderBarrier() {
     sealBatches();

@@ -114,6 +114,11 @@ public final class ChainWriter {
     return current == null ? 0 : current.countFullMembers();
   }
 
+  /** Returns the least free space among the working members that are not full yet. */
+  public long getMinFreeBytes() {
+    return current == null ? Long.MAX_VALUE : current.getMinFreeBytes();
+  }
+
   /** Sends the log's new entries to the targets. */
   public void sendEntries() {
     if (current != null) {

@@ -73,6 +73,16 @@ final class SegmentWriter {
     return countMembers(member -> member.getTarget().isFull());
   }
 
+  long getMinFreeBytes() {
+    long minBytes = Long.MAX_VALUE;
+    for (MemberWriter member : members) {
+      if (member.isWorking() && !member.getTarget().isFull()) {
+        minBytes = Math.min(minBytes, member.getTarget().getFreeBytes());
+      }
+    }
+    return minBytes;
+  }
+
   /** Returns whether this segment is on {@code ensemble}, and every member can still store it. */
   boolean isHealthyOn(List<Member> ensemble) {
     return segment.ensemble().equals(ensemble) && countMembers(MemberWriter::hasFailed) == 0;
