@@ -56,7 +56,8 @@ public sealed interface Command {
   /**
    * Result: {@link Result.StreamCreated}, also for a retry with the same {@code nonce}; otherwise
    * {@link ErrorCode#STREAM_EXISTS}. Clients of wire version 2 send it without a base version, so
-   * the controller executes a {@link CreateStreamInOrder} with the version at its arrival.
+   * the broker sends a {@link CreateStreamInOrder}. It closes the connection instead if a stream of
+   * that name was deleted since the connection opened.
    */
   @TypeId(1)
   record CreateStream(String name, long nonce) implements AdminCommand {

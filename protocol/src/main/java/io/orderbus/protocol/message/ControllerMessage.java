@@ -19,8 +19,8 @@ public sealed interface ControllerMessage extends Message {
    * fixed interval. It registers the node. The controller pushes {@link MetadataChanged} from the
    * first heartbeat's {@code metadataVersion} on. The lists are empty for a target.
    *
-   * @param recordedVersion the last metadata version that a target has seen in any run; 0 for a
-   *     broker
+   * @param recordedVersion the last metadata version that a target has stored durably, in any run;
+   *     0 for a broker
    * @param acceptsOlderMetadata whether an operator has accepted the loss of {@code
    *     recordedVersion}
    * @param draining whether the node was asked to stop

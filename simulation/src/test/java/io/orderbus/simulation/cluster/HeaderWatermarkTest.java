@@ -39,12 +39,15 @@ final class HeaderWatermarkTest {
         host.openProducer(stream, "gateway").startLoad(Duration.ofMillis(50), 1, 20);
     long headerIndex = offloadToHeaderInBlockedTakeover();
     assertThat(readLastEntryType(headerIndex)).isEqualTo(EntryType.DATA);
-    cluster.waitForResult(
-        "retention", TIMEOUT, client.getAdmin().setRetentionAsync("orders", Duration.ofSeconds(1)));
+    var change = client.getAdmin().setRetentionAsync("orders", Duration.ofSeconds(1));
+    cluster.waitUntil(
+        "the retention", TIMEOUT, () -> getMetadata().getRetention().maxAgeMillis() == 1000);
 
     setSyncFailing(false);
     discardUploadsAfter(Long.MAX_VALUE);
 
+    // The confirmation needs targets whose disks work.
+    cluster.waitForResult("the confirmation", TIMEOUT, change);
     cluster.waitUntil(
         "an expiry beyond the header",
         TIMEOUT,

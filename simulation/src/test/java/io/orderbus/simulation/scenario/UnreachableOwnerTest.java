@@ -150,6 +150,20 @@ final class UnreachableOwnerTest {
     venue.cluster.verifyHistories();
   }
 
+  @Test
+  @ExpectedToFail(
+      "A link that carries 64 KiB within the timeout counts as saturated, not as faulty")
+  void replacesOwnerWhoseInboundLinksCarryAFractionOfTheLoad() {
+    startCluster(1);
+    venue
+        .getProducers()
+        .forEach(producer -> producer.startLoad(ofMillis(10), 1, LARGE_RECORD_BYTES));
+
+    venue.network.limitListenPort(hasRole(Role.BROKER), owner::equals, 200_000);
+
+    waitForFailover();
+  }
+
   private void startCluster(int brokersPerZone) {
     venue = new LoadedCluster(LoadedCluster.FULL_SIZE_WAL.withNodesPerZone(brokersPerZone, 1));
     venue
