@@ -15,6 +15,10 @@ By induction, a server with the current marker has every counted object. It has 
 server has both. Offload, `accept-loss`, the checkpoint that retention copies, and a snapshot's parts and outcome are confirmed in this way. A broker that loses step 2
 also accepts another broker's generation that must be newer than its uploads, so a slow link cannot starve it.
 
+The first generation is a copy of the claim. After an upgrade, a second server can have one, so `HistoryProof` first shows that marker together with the latest object.
+
+The first version named its markers `CLUSTER/.generations/`. The local S3 server refuses that key, which only a run on real processes showed.
+
 **What cannot be fixed.** Which of two equal servers wins. Swap them before the first request: every response is the same, so the brokers do the same, and the other server wins.
 If the copy wins and is then removed, brokers report `wrong_bucket` until its objects are copied back. Servers that replicate markers to each other, but not the objects, pass any proof.
 

@@ -77,7 +77,7 @@ public final class Archive {
    * @param end the position after the last entry
    * @param entries concatenated entries; this takes ownership, and other threads read them
    */
-  public Cancellable upload(
+  public ArchiveUpload upload(
       int streamId, LogPosition start, LogPosition end, ByteBuf entries, Runnable onStored) {
     ObjectKey key = new ObjectKey(clusterId, streamId, start, end);
     if (entries.readableBytes() > MAX_UPLOAD_BYTES) {

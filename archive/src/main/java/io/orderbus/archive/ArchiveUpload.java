@@ -4,7 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.transport.Cancellable;
 
 /** Stores one object, with one attempt in flight at a time. Owns its entries. */
-final class ArchiveUpload implements Cancellable {
+public final class ArchiveUpload implements Cancellable {
   private final ObjectStore store;
   private final RetryScheduler retries;
   private final ObjectKey key;
@@ -26,6 +26,10 @@ final class ArchiveUpload implements Cancellable {
     this.key = key;
     this.entries = entries;
     this.onStored = onStored;
+  }
+
+  public int getFailureCount() {
+    return retryCount;
   }
 
   void startAttempt() {

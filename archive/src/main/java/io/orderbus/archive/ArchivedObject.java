@@ -28,7 +28,7 @@ import java.util.zip.CRC32C;
  * of order.
  */
 public final class ArchivedObject {
-  static final int MAX_OBJECT_BYTES = 64 << 20;
+  public static final int MAX_OBJECT_BYTES = 64 << 20;
 
   private static final int MAGIC = 0x4F424152;
   private static final int FORMAT_VERSION = 1;

@@ -1,7 +1,6 @@
 package io.orderbus.archive;
 
 import io.orderbus.archive.ObjectStore.Summary;
-import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
@@ -130,7 +129,7 @@ final class BucketCheck {
 
   /** Only the exact end counts: a later object can be an upload that went to the wrong bucket. */
   private void findLatestObject(StreamMetadata stream, Runnable onFound, Runnable onMissing) {
-    String prefix = formatLatestObjectPrefix(stream);
+    String prefix = markers.formatLatestObjectPrefix(stream);
     findKey(prefix, prefix, onFound, onMissing);
   }
 
@@ -140,7 +139,7 @@ final class BucketCheck {
         () ->
             listener.handleRefused(
                 "it lacks the cluster's latest object, %s*"
-                    .formatted(formatLatestObjectPrefix(stream)),
+                    .formatted(markers.formatLatestObjectPrefix(stream)),
                 hasClaim() && isLocationProven());
     if (!hasClaim()) {
       // The marker alone can be a misrouted put. See MarkerRefresh.
@@ -441,12 +440,5 @@ final class BucketCheck {
           }
         },
         listener::handleFailure);
-  }
-
-  private String formatLatestObjectPrefix(StreamMetadata stream) {
-    return ObjectKey.formatEndPrefix(
-        markers.clusterId(),
-        stream.streamId(),
-        new LogPosition(stream.offloadedIndex() + 1, stream.offloadedOffset()));
   }
 }

@@ -53,7 +53,10 @@ public final class BucketGate implements ObjectStore {
 
   private static final long RECORD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  private final ObjectStore store;
+  /** Concurrent listings get different copies, and a store that refuses deletions keeps few. */
+  private static final int LISTING_KEY_COUNT = 16;
+
+  private final CopyMonitor store;
   private final String clusterId;
   private final BrokerVote vote;
   private final EventLoop loop;
@@ -74,6 +77,7 @@ public final class BucketGate implements ObjectStore {
   private final Map<Integer, Boolean> isClaimedByStreamId = new HashMap<>();
 
   private long incarnation = Incarnation.UNKNOWN;
+  private long listingCount;
   private boolean isCheckScheduled;
   private long checkStartNanos;
   private long fullCheckStartNanos;
@@ -95,7 +99,7 @@ public final class BucketGate implements ObjectStore {
       ClusterMetadata metadata,
       MetadataRefresher refresher,
       Consumer<ProposeChange> proposer) {
-    this.store = store;
+    this.store = new CopyMonitor(store);
     this.clusterId = clusterId;
     this.vote = new BrokerVote(brokerId, loop);
     this.requestId = loop.getRandom().nextLong();
@@ -115,7 +119,7 @@ public final class BucketGate implements ObjectStore {
     long nowNanos = loop.getTimeNanos();
     checkStartNanos = nowNanos - MIN_CHECK_INTERVAL_NANOS;
     fullCheckStartNanos = nowNanos;
-    markerRefresh = new MarkerRefresh(store, loop, metadata, this::scheduleCheck);
+    markerRefresh = new MarkerRefresh(this.store, loop, metadata, this::scheduleCheck);
     verdictNanos = nowNanos;
   }
 
@@ -142,6 +146,11 @@ public final class BucketGate implements ObjectStore {
   /** Returns why no check has given a verdict since the start, or empty if one has. */
   public Optional<String> findUncheckedCause() {
     return uncheckedCause;
+  }
+
+  /** Returns why the latest copy of a marker failed, or empty if it did not. */
+  public Optional<String> findCopyFailure() {
+    return store.findFailure();
   }
 
   /**
@@ -329,7 +338,11 @@ public final class BucketGate implements ObjectStore {
     BucketGeneration generation = metadata.getBucketGeneration();
     var listing =
         new ProvenListing(
-            store, directory, startAfter, generation.number(), loop.getRandom().nextLong());
+            store,
+            directory,
+            startAfter,
+            generation.number(),
+            requestId + (listingCount++ % LISTING_KEY_COUNT));
     getGenerationMarkers()
         .copyMarker(
             generation,
@@ -403,6 +416,7 @@ public final class BucketGate implements ObjectStore {
 
   private boolean isFullCheckDue() {
     return acceptedIdentity.isEmpty()
+        || store.findFailure().isPresent()
         || loop.getTimeNanos() - fullCheckStartNanos >= FULL_CHECK_INTERVAL_NANOS;
   }
 
@@ -463,7 +477,10 @@ public final class BucketGate implements ObjectStore {
         uncheckedCause = Optional.empty();
         electionStartNanos = OptionalLong.empty();
         markerRefresh.handleAccepted(getMarkers(), identity.offloadVersion(), startNanos);
-        markerRefresh.renewOldClaim(getMarkers(), RefreshInterval.computeNanos(metadata));
+        // After a failed copy, the renewal is the probe that ends the problem.
+        markerRefresh.renewOldClaim(
+            getMarkers(),
+            store.findFailure().isPresent() ? 0 : RefreshInterval.computeNanos(metadata));
       }
       takeRequests().forEach(request -> request.start().run());
     }

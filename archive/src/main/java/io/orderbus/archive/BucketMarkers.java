@@ -2,8 +2,10 @@ package io.orderbus.archive;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.List;
@@ -68,6 +70,14 @@ public record BucketMarkers(String clusterId, long incarnation) {
     throw new IllegalArgumentException(
         "token %s is not one that cluster status shows for cluster_id=%s and bucket %s"
             .formatted(token, clusterId, location));
+  }
+
+  /** Returns whether {@code key} is one of these small objects, or a copy of one. */
+  public static boolean isMarker(String key) {
+    return key.startsWith(".")
+        || key.contains("/0-generations/")
+        || key.endsWith(DIRECTORY_CLAIM_SUFFIX)
+        || key.endsWith(ProvenListing.PAGE_CLAIM_SUFFIX);
   }
 
   /** Returns the content of the marker {@code key}, which has no meaning. */
@@ -182,6 +192,14 @@ public record BucketMarkers(String clusterId, long incarnation) {
             new BucketGeneration(
                 Long.parseLong(fields.group(1)), HexFormat.fromHexDigitsToLong(fields.group(2))))
         : Optional.empty();
+  }
+
+  /** Returns the prefix of the objects that end at the watermark of {@code stream}. */
+  String formatLatestObjectPrefix(StreamMetadata stream) {
+    return ObjectKey.formatEndPrefix(
+        clusterId,
+        stream.streamId(),
+        new LogPosition(stream.offloadedIndex() + 1, stream.offloadedOffset()));
   }
 
   String formatOffloadPrefix() {

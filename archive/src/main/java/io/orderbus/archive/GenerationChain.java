@@ -95,16 +95,27 @@ final class GenerationChain {
     BucketGeneration parent = metadata.getBucketGeneration();
     long nonce = loop.getRandom().nextLong();
     GenerationMarkers bucket = markers.get();
+    Consumer<RuntimeException> onFailure = failure -> failRound(batch, failure);
     bucket.copyMarker(
         parent,
         adoptionKey,
         number -> bucket.markers().formatGenerationKey(new BucketGeneration(number + 1, nonce)),
-        number ->
-            pollMetadata(
-                new AdvanceBucketGeneration(parent, new BucketGeneration(number + 1, nonce)),
-                batch,
-                /* pollCount= */ 0),
-        failure -> failRound(batch, failure));
+        number -> {
+          var next = new BucketGeneration(number + 1, nonce);
+          Runnable propose =
+              () ->
+                  pollMetadata(
+                      new AdvanceBucketGeneration(parent, next), batch, /* pollCount= */ 0);
+          if (parent.equals(BucketGeneration.NONE)) {
+            String key = bucket.markers().formatGenerationKey(next);
+            new HistoryProof(
+                    bucket.store(), bucket.markers(), BucketIdentity.of(metadata), key, nonce)
+                .proveHistory(propose, onFailure);
+          } else {
+            propose.run();
+          }
+        },
+        onFailure);
   }
 
   private void pollMetadata(AdvanceBucketGeneration change, List<Request> batch, int pollCount) {

@@ -115,7 +115,7 @@ final class ObjectCatalog {
       Optional<Listed> object = Listed.parse(summary);
       if (object.isPresent()) {
         objectsByKey.put(summary.key(), object.get());
-      } else {
+      } else if (!BucketMarkers.isMarker(summary.key())) {
         LOG.warn("ignoring a foreign object: key={}, size={}", summary.key(), summary.sizeBytes());
       }
     }

@@ -23,7 +23,7 @@ final class ProvenListing {
 
   private final String copyKey;
 
-  /** Creates a listing. {@code nonce} is random, so that no server has its copy already. */
+  /** Creates a listing. {@code nonce} keeps concurrent listings from deleting its copy. */
   ProvenListing(
       ObjectStore store, String directory, String startAfter, long generationNumber, long nonce) {
     this.store = store;

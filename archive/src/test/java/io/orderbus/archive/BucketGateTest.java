@@ -288,6 +288,36 @@ class BucketGateTest {
     assertThat(confirmObjects(simulator, gate, 2)).contains("lacks the cluster's latest object");
   }
 
+  /** An earlier release has offloaded, and stored its claim in both servers. */
+  @Test
+  void startsNoGenerationInAServerThatLacksTheLatestObject() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore bucket = createBucket(simulator, loop, /* objectCount= */ 1);
+    InMemoryObjectStore second = createBucket(simulator, loop, /* objectCount= */ 2);
+    second.getObjects().remove(new ObjectKey("venue", 1, toPosition(0), toPosition(1)).toString());
+    AtomicBoolean isMisrouted = new AtomicBoolean();
+    ObjectStore endpoint = second.shareEndpoint(bucket.connect(loop), loop, isMisrouted::get);
+    ClusterMetadata metadata = new ClusterMetadata();
+    metadata.apply(new MetadataUpdate(0, 1, List.of(), List.of(createStream(1, endpoint))));
+    BucketGate gate =
+        new BucketGate(
+            endpoint,
+            "venue",
+            "broker-a",
+            loop,
+            metadata,
+            callback -> callback.accept(true),
+            proposal -> commitGeneration(metadata, proposal));
+    gate.startChecks(1);
+    simulator.runFor(Duration.ofSeconds(2));
+
+    isMisrouted.set(true);
+    confirmObjects(simulator, gate, 2);
+
+    assertThat(metadata.getBucketGeneration().number()).isZero();
+  }
+
   @Test
   void confirmsMoreObjectsThanOneListingHas() {
     Simulator simulator = new Simulator(1);

@@ -7,6 +7,7 @@ import io.orderbus.protocol.message.Command.GetCondition;
 import io.orderbus.protocol.message.Result;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** Creates this broker's condition, and collects those of all brokers without a controller. */
@@ -19,7 +20,7 @@ final class BrokerConditions {
         NodeCondition.RELEASE,
         WireVersions.CURRENT,
         /* full= */ false,
-        broker.bucket().findUncheckedCause().orElse(broker.archive().getRecentFailure()),
+        findObjectStoreFailure(broker).orElse(""),
         broker.targets().getUnreachableTargetIds(),
         streams.getServedStreamIds(),
         streams.getUnavailableStreamIds(),
@@ -46,5 +47,13 @@ final class BrokerConditions {
               }
               callback.accept(conditions);
             });
+  }
+
+  private static Optional<String> findObjectStoreFailure(BrokerContext broker) {
+    return broker
+        .bucket()
+        .findUncheckedCause()
+        .or(() -> Optional.of(broker.archive().getRecentFailure()).filter(text -> !text.isEmpty()))
+        .or(broker.bucket()::findCopyFailure);
   }
 }

@@ -64,7 +64,7 @@ final class BrokerStream implements ServedStream {
             broker.tuning().fetchBytes(),
             broker.tuning().readsTrimmedEntries());
     context = new StreamContext(broker, () -> metadata, log, reader, clients);
-    offloadLag = new OffloadLag(log);
+    offloadLag = new OffloadLag(log, reader);
     monitor = new StreamMonitor(context);
     role = new Follower(context, peers, this::isFollowerNeeded);
   }
@@ -100,6 +100,10 @@ final class BrokerStream implements ServedStream {
         || (!isOwned && clients.isEmpty() && acknowledgements.recordCount() == 0)) {
       return Optional.empty();
     }
+    var lag = offloadLag.updateLag(metadata.offloadedOffset(), nowMicros);
+    if (isOwned) {
+      offloadLag.replaceGuess();
+    }
     return Optional.of(
         new StreamStatistics(
             metadata.streamId(),
@@ -107,7 +111,7 @@ final class BrokerStream implements ServedStream {
             isOwned,
             clients.getAvailability() == Availability.AVAILABLE,
             context.log().getCommitOffset(),
-            offloadLag.updateLag(metadata.offloadedOffset(), nowMicros),
+            lag,
             clients.getProducerCount(),
             acknowledgements,
             clients.getReaderCount(),
@@ -150,6 +154,7 @@ final class BrokerStream implements ServedStream {
   void close() {
     role.close();
     clients.closeAll();
+    offloadLag.close();
     context.log().close();
   }
 

@@ -5,6 +5,8 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
 import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.orderbus.archive.ArchivedObject;
+import io.orderbus.archive.BucketMarkers;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.transport.EventLoop;
 import java.io.EOFException;
@@ -215,6 +217,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private String copyObject(String sourceKey, String key) {
     probeEncryption();
+    long maxBytes = BucketMarkers.isMarker(sourceKey) ? 0 : ArchivedObject.MAX_OBJECT_BYTES;
     try {
       CopyObjectResponse response =
           client.copyObject(
@@ -227,7 +230,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                   .metadataDirective(MetadataDirective.REPLACE)
                   .serverSideEncryption(kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS)
                   .ssekmsKeyId(kmsKeyId)
-                  .overrideConfiguration(createTimeout(BASE_REQUEST_TIMEOUT))
+                  .overrideConfiguration(createTimeout(computeTransferTimeout(maxBytes)))
                   .build());
       CopyObjectResult result = response.copyObjectResult();
       return requireField("CopyObject", "ETag", result == null ? null : result.eTag());

@@ -88,6 +88,13 @@ class SlowTransferTest {
   }
 
   @Test
+  void completesACopyOfAnObjectThatTakesOverFourSeconds() {
+    store.copy("large", "large", () -> result.complete("copied"), result::complete);
+
+    assertThat(result).succeedsWithin(TIMEOUT).isEqualTo("copied");
+  }
+
+  @Test
   void abortsADownloadThatStops() {
     store.get(
         new ObjectStore.Summary("stopped", BODY.length),
@@ -109,6 +116,13 @@ class SlowTransferTest {
     try (exchange) {
       while (exchange.getRequestBody().readNBytes(66_000).length > 0) {
         LockSupport.parkNanos(Duration.ofMillis(100).toNanos());
+      }
+      if (exchange.getRequestHeaders().containsKey("x-amz-copy-source")) {
+        LockSupport.parkNanos(Duration.ofSeconds(6).toNanos());
+        exchange.sendResponseHeaders(200, 0);
+        String xml = "<CopyObjectResult><ETag>1</ETag></CopyObjectResult>";
+        exchange.getResponseBody().write(xml.getBytes(StandardCharsets.UTF_8));
+        return;
       }
       if (exchange.getRequestMethod().equals("PUT")) {
         exchange.getResponseHeaders().set("ETag", "1");

@@ -140,6 +140,16 @@ public final class BackgroundScheduler {
     return true;
   }
 
+  /**
+   * Returns whether all buffers of {@code workClass} are taken, and a task other than {@code task}
+   * waits.
+   */
+  public boolean isBufferNeededByOthers(WorkClass workClass, Task task) {
+    WorkQueue queue = getQueue(workClass);
+    return queue.bufferCount == workClass.maxBufferCount
+        && queue.tasks.size() > (queue.tasks.contains(task) ? 1 : 0);
+  }
+
   public void releaseBuffers(WorkClass workClass, int bufferCount) {
     WorkQueue queue = getQueue(workClass);
     queue.bufferCount -= bufferCount;

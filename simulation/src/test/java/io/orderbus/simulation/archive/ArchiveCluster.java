@@ -3,7 +3,9 @@ package io.orderbus.simulation.archive;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.broker.recovery.ClusterRestorer;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
@@ -25,12 +27,14 @@ import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
 import java.util.stream.LongStream;
 
 /**
@@ -152,6 +156,32 @@ final class ArchiveCluster {
     cluster.getServers(Role.BROKER).forEach(ServerHost::kill);
     cluster.getServers(Role.BROKER).forEach(ServerHost::start);
     cluster.runFor(Duration.ofSeconds(5));
+  }
+
+  /**
+   * Restarts the brokers, and fails each request whose method and first key satisfy {@code filter}.
+   */
+  void failRequests(BiPredicate<String, String> filter) {
+    InMemoryObjectStore failing = cluster.createObjectStore();
+    failing.setFault(InMemoryObjectStore.Fault.FAIL, 1);
+    for (ServerHost broker : cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store -> {
+            ObjectStore failingStore = failing.connect(broker.getEventLoop());
+            return (ObjectStore)
+                Proxy.newProxyInstance(
+                    ObjectStore.class.getClassLoader(),
+                    new Class<?>[] {ObjectStore.class},
+                    (_, method, arguments) ->
+                        method.invoke(
+                            arguments != null
+                                    && filter.test(method.getName(), arguments[0].toString())
+                                ? failingStore
+                                : store,
+                            arguments));
+          });
+    }
+    restartBrokers();
   }
 
   /** Loses the targets' disks and the brokers' memory, and waits until the stream continues. */

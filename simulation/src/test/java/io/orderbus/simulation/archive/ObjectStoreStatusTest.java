@@ -9,6 +9,7 @@ import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.StreamReader;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.scenario.Operator;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 
 /** The status shows the current state of the object store. */
@@ -50,6 +51,20 @@ class ObjectStoreStatusTest {
     assertThat(operator.execute(Admin::getClusterStatusAsync).problems())
         .isNotEmpty()
         .allMatch(problem -> problem.description().contains("FAIL"));
+  }
+
+  @Test
+  void reportsFailingCopiesUntilTheyWork() {
+    AtomicBoolean isFailing = new AtomicBoolean(true);
+    venue.failRequests((method, _) -> isFailing.get() && method.equals("copy"));
+    venue.appendRecords(venue.openProducer("gateway"), 1);
+    cluster.runFor(ofSeconds(7));
+    assertThat(operator.waitForProblem(PROBLEM_KIND).description()).contains("cannot copy");
+
+    isFailing.set(false);
+    cluster.runFor(ofSeconds(6));
+
+    assertThat(operator.execute(Admin::getClusterStatusAsync).problems()).isEmpty();
   }
 
   @Test

@@ -94,6 +94,25 @@ final class StatisticsTest {
   }
 
   @Test
+  void keepsTheOffloadLagAcrossARestartOfAllBrokers() {
+    LoadedCluster venue = new LoadedCluster();
+    venue.waitForOffload();
+    venue.runFor(ofMillis(500));
+    venue.setObjectStoreDown(true);
+    venue.runFor(ofSeconds(20));
+
+    venue.cluster.getServers(Role.BROKER).forEach(LoadedCluster::restartHost);
+    // Each step is a scrape.
+    for (int second = 0; second < 4; second++) {
+      venue.runFor(ofSeconds(1));
+      getStatistics(venue, venue.getOwner());
+    }
+
+    assertThat(getStatistics(venue, venue.getOwner()).offloadLag().ageMicros())
+        .isBetween(24_000_000L, 30_000_000L);
+  }
+
+  @Test
   void reportsTheLagOfAReaderThatStopsPolling() {
     LoadedCluster venue = new LoadedCluster();
     ServerHost broker = venue.cluster.getServer("broker-a1");

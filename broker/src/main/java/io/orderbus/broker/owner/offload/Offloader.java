@@ -3,6 +3,7 @@ package io.orderbus.broker.owner.offload;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
+import io.orderbus.archive.ArchiveUpload;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.role.StreamContext;
@@ -13,12 +14,12 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.metadata.StreamMetadata;
-import io.orderbus.transport.Cancellable;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Uploads the committed entries as objects that end at checkpoints, and advances the watermark over
@@ -28,15 +29,29 @@ import java.util.concurrent.TimeUnit;
 final class Offloader {
   private static final class Upload {
     final LogPosition end;
-    Cancellable operation = Cancellable.NONE;
+    @Nullable ArchiveUpload operation;
     boolean stored;
 
     Upload(LogPosition end) {
       this.end = end;
     }
+
+    boolean isFailing() {
+      return !stored && operation != null && operation.getFailureCount() >= MAX_FAILURE_COUNT;
+    }
+
+    void cancel() {
+      if (operation != null) {
+        operation.cancel();
+      }
+    }
   }
 
   private static final int MAX_UPLOAD_COUNT = 16;
+
+  /** After this many failures of an upload, the stream leaves all buffers but one to others. */
+  private static final int MAX_FAILURE_COUNT = 3;
+
   private static final int CHUNK_BYTES = 128 << 10;
   private static final long CONFIRMATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -77,6 +92,7 @@ final class Offloader {
   /** Another bucket may have an object that ends with an entry up to this index; 0 if none. */
   private long repeatedIndex;
 
+  private int maxUploadCount = MAX_UPLOAD_COUNT;
   private boolean confirming;
   private boolean closed;
   private long confirmationNanos;
@@ -107,6 +123,7 @@ final class Offloader {
   /** Offloads up to the checkpoint at {@code objectEndIndex}, or else the last committed one. */
   void update(long objectEndIndex) {
     dueIndex = Math.max(dueIndex, Math.min(objectEndIndex, stream.log().getCheckpointIndex()));
+    releaseBuffersIfFailing();
     requestObject();
     confirmStoredObjects();
     proposeWatermark();
@@ -160,14 +177,29 @@ final class Offloader {
 
   /** The endpoint led to another bucket for a while, which has acknowledged an upload. */
   private void repeatUnconfirmedUploads() {
+    repeatedIndex = Math.max(repeatedIndex, objectStart.index() - 1);
+    storedEnd = confirmedEnd;
+    restartUploads();
+  }
+
+  /** Otherwise two streams whose keys the store refuses would hold all buffers of the broker. */
+  private void releaseBuffersIfFailing() {
+    if (maxUploadCount > 1
+        && uploads.size() > 1
+        && uploads.getFirst().isFailing()
+        && scheduler.isBufferNeededByOthers(WorkClass.UPLOAD, startTask)) {
+      maxUploadCount = 1;
+      restartUploads();
+    }
+  }
+
+  private void restartUploads() {
     cancelUploads();
     chunks.clear();
     uploads.clear();
     building = false;
     searchEndIndex = Math.max(searchEndIndex, objectStart.index() - 1);
-    repeatedIndex = Math.max(repeatedIndex, objectStart.index() - 1);
-    storedEnd = confirmedEnd;
-    objectStart = confirmedEnd;
+    objectStart = storedEnd;
     cursor = stream.reader().openCursor(WorkClass.OFFLOAD, objectStart, this::addEntry);
   }
 
@@ -181,14 +213,14 @@ final class Offloader {
     scheduler.cancelTask(WorkClass.UPLOAD, startTask);
     cursor.cancel();
     chunks.forEach(ByteBuf::release);
-    uploads.forEach(upload -> upload.operation.cancel());
+    uploads.forEach(Upload::cancel);
     long runningCount = uploads.stream().filter(upload -> !upload.stored).count();
     scheduler.releaseBuffers(WorkClass.UPLOAD, (int) runningCount + (building ? 1 : 0));
   }
 
   private void requestObject() {
     if (!building
-        && uploads.size() < MAX_UPLOAD_COUNT
+        && uploads.size() < maxUploadCount
         && getLastCandidateIndex() >= objectStart.index()) {
       scheduler.submitTask(WorkClass.UPLOAD, startTask);
     }
@@ -268,6 +300,7 @@ final class Offloader {
     while (!uploads.isEmpty() && uploads.getFirst().stored) {
       storedEnd = uploads.removeFirst().end;
     }
+    maxUploadCount = MAX_UPLOAD_COUNT;
     scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
     confirmStoredObjects();
     requestObject();

@@ -1,0 +1,61 @@
+package io.orderbus.archive;
+
+import io.orderbus.archive.ObjectStore.Page;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.function.Consumer;
+
+/**
+ * Shows that the server with a proposed first generation has what an earlier release offloaded.
+ * That generation is a copy of the claim, which a stale copy of the bucket has too.
+ *
+ * @param markerKey the proposed generation's marker
+ */
+record HistoryProof(
+    ObjectStore store,
+    BucketMarkers markers,
+    BucketIdentity identity,
+    String markerKey,
+    long nonce) {
+  /** Requires the latest object, or a marker that covers it, as {@link BucketCheck} does. */
+  void proveHistory(Runnable onProven, Consumer<RuntimeException> onFailure) {
+    StreamMetadata stream = identity.latestStream();
+    if (stream == null || identity.offloadVersion() == 0) {
+      onProven.run();
+      return;
+    }
+    String objectPrefix = markers.formatLatestObjectPrefix(stream);
+    Consumer<Page> onOffloadMarkers =
+        page -> {
+          if (page.objects().isEmpty()) {
+            onFailure.accept(new IllegalStateException("a listing lacks " + objectPrefix + "*"));
+          } else {
+            onProven.run();
+          }
+        };
+    listObjects(
+        ObjectKey.formatPrefix(markers.clusterId(), stream.streamId()),
+        objectPrefix,
+        page -> {
+          if (page.objects().stream().anyMatch(object -> object.key().startsWith(objectPrefix))) {
+            onProven.run();
+          } else {
+            listObjects(
+                markers.formatOffloadPrefix(),
+                markers.formatOffloadKey(identity.offloadVersion() - 1),
+                onOffloadMarkers,
+                onFailure);
+          }
+        },
+        onFailure);
+  }
+
+  private void listObjects(
+      String directory,
+      String startAfter,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    var listing = new ProvenListing(store, directory, startAfter, /* generationNumber= */ 1, nonce);
+    store.copy(
+        markerKey, listing.getCopyKey(), () -> listing.listObjects(onPage, onFailure), onFailure);
+  }
+}
