@@ -17,6 +17,8 @@ also accepts another broker's generation that must be newer than its uploads, so
 
 The first generation is a copy of the claim. After an upgrade, a second server can have one, so `HistoryProof` first shows that marker together with the latest object.
 
+A short check that started later could overtake the refusal of a full one, so a busy broker did not report `wrong_bucket`. Checks are now full until one passes.
+
 The first version named its markers `CLUSTER/.generations/`. The local S3 server refuses that key, which only a run on real processes showed.
 
 **What cannot be fixed.** Which of two equal servers wins. Swap them before the first request: every response is the same, so the brokers do the same, and the other server wins.

@@ -89,6 +89,10 @@ public final class BucketGate implements ObjectStore {
   private Optional<ReportedProblem> refusal = Optional.empty();
   private Optional<String> uncheckedCause = Optional.of("the bucket is not checked yet");
   private boolean allowsReads;
+
+  /** Whether a later verdict overtook a refusal. A short check can pass where a full one fails. */
+  private boolean isRefusalOvertaken;
+
   private OptionalLong electionStartNanos = OptionalLong.empty();
 
   public BucketGate(
@@ -417,6 +421,7 @@ public final class BucketGate implements ObjectStore {
   private boolean isFullCheckDue() {
     return acceptedIdentity.isEmpty()
         || store.findFailure().isPresent()
+        || isRefusalOvertaken
         || loop.getTimeNanos() - fullCheckStartNanos >= FULL_CHECK_INTERVAL_NANOS;
   }
 
@@ -455,6 +460,7 @@ public final class BucketGate implements ObjectStore {
   /** Checks overlap, so that one request that hangs delays no later ones. */
   private final class CheckListener implements BucketCheck.Listener {
     private final long startNanos = loop.getTimeNanos();
+    private final boolean isFull = isFullCheckDue();
     private final BucketIdentity identity;
     private List<Request> requests;
 
@@ -472,6 +478,7 @@ public final class BucketGate implements ObjectStore {
           scheduleCheck();
         }
         acceptedIdentity = Optional.of(identity);
+        isRefusalOvertaken &= !isFull;
         refusal = Optional.empty();
         allowsReads = true;
         uncheckedCause = Optional.empty();
@@ -504,6 +511,7 @@ public final class BucketGate implements ObjectStore {
     @Override
     public void handleRefused(String cause, boolean isReadable) {
       if (startNanos - verdictNanos < 0 || isLatestObjectObsolete()) {
+        isRefusalOvertaken = true;
         takeRequests().forEach(BucketGate.this::awaitCheck);
         return;
       }
