@@ -12,4 +12,7 @@ That version missed a follower that also gets no notices, and the status stayed 
 a round trip to the owner within 500 ms, or timely links to two members and every entry that any member has reported. A late ping alone is not enough, since forwarded appends can
 saturate that link while the relay works. A lagging follower reports `broker_slow`.
 
-**Tests.** `ReaderBrokerChoiceTest.leavesFollowerWhoseEntriesAreLate` and `reportsFollowerWhoseEntriesAreLate`.
+A model tester then saw `CAUGHT_UP` for up to 25 ms after a heal, 6 s behind: the owner's status overtook a backlog that the full connection had not taken. The owner
+now sends its commit index before that status, and the follower's subscriptions wait for that entry.
+
+**Tests.** `isNotCaughtUpBeforeReturningFollowerHasItsBacklog`, `ReaderBrokerChoiceTest.leavesFollowerWhoseEntriesAreLate` and `reportsFollowerWhoseEntriesAreLate`.

@@ -262,6 +262,9 @@ public final class Follower implements StreamRole {
 
   private void setAvailability(Availability newAvailability) {
     if (availability != newAvailability) {
+      if (availability == Availability.UNAVAILABLE) {
+        lagMonitor.requireIndex(knownCommitIndex);
+      }
       availability = newAvailability;
       stream.listener().handleAvailabilityChange(newAvailability);
     }

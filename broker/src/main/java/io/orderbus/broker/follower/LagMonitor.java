@@ -21,11 +21,16 @@ final class LagMonitor {
    */
   void addSample(long knownIndex, long commitIndex, long nowNanos) {
     while (!samples.isEmpty() && nowNanos - samples.getFirst().timeNanos() >= MAX_LAG_NANOS) {
-      overdueIndex = samples.removeFirst().index();
+      requireIndex(samples.removeFirst().index());
     }
     if (knownIndex > commitIndex) {
       samples.add(new Sample(knownIndex, nowNanos));
     }
+  }
+
+  /** Makes the follower lag until it has committed {@code index}. */
+  void requireIndex(long index) {
+    overdueIndex = Math.max(overdueIndex, index);
   }
 
   boolean isLagging(long commitIndex) {

@@ -9,6 +9,7 @@ import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
+import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.TracingReader;
 import io.orderbus.transport.Cancellable;
@@ -65,6 +66,36 @@ final class ReaderBrokerChoiceTest {
 
     delay.cancel();
     venue.cluster.verifyHistories();
+  }
+
+  @Test
+  void isNotCaughtUpBeforeReturningFollowerHasItsBacklog() {
+    LoadedCluster venue = new LoadedCluster(LoadedCluster.FULL_SIZE_WAL);
+    String zone = venue.getFollowerZones().getFirst();
+    ServerHost follower = venue.cluster.getServer("broker-" + zone + "1");
+    ClientHost client = venue.cluster.startClient(zone);
+    venue.network.cutBothWays(client::equals, host -> !host.equals(follower));
+    TracingReader reader = client.openReader(venue.stream, ReaderOptions.fromOffset(0));
+    venue.getProducers().forEach(RecordingProducer::stopLoad);
+    venue.runFor(ofSeconds(1));
+    Cancellable cut = venue.network.cutBothWays(follower::equals, ServerHost.class::isInstance);
+    venue.runFor(ofSeconds(1));
+    RecordingProducer producer =
+        venue.openProducer(venue.getClient(venue.getOwner().getZone()), "bulk");
+    for (int count = 0; count < 8; count++) {
+      venue.cluster.waitUntil("a write", ofSeconds(1), producer.append(1, 8 << 10)::isCommitted);
+    }
+    long endOffset = venue.stream.getKnownEndOffset();
+    venue.cluster.getNetwork().setHighWatermarkBytes(4 << 10);
+    venue.network.limitUplink(venue.getOwner()::equals, /* bytesPerSecond= */ 2_000_000);
+
+    cut.cancel();
+
+    venue.cluster.waitUntil(
+        "the reader is caught up",
+        ofSeconds(5),
+        () -> reader.getReader().getState() == StreamReader.State.CAUGHT_UP);
+    assertThat(reader.getReader().getNextOffset()).isEqualTo(endOffset);
   }
 
   @Test

@@ -51,6 +51,11 @@ public final class FollowerFeed {
   }
 
   public void sendAvailability(Availability availability) {
+    if (availability != Availability.UNAVAILABLE && sentCommitIndex < log.getCommitIndex()) {
+      // The follower serves readers only once it has these entries, which may not be sent yet.
+      connection.send(
+          new Commit(log.getStreamId(), epoch, log.getCommitIndex(), commitDelayMicros));
+    }
     connection.send(
         new OwnerStatus(
             log.getStreamId(),
