@@ -21,8 +21,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies objects onto themselves, which restarts their age under a lifecycle rule. It has one
- * request in flight, so that it does not delay uploads. The prefixes take turns, and a key that
+ * Copies objects onto themselves, which restarts their age under a lifecycle rule. It has few
+ * requests in flight, so that it does not delay uploads. The prefixes take turns, and a key that
  * fails is retried after the others, so neither a long history nor a refusal blocks any object.
  */
 final class ObjectRenewal {
@@ -39,16 +39,19 @@ final class ObjectRenewal {
 
   private static final int PAGE_KEY_COUNT = 256;
 
+  /** Each is for another prefix. */
+  private static final int MAX_REQUEST_COUNT = 4;
+
   /** Keeps sporadic failures from repeating most of a long pass. */
   private static final int MAX_ATTEMPT_COUNT = 3;
 
   private final String clusterId;
   private final EventLoop loop;
-  private final ObjectStore store;
+  private final OriginCopyStore store;
   private final RetryScheduler retries;
   private final Map<String, Job> jobsByPrefix = new LinkedHashMap<>();
   private final Queue<Job> readyJobs = new ArrayDeque<>();
-  private boolean isRequestPending;
+  private int pendingRequestCount;
 
   ObjectRenewal(String clusterId, EventLoop loop, OriginCopyStore store, RetryScheduler retries) {
     this.clusterId = clusterId;
@@ -120,8 +123,8 @@ final class ObjectRenewal {
   }
 
   private void startNextRequest() {
-    if (!isRequestPending && !readyJobs.isEmpty()) {
-      isRequestPending = true;
+    if (pendingRequestCount < MAX_REQUEST_COUNT && !readyJobs.isEmpty()) {
+      pendingRequestCount++;
       readyJobs.remove().sendRequest();
     }
   }
@@ -138,7 +141,7 @@ final class ObjectRenewal {
     @Nullable KeyInterval nextPass;
 
     String failure = "";
-    private final Queue<String> listedKeys = new ArrayDeque<>();
+    private final Queue<Summary> listedObjects = new ArrayDeque<>();
     private final Backoff backoff = new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(5));
     private Cancellable retryTimer = Cancellable.NONE;
     private boolean hasMorePages;
@@ -168,8 +171,8 @@ final class ObjectRenewal {
 
     void sendRequest() {
       KeyInterval interval = Objects.requireNonNull(remaining);
-      String key = listedKeys.peek();
-      if (key == null) {
+      Summary object = listedObjects.peek();
+      if (object == null) {
         store.list(
             prefix,
             interval.startAfter(),
@@ -178,19 +181,19 @@ final class ObjectRenewal {
             createFailureHandler(interval, () -> hasMorePages = false));
         return;
       }
+      String key = object.key();
       Runnable skipKey =
           () -> {
-            listedKeys.remove();
+            listedObjects.remove();
             remaining = new KeyInterval(key, interval.lastKey());
           };
       Runnable onCopied = () -> finishStep(skipKey);
       var onFailure = createFailureHandler(new KeyInterval(interval.startAfter(), key), skipKey);
-      store.copy(
-          key,
-          key,
+      store.renewObject(
+          object,
           onCopied,
           error -> {
-            // The scan of the history reports an object that is missing or in an archive tier.
+            // The scan of the history reports an object that is missing, corrupt or archived.
             if (ObjectStore.isObjectFailure(error)) {
               onCopied.run();
             } else {
@@ -203,10 +206,9 @@ final class ObjectRenewal {
       finishStep(
           () -> {
             page.objects().stream()
-                .map(Summary::key)
-                .takeWhile(key -> key.compareTo(interval.lastKey()) <= 0)
-                .forEach(listedKeys::add);
-            hasMorePages = page.isTruncated() && listedKeys.size() == page.objects().size();
+                .takeWhile(object -> object.key().compareTo(interval.lastKey()) <= 0)
+                .forEach(listedObjects::add);
+            hasMorePages = page.isTruncated() && listedObjects.size() == page.objects().size();
           });
     }
 
@@ -233,9 +235,9 @@ final class ObjectRenewal {
     }
 
     private void finishRequest() {
-      isRequestPending = false;
+      pendingRequestCount--;
       if (equals(jobsByPrefix.get(prefix))) {
-        if (hasMorePages || !listedKeys.isEmpty()) {
+        if (hasMorePages || !listedObjects.isEmpty()) {
           readyJobs.add(this);
         } else {
           finishPass();

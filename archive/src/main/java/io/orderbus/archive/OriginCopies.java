@@ -31,7 +31,9 @@ public record OriginCopies(int streamId, List<String> clusterIds) {
   public static OriginCopies of(String clusterId, int streamId, List<Origin> origins) {
     return new OriginCopies(
         streamId,
-        Stream.concat(origins.stream().map(Origin::clusterId), Stream.of(clusterId))
+        Stream.concat(
+                origins.stream().map(Origin::clusterId).filter(id -> !id.equals(clusterId)),
+                Stream.of(clusterId))
             .distinct()
             .toList());
   }
@@ -44,7 +46,7 @@ public record OriginCopies(int streamId, List<String> clusterIds) {
         : OptionalInt.empty();
   }
 
-  static String formatDirectory(String clusterId, int streamId) {
+  public static String formatDirectory(String clusterId, int streamId) {
     return String.format(Locale.ROOT, "%s/origins/%010d/", clusterId, streamId);
   }
 

@@ -9,10 +9,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
-/**
- * Shows {@link OriginCopies} under their original keys. A copy of an earlier cluster's object onto
- * itself goes to this cluster's prefix.
- */
+/** Shows {@link OriginCopies} under their original keys, and renews them. */
 final class OriginCopyStore implements ObjectStore {
   private final ObjectStore store;
   private final IntFunction<OriginCopies> copies;
@@ -105,17 +102,35 @@ final class OriginCopyStore implements ObjectStore {
     store.listConfirmed(streamId, directory, startAfter, onPage, onFailure);
   }
 
-  /**
-   * Prefers the newest copy as the source, so that later damage to the original does not spread.
-   */
   @Override
   public void copy(
       String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
-    String destinationKey = listDirectories(key).getLast() + key;
+    store.copy(sourceKey, key, onCopied, onFailure);
+  }
+
+  /**
+   * Restarts the age of {@code object}, or of this cluster's copy if it is an earlier cluster's.
+   * The source is the newest intact one. So a repair reaches a corrupt copy, and later damage to
+   * the original does not reach an intact one.
+   */
+  void renewObject(Summary object, Runnable onRenewed, Consumer<RuntimeException> onFailure) {
+    String key = object.key();
+    List<String> directories = listDirectories(key);
+    String destinationKey = directories.getLast() + key;
     tryDirectories(
-        listDirectories(sourceKey).reversed(),
-        (directory, onError) ->
-            store.copy(directory + sourceKey, destinationKey, onCopied, onError),
+        directories.reversed(),
+        (directory, onError) -> {
+          Runnable copy = () -> store.copy(directory + key, destinationKey, onRenewed, onError);
+          if (directories.size() == 1) {
+            copy.run();
+          } else {
+            store.get(
+                new Summary(directory + key, object.sizeBytes(), object.isArchived()),
+                content -> verifyContent(key, content).readableBytes(),
+                _ -> copy.run(),
+                onError);
+          }
+        },
         onFailure);
   }
 
@@ -129,6 +144,16 @@ final class OriginCopyStore implements ObjectStore {
     return streamId.isPresent()
         ? copies.apply(streamId.getAsInt()).listDirectories(key)
         : List.of("");
+  }
+
+  private static ByteBuf verifyContent(String key, ByteBuf content) {
+    return ObjectKey.parse(key)
+        .map(entries -> ArchivedObject.decodeEntries(entries, content))
+        .or(
+            () ->
+                SnapshotObjects.parsePart(key)
+                    .map(part -> SnapshotObjects.verifyPart(part, content)))
+        .orElse(content);
   }
 
   /** Continues with the next directory while {@code request} fails because of its object. */

@@ -53,6 +53,9 @@ public final class SnapshotObjects {
       Pattern.compile(
           "[^/]+/snapshots/[0-9]{10}/(?:commit|deletion|manifest|part)-(0[0-9]{18})(?:-[0-9]{5})?");
 
+  private static final Pattern PART_KEY_SYNTAX =
+      Pattern.compile("[^/]+/snapshots/([01][0-9]{9})/part-(0[0-9]{18})-([0-9]{5})");
+
   private SnapshotObjects() {}
 
   public static String formatManifestPrefix(String clusterId, int streamId) {
@@ -115,6 +118,18 @@ public final class SnapshotObjects {
     } catch (IOException e) {
       throw new UnsupportedFormatException(String.valueOf(e.getMessage()), e);
     }
+  }
+
+  /** Returns empty unless {@code key} is that of a part. */
+  static Optional<SnapshotPart> parsePart(String key) {
+    var fields = PART_KEY_SYNTAX.matcher(key);
+    return fields.matches()
+        ? Optional.of(
+            new SnapshotPart(
+                Integer.parseInt(fields.group(1)),
+                Long.parseLong(fields.group(2)),
+                Integer.parseInt(fields.group(3))))
+        : Optional.empty();
   }
 
   static String formatPrefix(String clusterId, int streamId) {

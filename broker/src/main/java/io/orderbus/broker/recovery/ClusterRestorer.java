@@ -6,7 +6,6 @@ import io.orderbus.archive.BucketMarkers;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.archive.ObjectStore.Summary;
-import io.orderbus.archive.OriginCopies;
 import io.orderbus.archive.SnapshotObjects;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.log.Continuation;
@@ -59,6 +58,7 @@ public final class ClusterRestorer {
       Continuation continuation,
       long omittedRecordCount,
       List<Snapshot> snapshots,
+      List<InheritedCopy> copies,
       List<Problem> problems) {
     /** Returns the stream's state in the new cluster's controllers, at metadata version 1. */
     public StreamMetadata toMetadata() {
@@ -85,7 +85,9 @@ public final class ClusterRestorer {
     private Stream<String> listKeys() {
       return Stream.concat(
           Stream.of(getObjectKey().toString(), descriptor.formatKey(), formatClaimKey()),
-          snapshots.stream().map(this::formatManifestKey));
+          Stream.concat(
+              snapshots.stream().map(this::formatManifestKey),
+              copies.stream().map(InheritedCopy::key)));
     }
 
     private String formatClaimKey() {
@@ -139,6 +141,14 @@ public final class ClusterRestorer {
             oldClusterId,
             PARALLELISM,
             (streamId, failure) -> omitStream("", streamId, 0, failure));
+    for (StoredStream stream : streams) {
+      if (stream.descriptor().origins().stream()
+          .anyMatch(origin -> origin.clusterId().equals(newClusterId))) {
+        throw new IllegalArgumentException(
+            "stream \"%s\" has an earlier origin with cluster_id \"%s\". Choose another cluster_id."
+                .formatted(stream.descriptor().name(), newClusterId));
+      }
+    }
     Map<Integer, String> names = assignNames(streams);
     return streams.stream()
         .gather(
@@ -236,27 +246,21 @@ public final class ClusterRestorer {
     StreamDescriptor old = stream.descriptor();
     var objects = new OriginCopyBucket(bucket, old);
     StreamEndSearch.Result end = new StreamEndSearch(objects, stream).findEnd(policy);
-    // A stream that ends in an earlier origin cannot read the copies of the later clusters.
-    while (!findCopies(old, end).equals(objects.copies())) {
-      objects = new OriginCopyBucket(bucket, findCopies(old, end));
-      end = new StreamEndSearch(objects, stream).findEnd(policy);
-    }
     Continuation continuation =
         Continuation.create(old.streamId(), end.tail(), end.origins().getLast().getNextStart());
     String name = names.getOrDefault(old.streamId(), old.name());
     var snapshots = new StoredSnapshots(objects, old);
     List<Snapshot> restorable = snapshots.selectRestorable(end.origins().getLast().end());
+    var restored =
+        new StreamDescriptor(newClusterId, old.streamId(), name, old.start(), end.origins());
     return new StreamPlan(
-        new StreamDescriptor(newClusterId, old.streamId(), name, old.start(), end.origins()),
+        restored,
         old.name(),
         continuation,
         Math.max(0, end.listedEnd().offset() - continuation.end().offset()),
         restorable,
+        InheritedCopy.listCopies(objects, restored, restorable),
         Stream.concat(end.problems().stream(), snapshots.confirmProblems().stream()).toList());
-  }
-
-  private static OriginCopies findCopies(StreamDescriptor old, StreamEndSearch.Result end) {
-    return OriginCopies.of(end.origins().getLast().clusterId(), old.streamId(), end.origins());
   }
 
   /**
@@ -308,6 +312,7 @@ public final class ClusterRestorer {
     ByteBuf content = ArchivedObject.encode(key, plan.continuation.entries());
     bucket.writeObject(key.toString(), content);
     content.release();
+    plan.copies.forEach(copy -> copy.storeCopy(bucket));
     bucket.writeObject(plan.descriptor.formatKey(), plan.descriptor.encode());
     bucket.writeObject(plan.formatClaimKey(), BucketMarkers.encodeContent(plan.formatClaimKey()));
     for (Snapshot snapshot : plan.snapshots) {

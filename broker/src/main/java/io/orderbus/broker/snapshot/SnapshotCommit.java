@@ -37,7 +37,7 @@ final class SnapshotCommit {
   void start(StreamMetadata stream) {
     Optional<Snapshot> committed = stream.findKnownSnapshot(command.snapshotId());
     if (committed.isPresent()) {
-      completeCommit(committed.get());
+      request.waitUntilRecorded(stream, () -> completeCommit(committed.get()));
     } else if (command.snapshotId() <= stream.getRemovedSnapshots().forgottenSnapshotId()
         && stream.getSnapshots().isObsolete(command.snapshotId())) {
       request.fail(

@@ -4,6 +4,7 @@ import io.orderbus.archive.SnapshotObjects.Marker;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.DescribeProducer;
+import io.orderbus.protocol.message.Command.RemoveSnapshot;
 import io.orderbus.protocol.message.Command.SnapshotChange;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ErrorCode;
@@ -120,6 +121,26 @@ final class SnapshotRequest {
 
   void applyChange(SnapshotChange change, Runnable continuation) {
     broker.controllers().call(change, expectResult(Result.Done.class, _ -> continuation.run()));
+  }
+
+  /**
+   * Continues once the targets have recorded all that {@code stream} shows. The metadata shows a
+   * change earlier, and only the answer to a command waits for that, so this sends one without
+   * effect. Its failure says nothing about the snapshot.
+   */
+  void waitUntilRecorded(StreamMetadata stream, Runnable continuation) {
+    broker
+        .controllers()
+        .call(
+            new RemoveSnapshot(
+                stream.version(), streamId, /* snapshotId= */ 0, /* committed= */ false),
+            result -> {
+              if (result instanceof Failure failure) {
+                fail(ErrorCode.UNAVAILABLE, failure.message());
+              } else {
+                continuation.run();
+              }
+            });
   }
 
   private <R extends Result> Consumer<Result> expectResult(

@@ -70,7 +70,7 @@ public final class SnapshotService {
       SnapshotRequest request, StreamMetadata stream, long snapshotId) {
     Snapshot snapshot = stream.findKnownSnapshot(snapshotId).orElse(null);
     if (snapshot == null) {
-      request.complete(new Result.Done());
+      request.waitUntilRecorded(stream, () -> request.complete(new Result.Done()));
       return;
     }
     Runnable removeSnapshot =

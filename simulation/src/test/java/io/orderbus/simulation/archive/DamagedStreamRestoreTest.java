@@ -126,6 +126,18 @@ final class DamagedStreamRestoreTest {
   }
 
   @Test
+  void refusesClusterIdOfAnOriginWhoseObjectsHaveExpired() {
+    old.appendObjects(producer, 1);
+    var objects = old.restoreAs("new", GapPolicy.FAIL).getObjects();
+    objects.keySet().removeIf(key -> key.contains("old"));
+    var restorer = new ClusterRestorer(new MapBucket(objects), "new", "old");
+
+    assertThatIllegalArgumentException()
+        .isThrownBy(() -> restorer.planStreams(GapPolicy.KEEP))
+        .withMessageContaining("Choose another cluster_id");
+  }
+
+  @Test
   void refusesClusterIdThatAnotherIncarnationHasClaimed() {
     old.appendObjects(producer, 1);
     old.getObjects().put(new BucketMarkers("new", 1).formatClaimKey(), new byte[1]);

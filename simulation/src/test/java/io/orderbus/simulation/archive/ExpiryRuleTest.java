@@ -3,17 +3,17 @@ package io.orderbus.simulation.archive;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
-import io.orderbus.broker.recovery.ClusterRestorer;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
-import io.orderbus.broker.recovery.MapBucket;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
 import java.lang.reflect.Proxy;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.TreeMap;
@@ -151,19 +151,38 @@ final class ExpiryRuleTest {
   }
 
   @Test
-  void truncatedRestoreDoesNotRelyOnCopiesOfADroppedOrigin() {
+  void truncatedRestoreKeepsTheCopiesOfADroppedOrigin() {
     venue.appendObjects(storeSnapshot(), 3);
     ArchiveCluster first = venue.restoreAs("new", GapPolicy.FAIL);
     applyRule(first);
     String gapKey = venue.listKeys().get(venue.listKeys().size() - 2).toString();
     assertThat(first.getObjects().remove("new/origins/0000000001/" + gapKey)).isNotNull();
 
-    var plans =
-        new ClusterRestorer(new MapBucket(first.getObjects()), "new", "third")
-            .planStreams(GapPolicy.TRUNCATE);
+    ArchiveCluster second = first.restoreAs("third", GapPolicy.TRUNCATE, /* seed= */ 3);
+    second.getObjects().keySet().removeIf(key -> key.startsWith("new/"));
 
-    assertThat(plans.getFirst().continuation().end().offset()).isZero();
-    assertThat(plans.getFirst().snapshots()).isEmpty();
+    long gapOffset = ObjectKey.parse(gapKey).orElseThrow().start().offset();
+    assertThat(gapOffset).isGreaterThanOrEqualTo(10);
+    assertThat(second.readRecords(0)).isEqualTo(ArchiveCluster.listRecords("old", 0, gapOffset));
+    assertThat(new SnapshotCluster(second).loadContent()).isEqualTo(CONTENT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"old/", "new/origins/"})
+  void renewsFromTheIntactObjectWhetherTheOriginalOrItsCopyWasDamaged(String damagedPrefix) {
+    ArchiveCluster restored = restoreWithSnapshot();
+    restored.setRetention(ofSeconds(RETENTION_SECONDS));
+    restored.cluster.runFor(ofSeconds(20));
+    var damaged = restored.getObjects().subMap(damagedPrefix, damagedPrefix + "~");
+    assertThat(damaged).isNotEmpty();
+    damaged.replaceAll((_, content) -> Arrays.copyOf(content, content.length - 1));
+
+    restored.cluster.runFor(ofSeconds(20));
+    restored.getObjects().keySet().removeIf(key -> key.startsWith("old/"));
+    restored.restartBrokers();
+
+    assertThat(new SnapshotCluster(restored).loadContent()).isEqualTo(CONTENT);
+    assertThat(restored.readRecords(5)).isEqualTo(ArchiveCluster.listRecords("old", 5, 20));
   }
 
   @ParameterizedTest

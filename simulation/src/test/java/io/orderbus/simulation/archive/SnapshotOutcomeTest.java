@@ -16,12 +16,17 @@ import io.orderbus.client.SnapshotReader;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.CommandSender;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.transport.Cancellable;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 
@@ -143,6 +148,38 @@ final class SnapshotOutcomeTest {
     var commit = uploadWithoutCommit(content);
     venue.restartBrokers();
 
+    assertThat(sendCommand(commit)).isInstanceOf(Result.SnapshotCommitted.class);
+  }
+
+  @Test
+  void confirmsARepeatedCommitOnlyOnceTargetsHaveRecordedIt() {
+    var commit = uploadWithoutCommit(FIRST);
+    AtomicBoolean isCut = new AtomicBoolean();
+    List<Cancellable> cuts = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> {
+              if (message instanceof Message.Request(_, Command.RecordSnapshot _)
+                  && !isCut.getAndSet(true)) {
+                cuts.add(
+                    cluster
+                        .getNetworkFaults()
+                        .cutBothWays(
+                            host -> host.getRole() == Role.STORAGE,
+                            host -> host.getRole() == Role.CONTROLLER));
+              }
+            });
+    assertThat(sendCommand(commit)).isInstanceOf(Result.Failure.class);
+    assertThat(venue.getMetadata().getSnapshots().committed()).hasSize(1);
+
+    assertThat(sendCommand(commit))
+        .isInstanceOfSatisfying(
+            Result.Failure.class,
+            failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
+
+    cuts.forEach(Cancellable::cancel);
+    cluster.runFor(ofSeconds(10));
     assertThat(sendCommand(commit)).isInstanceOf(Result.SnapshotCommitted.class);
   }
 
