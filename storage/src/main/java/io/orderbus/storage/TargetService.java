@@ -2,6 +2,7 @@ package io.orderbus.storage;
 
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.FenceSegment;
+import io.orderbus.protocol.message.Command.ListCopies;
 import io.orderbus.protocol.message.Command.LocateEntry;
 import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
@@ -11,6 +12,7 @@ import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.Message.Response;
 import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.CopiesListed;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
@@ -90,6 +92,8 @@ final class TargetService implements ConnectionHandler {
           store
               .getLocator()
               .locateEntry(locate, result -> connection.send(new Response(requestId, result)));
+      case Request(long requestId, ListCopies list) ->
+          connection.send(new Response(requestId, listCopies(list)));
       case Request request -> throw MalformedDataException.createUnexpected(request.command());
       default -> throw MalformedDataException.createUnexpected(message);
     }
@@ -239,5 +243,22 @@ final class TargetService implements ConnectionHandler {
         segment.getCheckpointIndex(),
         segment.getExtents().stream().mapToLong(Extent::getUntrimmedBytes).sum(),
         readability);
+  }
+
+  /** A header is no entry of the log, and raises the checkpoint index to its own. */
+  private CopiesListed listCopies(ListCopies request) {
+    return new CopiesListed(
+        store
+            .getIndex()
+            .streamSegments()
+            .filter(segment -> segment.getStreamId() == request.streamId())
+            .filter(segment -> segment.getSegmentId() > request.openSegmentId())
+            .filter(segment -> segment.getCheckpointIndex() == 0)
+            .map(
+                segment ->
+                    new CopiesListed.Copy(
+                        segment.getSegmentId(),
+                        Math.min(segment.getSyncedIndex(), segment.getCommitIndex())))
+            .toList());
   }
 }

@@ -74,7 +74,7 @@ public final class Permissions {
       case Command.RecordSnapshotUpload _, Command.RecordSnapshot _, Command.RemoveSnapshot _ ->
           Sender.BROKER;
       case Command.ProbeTarget _, Command.PingTarget _ -> Sender.BROKER;
-      case Command.LocateEntry _ -> Sender.BROKER;
+      case Command.LocateEntry _, Command.ListCopies _ -> Sender.BROKER;
       case Command.FenceSegment _, Command.ReadEntries _ -> Sender.BROKER;
     };
   }

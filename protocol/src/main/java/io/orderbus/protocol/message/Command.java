@@ -247,6 +247,13 @@ public sealed interface Command {
   @TypeId(27)
   record LocateEntry(int streamId, long segmentId, LogPosition position) implements TargetCommand {}
 
+  /**
+   * Lists the segments with an id above {@code openSegmentId} that have no header, or that start
+   * the log. Result: {@link Result.CopiesListed}.
+   */
+  @TypeId(120)
+  record ListCopies(int streamId, long openSegmentId) implements TargetCommand {}
+
   /** Pins the stream's ownership to {@code brokerId}, or removes the pin if that is empty. */
   @TypeId(40)
   record MoveStream(long baseVersion, int streamId, String brokerId)

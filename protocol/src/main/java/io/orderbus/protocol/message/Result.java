@@ -140,6 +140,13 @@ public sealed interface Result {
   @TypeId(27)
   record EntryLocated(LogPosition position) implements Result {}
 
+  /** The copies that a target has of a stream's entries. */
+  @TypeId(120)
+  record CopiesListed(List<Copy> copies) implements Result {
+    /** The entries of {@code segmentId} up to {@code lastIndex} are committed. */
+    public record Copy(long segmentId, long lastIndex) {}
+  }
+
   /** The command has taken effect. */
   @TypeId(40)
   record Done() implements Result {}

@@ -222,6 +222,11 @@ public record StreamMetadata(
    * segment's.
    */
   public boolean isObsolete(long segmentId) {
+    // A lost change may have replaced a segment of the chain with this one.
+    if (segmentId > getOpenSegmentId()
+        && findAttribute(StreamAttribute.MetadataLoss.class).isPresent()) {
+      return false;
+    }
     return (Segment.getEpoch(segmentId) < epoch || segmentId < getOpenSegmentId())
         && chain.stream().noneMatch(segment -> segment.segmentId() == segmentId);
   }

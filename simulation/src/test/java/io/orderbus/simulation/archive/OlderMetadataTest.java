@@ -11,7 +11,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.client.Admin;
@@ -37,7 +36,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All controllers start on a backup of their directories. */
 class OlderMetadataTest {
@@ -217,7 +215,6 @@ class OlderMetadataTest {
   }
 
   @Test
-  @ExpectedToFail("The targets have deleted the segments that the backup names")
   void keepsRecordsWhoseSegmentWasMergedAfterTheBackup() throws IOException {
     appendObjects(1);
     cluster.getServers(BROKER).forEach(broker -> broker.setObjectStorePartitioned(true));
@@ -232,7 +229,7 @@ class OlderMetadataTest {
       restartOwner();
       List.of("first", "second", "third", "fourth").forEach(venue::openProducer);
     }
-    assumeThat(venue.getMetadata().chain()).doesNotContain(chain.get(6));
+    assertThat(venue.getMetadata().chain()).doesNotContain(chain.get(6));
     stopServers();
     cluster.getServers(BROKER).forEach(broker -> broker.setObjectStorePartitioned(false));
 

@@ -113,15 +113,16 @@ final class SegmentCopy {
     }
     sentBytes += entry.getLength();
     for (Member member : segment.ensemble()) {
-      // A copy is closed from the start, so no takeover reads its commit and checkpoint indexes.
+      // A copy is closed from the start, so only ListCopies reads its commit and checkpoint
+      // indexes.
       var store =
           new StoreEntry(
               stream.getStreamId(),
               segment.segmentId(),
               member.bootId(),
               segment.startIndex(),
-              0,
-              0,
+              /* commitIndex= */ entry.getIndex(),
+              /* checkpointIndex= */ 0,
               /* soleSegment= */ false,
               entry);
       stream.broker().targets().getTarget(member.targetId()).getLink().send(store);

@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Asks the members of every segment what they hold, except the targets that are declared lost. */
 final class ChainSurvey {
@@ -21,6 +22,7 @@ final class ChainSurvey {
 
   private final StreamContext stream;
   private final List<Segment> chain;
+  private final CopySurvey copies;
 
   /** The last index of each replica that has replied; -1 if it is empty or on another disk. */
   private final Map<Replica, Long> lastIndexes = new LinkedHashMap<>();
@@ -36,6 +38,7 @@ final class ChainSurvey {
   ChainSurvey(StreamContext stream) {
     this.stream = stream;
     this.chain = stream.getMetadata().chain();
+    this.copies = new CopySurvey(stream);
   }
 
   /** Repeats the requests that have failed, and returns whether all replies have arrived. */
@@ -50,17 +53,20 @@ final class ChainSurvey {
             .filter(replica -> !stream.broker().metadata().isLost(replica.member.targetId()))
             .toList();
     missing.forEach(replica -> pendingFences.computeIfAbsent(replica, this::sendFence));
-    return missing.isEmpty();
+    return missing.isEmpty() && copies.update();
   }
 
   /** Returns a replica that has the entry at {@code index}, which is above the watermark. */
   Optional<Replica> findHolder(long index) {
-    return chain.reversed().stream()
-        .filter(segment -> segment.startIndex() <= index)
-        .limit(1)
-        .flatMap(
-            segment ->
-                segment.ensemble().stream().map(member -> new Replica(segment.segmentId(), member)))
+    Stream<Replica> members =
+        chain.reversed().stream()
+            .filter(segment -> segment.startIndex() <= index)
+            .limit(1)
+            .flatMap(
+                segment ->
+                    segment.ensemble().stream()
+                        .map(member -> new Replica(segment.segmentId(), member)));
+    return Stream.concat(members, copies.streamCandidates(index))
         .filter(replica -> getLastIndex(replica) >= index)
         .filter(replica -> missingIndexes.getOrDefault(replica, -1L) != index)
         .findFirst();
@@ -70,6 +76,9 @@ final class ChainSurvey {
   long getLastIndex(Replica replica) {
     long lastIndex = lastIndexes.getOrDefault(replica, -1L);
     Segment open = chain.getLast();
+    if (replica.segmentId > open.segmentId() && !lastIndexes.containsKey(replica)) {
+      return copies.getLastIndex(replica);
+    }
     if (replica.segmentId != open.segmentId()
         || stream.getMetadata().findAttribute(MetadataLoss.class).isEmpty()) {
       return lastIndex;
@@ -91,10 +100,12 @@ final class ChainSurvey {
   /** Makes {@link #update} ask {@code replica} again. */
   void forgetReply(Replica replica) {
     lastIndexes.remove(replica);
+    copies.forgetReply(replica.member.targetId());
   }
 
   void cancel() {
     pendingFences.values().forEach(Cancellable::cancel);
+    copies.cancel();
   }
 
   /** A target can hold entries beyond the end of a closed segment, which are not in the log. */
