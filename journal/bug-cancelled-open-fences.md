@@ -9,4 +9,7 @@ also continued.
 **Fix.** No attempt starts once the operation's future is complete. An open that is in flight is awaited, and its epoch is closed.
 A thread that is already interrupted sends nothing, and an interrupt that comes after the result returns that result.
 
+A later model tester found the same in the example: cancelling `Gateway.openAsync` did not reach the open inside it, and fenced the running gateway in
+3 of 3 runs. `Matcher.openAsync` leaked its reader. Both now pass a cancellation to their steps (`CancellableOpen`); `ExampleVenueTest` tests the gateway.
+
 **Test.** `CancellationTest`. A cancelled store or deletion of a snapshot had the same mistake: `SnapshotCancellationTest`.

@@ -75,7 +75,7 @@ public record BucketMarkers(String clusterId, long incarnation) {
   /** Returns whether {@code key} is one of these small objects, or a copy of one. */
   public static boolean isMarker(String key) {
     return key.startsWith(".")
-        || key.contains("/0-generations/")
+        || key.contains("/-generations/")
         || key.endsWith(DIRECTORY_CLAIM_SUFFIX)
         || key.endsWith(ProvenListing.PAGE_CLAIM_SUFFIX);
   }
@@ -161,7 +161,7 @@ public record BucketMarkers(String clusterId, long incarnation) {
 
   /** It precedes the objects, so a copy in key order has no marker that is newer than they are. */
   String formatGenerationPrefix() {
-    return clusterId + "/0-generations/";
+    return clusterId + "/-generations/";
   }
 
   /** Returns the prefix of the markers that were proposed as generation {@code number}. */

@@ -305,7 +305,7 @@ public final class InMemoryObjectStore {
         Consumer<RuntimeException> onFailure) {
       boolean isClaimCheck =
           prefix.startsWith(".")
-              || prefix.contains("/0-generations/")
+              || prefix.contains("/-generations/")
               || (prefix.matches("[^/]+/|.*-") && maxKeyCount <= 2);
       if (startAfter.matches(".*\\.[0-9a-f]{32}")) {
         provenListCount++;

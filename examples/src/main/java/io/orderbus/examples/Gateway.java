@@ -75,19 +75,17 @@ public final class Gateway implements AutoCloseable {
     ProducerOptions options =
         ProducerOptions.DEFAULT.withListener(listener).withSessionTimeout(SESSION_TIMEOUT);
     // The reader opens first, so it gets the cancels that fencing the previous instance causes.
-    return client
-        .openReaderAsync(streamName, start.withTags(gatewayId))
-        .thenCompose(
-            reader ->
-                client
-                    .openProducerAsync(streamName, getProducerName(gatewayId), options)
-                    .whenComplete(
-                        (_, failure) -> {
-                          if (failure != null) {
-                            reader.close();
-                          }
-                        })
-                    .thenApply(producer -> new Gateway(client, streamName, producer, reader)));
+    CancellableOpen open = new CancellableOpen();
+    return open.finishWith(
+        open.addStep(
+                client.openReaderAsync(streamName, start.withTags(gatewayId)), StreamReader::close)
+            .thenCompose(
+                reader ->
+                    open.addStep(
+                            client.openProducerAsync(
+                                streamName, getProducerName(gatewayId), options),
+                            Producer::closeAsync)
+                        .thenApply(producer -> new Gateway(client, streamName, producer, reader))));
   }
 
   public static String getProducerName(int gatewayId) {

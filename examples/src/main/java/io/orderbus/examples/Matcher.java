@@ -113,10 +113,13 @@ public final class Matcher implements Runnable {
 
   public static CompletableFuture<Matcher> openAsync(
       OrderbusClient client, String streamName, Options options) {
+    CancellableOpen open = new CancellableOpen();
     BiFunction<MatchingEngine, Long, CompletableFuture<Matcher>> openAtOffset =
         (engine, offset) ->
-            client
-                .openReaderAsync(streamName, ReaderOptions.fromOffset(offset).withProducerEvents())
+            open.addStep(
+                    client.openReaderAsync(
+                        streamName, ReaderOptions.fromOffset(offset).withProducerEvents()),
+                    StreamReader::close)
                 .thenApply(reader -> new Matcher(client, streamName, options, engine, reader));
     Function<SnapshotReader, CompletableFuture<Matcher>> openFromSnapshot =
         snapshot ->
@@ -127,15 +130,16 @@ public final class Matcher implements Runnable {
                         openAtOffset.apply(
                             MatchingEngine.decodeSnapshot(content), snapshot.getInfo().offset()),
                     options.snapshotExecutor());
-    return client
-        .getSnapshotStore()
-        .openSnapshotAsync(streamName, PRODUCER_NAME)
-        .thenComposeAsync(
-            snapshot ->
-                snapshot
-                    .map(openFromSnapshot)
-                    .orElseGet(() -> openAtOffset.apply(new MatchingEngine(), 0L)),
-            options.snapshotExecutor());
+    return open.finishWith(
+        open.addStep(
+                client.getSnapshotStore().openSnapshotAsync(streamName, PRODUCER_NAME),
+                snapshot -> snapshot.ifPresent(SnapshotReader::close))
+            .thenComposeAsync(
+                snapshot ->
+                    snapshot
+                        .map(openFromSnapshot)
+                        .orElseGet(() -> openAtOffset.apply(new MatchingEngine(), 0L)),
+                options.snapshotExecutor()));
   }
 
   /** Polls until {@link #requestStop}, and then closes the producer, so a standby takes over. */

@@ -61,7 +61,7 @@ final class ShardRouter implements BlockingHttpServer.Handler {
   private URI selectShard(Exchange exchange) {
     String path = exchange.getRequestUri().getPath();
     if (path.contains("/.")
-        || path.contains("/0-generations/")
+        || path.contains("/-generations/")
         || path.endsWith("claim")
         || exchange.getRequestHeaders().containsKey(S3Handler.COPY_SOURCE_HEADER)) {
       return shards.getFirst();

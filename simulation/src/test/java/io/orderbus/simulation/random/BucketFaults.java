@@ -116,7 +116,7 @@ final class BucketFaults {
    */
   private void followGeneration(InMemoryObjectStore copy) {
     String suffix = HexFormat.of().toHexDigits(cluster.getMetadata().getBucketGeneration().nonce());
-    Predicate<String> isMarker = key -> key.contains("/0-generations/") && key.endsWith(suffix);
+    Predicate<String> isMarker = key -> key.contains("/-generations/") && key.endsWith(suffix);
     Map<String, byte[]> objects = cluster.getObjectStore().getObjects();
     boolean isInBucket = objects.keySet().stream().anyMatch(isMarker);
     boolean isInCopy = copy.getObjects().keySet().stream().anyMatch(isMarker);

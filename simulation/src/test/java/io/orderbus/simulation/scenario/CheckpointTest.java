@@ -35,7 +35,7 @@ final class CheckpointTest {
     assertThat(cluster.getMetadata(stream).offloadedIndex()).isGreaterThan(4000);
     assertThat(entriesAfterCheckpoint.getMax()).isLessThan(300);
     assertThat(cluster.getObjectStore().getObjects().tailMap(cluster.getClusterId()).keySet())
-        .filteredOn(key -> !key.endsWith("claim") && !key.contains("/0-generations/"))
+        .filteredOn(key -> !key.endsWith("claim") && !key.contains("/-generations/"))
         .hasSizeBetween(2, 4);
     cluster.verifyHistories();
   }

@@ -28,6 +28,7 @@ import io.orderbus.examples.Message.Side;
 import io.orderbus.examples.MessageCodec;
 import io.orderbus.examples.OrderBook;
 import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Message;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.Host;
@@ -39,6 +40,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,7 +86,7 @@ final class ExampleVenueTest {
         .addObserver(
             (source, _, message) -> {
               if (source.equals(trader.host.getName())
-                  && message instanceof io.orderbus.protocol.message.Message.Request request
+                  && message instanceof Message.Request request
                   && request.command() instanceof Command.CheckEpoch) {
                 states.add(trader.gateway.isConnected());
               }
@@ -93,6 +96,25 @@ final class ExampleVenueTest {
     verifyReports();
 
     assertThat(states).containsOnly(false);
+  }
+
+  @Test
+  void cancelledOpenOfAGatewayRepeatsNoRequestThatFences() {
+    startVenue(1);
+    ClientHost host = cluster.startClient("a");
+    MessageMonitor messages = new MessageMonitor(cluster);
+    Predicate<Message> isOpen =
+        message -> message instanceof Message.Request(_, Command.OpenProducer _);
+    var open =
+        Gateway.openAsync(host.getClient(), STREAM, 9, ReaderOptions.fromEnd(), traders.getFirst());
+    messages.waitForMessage(host::equals, isOpen);
+    cluster.getNetworkFaults().resetConnections(host::equals, _ -> true);
+
+    assertThat(open.cancel(false)).isTrue();
+    AtomicInteger laterOpenCount = messages.countMessages(host::equals, isOpen);
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(laterOpenCount).hasValue(0);
   }
 
   @Test
