@@ -1,6 +1,7 @@
 package io.orderbus.broker.owner.repair;
 
 import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.owner.replication.ReplacedDisks;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
@@ -35,6 +36,7 @@ final class ChainCompactor {
   private final StreamContext stream;
   private final ChangeProposer proposer;
   private final TargetPool targets;
+  private final ReplacedDisks replacedDisks = new ReplacedDisks();
 
   private @Nullable Merge merge;
 
@@ -57,7 +59,9 @@ final class ChainCompactor {
         && metadata.getOpenSegmentId() != failedSegmentId
         && metadata.findAttribute(Gap.class).isEmpty()
         && targets.getFullTargetCount() == 0) {
-      startShortestMerge(metadata.chain(), targets.getPreferredEnsemble());
+      startShortestMerge(
+          metadata.chain(),
+          replacedDisks.restrictEnsemble(targets.getPreferredEnsemble(), metadata.chain()));
     }
   }
 
