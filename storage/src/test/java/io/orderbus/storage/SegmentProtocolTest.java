@@ -12,6 +12,7 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
 import io.orderbus.protocol.message.SpaceLevel;
+import io.orderbus.protocol.message.TargetMessage.DiscardSegment;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -43,6 +44,21 @@ class SegmentProtocolTest {
     assertThat(target.exchange(segment.createMessage(target.getBootId(), different)))
         .isEqualTo(new Synced(1, segment.segmentId(), 12));
     assertThat(target.findMissingIndexes(segment, 10, 12)).isEmpty();
+  }
+
+  /** A discard overtakes entries that wait for the write queue, or use an older connection. */
+  @Test
+  void restartsAfterResentEntriesFollowDiscard() {
+    TestSegment other = TestSegment.create(2, 1, 0);
+    target.storeEntries(other, 0, 3);
+    target.storeEntries(segment, 10, 15);
+
+    target.send(new DiscardSegment(1, segment.segmentId()));
+    target.sendEntries(segment, 10, 17);
+    target.storeEntries(other, 4, 5);
+    target.restart();
+
+    assertThat(target.findMissingIndexes(other, 0, 5)).isEmpty();
   }
 
   @Test

@@ -84,11 +84,14 @@ public final class StoredStream {
     return getChain().stream().filter(segment -> segment.segmentId() == segmentId).findFirst();
   }
 
-  /** Deletes the entries of {@code segmentId}, which its owner will never add to the chain. */
+  /**
+   * Deletes the entries of {@code segmentId}, which its owner will never add to the chain. The
+   * segment keeps its accepted index until it is obsolete, so that a delayed duplicate of an entry
+   * is not written to the WAL again.
+   */
   public void discardSegment(long segmentId) {
     StoredSegment segment = segments.get(segmentId);
     if (segment != null && findChainSegment(segmentId).isEmpty()) {
-      segments.remove(segmentId);
       segment.delete();
     }
   }
