@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.client.OrderbusException;
 import io.orderbus.node.disk.SimulatedDisk;
+import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.RecordingReader;
@@ -39,12 +40,19 @@ final class MissingDataTest {
 
   @Test
   void keepsRecordsWhenEveryDataDirectoryIsChangedAndReverted() {
+    verifyRevertOfDirectories(/* restartsOwner= */ false);
+  }
+
+  private void verifyRevertOfDirectories(boolean restartsOwner) {
     Map<ServerHost, SimulatedDisk.Snapshot> originalDisks = new LinkedHashMap<>();
     for (ServerHost target : targets) {
       target.kill();
       originalDisks.put(target, target.getDisk().takeSnapshot());
       target.getDisk().erase();
       target.start();
+      if (restartsOwner) {
+        LoadedCluster.restartHost(venue.getOwner());
+      }
       venue.runFor(ofSeconds(2));
     }
     operator.waitForProblem("stream_data_missing");
@@ -73,6 +81,32 @@ final class MissingDataTest {
 
     cluster.getServers(BROKER).forEach(LoadedCluster::restartHost);
     cluster.verifyHistories();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void repairsReplacedDiskWhileOwnerChangesEveryThreeSeconds(boolean isIdle) {
+    if (isIdle) {
+      venue.getProducers().forEach(RecordingProducer::stopLoad);
+    }
+    ServerHost target = venue.getTarget("b");
+    target.replaceMachine();
+    target.start();
+
+    for (int count = 0; count < 4; count++) {
+      venue.runFor(ofSeconds(3));
+      LoadedCluster.restartHost(venue.getOwner());
+    }
+
+    assertThat(venue.getMetadata().chain())
+        .flatMap(Segment::ensemble)
+        .noneMatch(cluster.getMetadata()::hasLostDisk);
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void keepsRecordsWhenEveryMachineRestartsOnWrongDirectoryAndIsReverted() {
+    verifyRevertOfDirectories(/* restartsOwner= */ true);
   }
 
   @ParameterizedTest

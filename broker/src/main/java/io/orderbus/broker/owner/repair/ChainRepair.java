@@ -65,6 +65,12 @@ public final class ChainRepair {
   private long replacedSegmentId;
   private boolean auditUrgent;
 
+  /**
+   * Whether a closed segment had outlasted a whole epoch at the takeover, and was not audited
+   * since. Each owner starts the audit interval again, so frequent changes would prevent any audit.
+   */
+  private boolean auditOverdue;
+
   /** Whether a copy has an id above the open segment's, so that targets could never delete it. */
   private boolean rollNeeded;
 
@@ -83,6 +89,10 @@ public final class ChainRepair {
     this.proposer = proposer;
     this.clock = stream.broker().clock();
     this.auditNanos = clock.getTimeNanos();
+    StreamMetadata metadata = stream.getMetadata();
+    this.auditOverdue =
+        metadata.chain().stream()
+            .anyMatch(segment -> Segment.getEpoch(segment.segmentId()) < metadata.epoch() - 1);
     Duration auditInterval = stream.broker().tuning().auditInterval();
     this.urgentAuditBackoff =
         new Backoff(auditInterval.dividedBy(URGENT_DELAY_DIVISOR), auditInterval);
@@ -159,7 +169,7 @@ public final class ChainRepair {
       rollNeeded = false;
       proposer.retireSegmentIds();
     }
-    if (clock.hasElapsed(stream.broker().tuning().auditInterval().toNanos(), auditNanos)) {
+    if (isPeriodicAuditDue()) {
       auditChain(/* isUrgent= */ false);
     } else if (urgentAuditPlanned
         && clock.hasElapsed(urgentAuditBackoff.getDelayNanos(), urgentAuditNanos)) {
@@ -168,6 +178,14 @@ public final class ChainRepair {
       urgentAuditBackoff.increaseDelay();
       auditChain(/* isUrgent= */ true);
     }
+  }
+
+  private boolean isPeriodicAuditDue() {
+    long intervalNanos = stream.broker().tuning().auditInterval().toNanos();
+    return clock.hasElapsed(intervalNanos, auditNanos)
+        || (auditOverdue
+            && clock.hasElapsed(intervalNanos / URGENT_DELAY_DIVISOR, auditNanos)
+            && !hasSeveralLostDisks());
   }
 
   /**
@@ -194,6 +212,7 @@ public final class ChainRepair {
   private void auditChain(boolean isUrgent) {
     auditUrgent = isUrgent;
     if (!isUrgent) {
+      auditOverdue = false;
       auditNanos = clock.getTimeNanos();
     }
     audit.start(isUrgent);
