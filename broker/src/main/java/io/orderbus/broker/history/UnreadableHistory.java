@@ -154,6 +154,8 @@ public final class UnreadableHistory {
   private boolean isRetained(int streamId, LogPosition position) {
     return metadata
         .findStream(streamId)
+        // Until the adoption, the metadata may lack an expiry whose objects are deleted.
+        .filter(stream -> !stream.needsArchiveAdoption())
         .filter(stream -> skipExpiredEntries(stream, position).equals(position))
         .isPresent();
   }

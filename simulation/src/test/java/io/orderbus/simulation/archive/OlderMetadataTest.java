@@ -12,6 +12,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusException;
@@ -298,6 +300,32 @@ class OlderMetadataTest {
   }
 
   @Test
+  void reportsNoUnreadableHistoryForRecordsThatTheLostMetadataExpired() throws IOException {
+    appendObjects(2);
+    Runnable backup = backUpControllers(cluster);
+    venue.expireAllRecords();
+    appendObjects(1);
+
+    // The descriptor is unreadable at first, so the scans run before the owner adopts it.
+    InMemoryObjectStore store = cluster.getObjectStore();
+    store.getObjects().keySet().stream()
+        .filter(key -> StreamDescriptor.parseStreamId(key).isPresent())
+        .forEach(store.getArchivedKeys()::add);
+    startOnBackup(backup);
+    cluster.runFor(ofSeconds(3));
+
+    for (int count = 0; count < 100; count++) {
+      assertThat(operator.execute(Admin::getClusterStatusAsync).problems())
+          .noneMatch(problem -> problem.kind().equals("history_unreadable"));
+      cluster.runFor(ofMillis(100));
+    }
+    assertThat(venue.getMetadata().needsArchiveAdoption()).isTrue();
+    store.getArchivedKeys().clear();
+    operator.waitUntilHealthy();
+    verifyRecords(20, 30);
+  }
+
+  @Test
   void continuesAStreamThatHadNoSegmentInTheBackup() throws IOException {
     assertThat(venue.getMetadata().chain()).isEmpty();
     Runnable backup = backUpControllers(cluster);
@@ -383,6 +411,12 @@ class OlderMetadataTest {
   }
 
   private void acceptBackup(Runnable backup) throws IOException {
+    startOnBackup(backup);
+    cluster.runFor(ofSeconds(3));
+    operator.waitUntilHealthy();
+  }
+
+  private void startOnBackup(Runnable backup) throws IOException {
     stopServers();
     backup.run();
     for (ServerHost target : cluster.getServers(STORAGE)) {
@@ -392,8 +426,6 @@ class OlderMetadataTest {
               ServerHost.DATA_DIRECTORY.resolve("accept-older-metadata"), ByteBuffer.allocate(0));
     }
     cluster.getServers().forEach(ServerHost::start);
-    cluster.runFor(ofSeconds(3));
-    operator.waitUntilHealthy();
   }
 
   private void appendObjects(int objectCount) {
