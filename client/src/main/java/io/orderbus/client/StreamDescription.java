@@ -11,7 +11,7 @@ import java.util.Optional;
  * @param pinnedOwnerId the broker of {@link Admin#moveStream}, or empty
  * @param preferredZone the zone of {@link Admin#setPreferredZone}, or empty
  * @param epoch incremented with every assignment of an owner
- * @param takeoverComplete whether the owner has finished its takeover
+ * @param takeoverComplete whether the owner has finished its takeover, and has not stopped since
  * @param ensemble the ids of the storage targets that get its new entries
  * @param offloadedOffset the watermark: the object store has every retained record below this
  *     offset

@@ -4,6 +4,7 @@ import io.orderbus.client.ClusterDescription;
 import io.orderbus.client.NodeDescription;
 import io.orderbus.client.StreamDescription;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
@@ -23,6 +24,8 @@ final class ClusterDescriptions {
   private ClusterDescriptions() {}
 
   static ClusterDescription toDescription(Result.ClusterDescribed result) {
+    ClusterMetadata metadata = new ClusterMetadata();
+    metadata.apply(result.update());
     return new ClusterDescription(
         result.leaderControllerId(),
         result.update().nodes().stream()
@@ -33,7 +36,7 @@ final class ClusterDescriptions {
             .toList(),
         result.update().streams().stream()
             .filter(stream -> !stream.isDeleted())
-            .map(ClusterDescriptions::toDescription)
+            .map(stream -> toDescription(stream, metadata))
             .sorted(Comparator.comparing(StreamDescription::name))
             .toList());
   }
@@ -48,7 +51,7 @@ final class ClusterDescriptions {
         NodeDescription.Status.valueOf(node.status().name()));
   }
 
-  private static StreamDescription toDescription(StreamMetadata stream) {
+  private static StreamDescription toDescription(StreamMetadata stream, ClusterMetadata metadata) {
     List<Member> ensemble = stream.findOpenSegment().map(Segment::ensemble).orElse(List.of());
     return new StreamDescription(
         stream.name(),
@@ -60,7 +63,7 @@ final class ClusterDescriptions {
             .orElse(""),
         stream.getPreferredZone(),
         stream.epoch(),
-        stream.isTakeoverComplete(),
+        metadata.isServed(stream),
         ensemble.stream().map(Member::targetId).toList(),
         stream.offloadedOffset(),
         Optional.of(stream.getRetention().maxAgeMillis())

@@ -57,6 +57,22 @@ final class ClusterStatusTest {
   }
 
   @Test
+  void describesNoCompleteTakeoverWhileNoBrokerCanReplaceRestartedOwner() {
+    assertThat(operator.execute(Admin::listStreamsAsync).getFirst().takeoverComplete()).isTrue();
+    cluster.getServers().forEach(ServerHost::kill);
+    cluster.getServers().stream()
+        .filter(host -> host.getRole() != Role.STORAGE || host.getZone().equals("a"))
+        .forEach(ServerHost::start);
+    operator.waitForProblem("stream_waits_for_targets");
+
+    assertThat(operator.execute(Admin::listStreamsAsync).getFirst().takeoverComplete()).isFalse();
+
+    List.of("b", "c").forEach(zone -> loaded.getTarget(zone).start());
+    operator.waitUntilHealthy();
+    assertThat(operator.execute(Admin::listStreamsAsync).getFirst().takeoverComplete()).isTrue();
+  }
+
+  @Test
   void namesIdleControllerWhoseSyncsFail() {
     var idle = new SimulatedCluster(1, ClusterConfig.DEFAULT);
     idle.runFor(ofSeconds(2));
