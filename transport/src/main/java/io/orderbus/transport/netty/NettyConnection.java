@@ -76,6 +76,9 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   private boolean flushRequested;
   private boolean writableEventPending;
 
+  /** Whether the socket thread may have input that it has not read yet. */
+  private boolean socketPollPending;
+
   /** The size of the write that the socket has not fully accepted. Later frames wait for it. */
   private int inFlightBytes;
 
@@ -345,8 +348,16 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
       writer.releaseSpareBuffer();
     }
     hasSentSinceTick = false;
+    if (socketPollPending) {
+      return;
+    }
     // The first tick comes at any time after the read, so it does not count.
     long silenceNanos = ticksSinceRead++ * TICK_NANOS;
+    if (outbound && ticksSinceRead > KEEPALIVE_TICKS) {
+      // Like a pause of this loop, one of the socket thread is no silence of the peer.
+      socketPollPending = true;
+      eventLoop.runAfterSocketInput(() -> socketPollPending = false);
+    }
     boolean connected = channel != null && channel.isActive();
     if (idleTimeout.isExceededBy(silenceNanos, connected, identity, peer)) {
       // %d would load the locale data, which stalls the loop for 13 ms at the first timeout.

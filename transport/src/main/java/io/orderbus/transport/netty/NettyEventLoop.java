@@ -183,6 +183,15 @@ final class NettyEventLoop implements EventLoop {
     return socketLoop;
   }
 
+  /** Runs {@code task} on this loop, after the input that the dialed sockets have received. */
+  void runAfterSocketInput(Runnable task) {
+    if (socketLoop.equals(this)) {
+      task.run();
+    } else {
+      socketLoop.execute(() -> runOnLoop(task));
+    }
+  }
+
   /** Runs {@code task} now, unless the loop has stopped. An exception stops the loop. */
   void runTask(Runnable task) {
     if (!stopped) {
@@ -210,6 +219,13 @@ final class NettyEventLoop implements EventLoop {
         () -> {
           runAll(deferredTasks);
           runAll(flushTasks);
+          if (!socketLoop.equals(this)) {
+            // A connection holds back its output until its previous write is confirmed.
+            waitForSocketLoop();
+            runSocketEvents();
+            runAll(flushTasks);
+            waitForSocketLoop();
+          }
           stop();
         });
   }
@@ -270,6 +286,14 @@ final class NettyEventLoop implements EventLoop {
         fail(error);
       }
     }
+  }
+
+  /** Blocks until the socket thread has run the writes submitted so far, or has stopped. */
+  private void waitForSocketLoop() {
+    CompletableFuture<Void> written = new CompletableFuture<>();
+    // The writes are in Netty's own queue.
+    socketLoop.execute(() -> socketLoop.ioLoop.execute(() -> written.complete(null)));
+    CompletableFuture.anyOf(written, socketLoop.termination).join();
   }
 
   private void stopSocketLoop() {

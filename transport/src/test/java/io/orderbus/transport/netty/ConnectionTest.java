@@ -57,6 +57,22 @@ class ConnectionTest extends LoopbackTestBase {
   }
 
   @Test
+  void writesOutputBehindUnconfirmedWriteWhenRuntimeCloses() throws Exception {
+    Connection connection = openConnection(server.listen(LONG_TIMEOUT, serverHandler));
+    serverHandler.takeOpened();
+
+    client.pauseSocketThread(Duration.ofMillis(300));
+    for (int count = 0; count < 5; count++) {
+      client.runOnLoop(() -> connection.send(PING));
+    }
+    client.runtime.close();
+
+    for (int count = 0; count < 5; count++) {
+      assertThat(serverHandler.takeEvent(Message.class)).isEqualTo(PING);
+    }
+  }
+
+  @Test
   void deliversQueuedMessagesAndThenCloseReason() throws Exception {
     Connection connection = openConnection(server.listen(LONG_TIMEOUT, serverHandler));
     serverHandler.takeOpened();

@@ -52,6 +52,21 @@ class IdleTimeoutTest extends LoopbackTestBase {
   }
 
   @Test
+  void countsNoSilenceWhileOwnSocketThreadIsPaused() throws Exception {
+    Address address = server.listen(TestRuntime.LONG_TIMEOUT, serverHandler);
+    client.connect(CLIENT, IDLE_TIMEOUT, address, clientHandler);
+    Connection connection = clientHandler.takeOpened();
+    serverHandler.takeOpened();
+
+    client.pauseSocketThread(IDLE_TIMEOUT.multipliedBy(2));
+
+    assertThat(clientHandler.events.poll(3 * IDLE_TIMEOUT.toMillis(), TimeUnit.MILLISECONDS))
+        .isNull();
+    client.runOnLoop(() -> connection.send(PING));
+    assertThat(serverHandler.takeEvent(Message.class)).isEqualTo(PING);
+  }
+
+  @Test
   void keepsManyIdleConnectionsOpenWhileOthersClose() throws Exception {
     Address address = server.listen(IDLE_TIMEOUT, serverHandler);
     List<Connection> connections = new ArrayList<>();

@@ -16,7 +16,9 @@ import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
 
 /** A runtime that fails its test, when closed, if it leaked a buffer or had a fatal error. */
 final class TestRuntime implements AutoCloseable {
@@ -70,6 +72,21 @@ final class TestRuntime implements AutoCloseable {
           task.run();
           return null;
         });
+  }
+
+  /** Blocks the thread of the dialed sockets for {@code duration}. Returns once it is blocked. */
+  void pauseSocketThread(Duration duration) {
+    CompletableFuture<Void> started = new CompletableFuture<>();
+    ((NettyEventLoop) eventLoop)
+        .getSocketLoop()
+        .execute(
+            () -> {
+              started.complete(null);
+              new CompletableFuture<>()
+                  .completeOnTimeout(0, duration.toMillis(), TimeUnit.MILLISECONDS)
+                  .join();
+            });
+    started.join();
   }
 
   long getAllocatedBytes() {
