@@ -31,8 +31,6 @@ So a broker has it only with more than 4 cores. The rig's 32 cores give no broke
 
 ## What a review found
 
-The reviewer was a model. A close could overtake a write, and a failed dial rotated the host's addresses only after the redial; both are fixed. These are left:
+The reviewer was a model. A close could overtake a write, and a failed dial rotated the host's addresses only after the redial; both are fixed, as are [two more](bug-socket-thread-pause.md). This is left:
 
-- `NettyRuntime.close` drops output that waits behind an unconfirmed write. Servers halt instead, so only the warm-up meets this.
-- While only the socket thread is descheduled, every dialed connection counts silence.
 - The unit tests of TLS refusal, expiry and renewal run without the thread.
