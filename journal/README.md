@@ -123,6 +123,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [A deployment from the docs alone](deployment-trial.md)
 - [The known faults of 0.1.0, and their tests](known-faults.md)
 - [Obstacles for a new user](new-user-obstacles.md)
+- [Suspected bugs of readers and snapshots that break no promise](reader-and-snapshot-leads.md)
 
 ## Bugs
 
@@ -131,17 +132,17 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 ### Producers and sessions
 
 - [An attach above the last sequence suppressed acknowledgements](bug-attach-ahead-suppresses-acks.md)
-- [A listener that blocks hangs its client (open)](bug-blocked-listener-hangs-client.md)
+- [A listener that blocked hung its client](bug-blocked-listener-hangs-client.md)
 - [A cancelled open fenced the next producer](bug-cancelled-open-fences.md)
 - [A close left a new epoch open](bug-close-leaves-epoch-open.md)
 - [The next writes of evicted producers were rejected](bug-evicted-writes-rejected.md)
 - [An append that threw hung all producers](bug-failed-append-blocks-client.md)
-- [A large batch in transit is sent again (partly open)](bug-large-batch-sent-again.md)
+- [A large batch in transit was sent again](bug-large-batch-sent-again.md)
 - [A cold acknowledgement stalled its producer for the whole write timeout](bug-long-write-timeout-stall.md)
 - [Rejected writes stopped the session timers](bug-no-space-stops-session-timeouts.md)
 - [A null argument stopped the whole client](bug-null-options-stop-client.md)
 - [Overload ended live sessions](bug-overload-drops-heartbeats.md)
-- [Overload fails accepted writes (open)](bug-overload-fails-accepted-writes.md)
+- [Overload fails accepted writes (partly open)](bug-overload-fails-accepted-writes.md)
 - [An overload limit outlasted any idle time](bug-overload-limit-outlives-overload.md)
 - [Queues exhausted direct memory, and the client stopped](bug-producers-exhaust-direct-memory.md)
 - [A queue took twice its size in memory](bug-queue-memory-doubles.md)
@@ -155,10 +156,19 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Unknown stream ids froze a broker](bug-unknown-stream-ids.md)
 - [An unreachable owner ended live sessions](bug-unreachable-owner-ends-sessions.md)
 - [A write id answered for another write](bug-write-id-reused.md)
+- [An async append waited for two write timeouts](bug-async-append-waits-twice.md)
+- [Eviction ended a busy producer's epoch before idle ones](bug-busy-producer-evicted.md)
+- [A client kept its connection to the wrong broker](bug-client-keeps-wrong-broker.md)
+- [Thousands of producers recovered slowly](bug-many-producers-recover-slowly.md)
+- [An evicted producer's state was reported as expired after its page had moved](bug-moved-page-reported-expired.md)
+- [A producer with eight unresolved epochs stopped](bug-ninth-epoch-stops-producer.md)
+- [A burst of opens blocked the client's thread](bug-open-burst-blocks-client.md)
+- [A partly cold replay of acknowledgements stalled its producer](bug-partly-cold-replay.md)
+- [A follower that dropped every batch kept its producers](bug-throttling-follower-keeps-producers.md)
 
 ### Readers
 
-- [Acknowledgements wait behind the same client's readers (open)](bug-catch-up-readers-delay-acks.md)
+- [Acknowledgements waited behind the same client's readers](bug-catch-up-readers-delay-acks.md)
 - [Cold readers stopped their broker's offload](bug-cold-readers-stop-offload.md)
 - [Subscriptions behind the cache exhausted a broker's memory](bug-cold-subscriptions-memory.md)
 - [`isEpochOfProducer` expired for a retained record](bug-epoch-check-expires.md)
@@ -170,6 +180,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A reader that waited for its first record had no lag](bug-stuck-cold-reader-has-no-lag.md)
 - [A `Subscribe` with a wrong index was reported as lost history](bug-subscribe-index-false-unreadable.md)
 - [A reader from a time skipped all records after a reset of the timestamps](bug-time-reader-skips-records.md)
+- [One broker with old rights ended a healthy reader](bug-one-denial-ends-reader.md)
 
 ### Storage targets
 
@@ -186,18 +197,26 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [An unreadable sector prevented a start](bug-unreadable-sector-prevents-start.md)
 - [An unreadable tail makes a takeover wait](bug-unreadable-tail-loops-takeover.md)
 - [A full write queue was reported as a full disk](bug-write-queue-reports-no-space.md)
+- [Missing files were reported late](bug-missing-files-not-reported.md)
+- [An oversized WAL filled the disk](bug-oversized-wal-fills-disk.md)
+- [The scrub stored a read error as corruption](bug-scrub-stores-read-error.md)
+- [A slow spill was reported as a lack of space](bug-slow-spill-reports-no-space.md)
+- [A test of two corrupt targets spared small WAL files](bug-small-wal-files-spared.md)
+- [The spill index exhausted the heap](bug-spill-index-exhausts-heap.md)
+- [A stream counted as available without space](bug-stream-available-without-space.md)
+- [A target lost space or its reserve](bug-target-loses-space.md)
 
 ### The object store, snapshots and restore
 
 - [`accept-loss` waited for a refused deletion](bug-accept-loss-waits-for-deletion.md)
 - [`accept-loss` waited for an archived object](bug-accept-loss-waits-for-old-object.md)
 - [An adoption never expired](bug-adoption-never-expires.md)
-- [An endpoint that alternates between the bucket and a copy splits the objects](bug-alternating-copy.md)
+- [An endpoint that alternates between the bucket and a copy split the objects](bug-alternating-copy.md)
 - [Watermarks passed objects in a second server](bug-alternating-servers.md)
 - [A snapshot store that committed was reported as refused](bug-committed-snapshot-reported-refused.md)
 - [An empty object was reported as an outage](bug-empty-object-reported-as-outage.md)
-- [An expiry rule deletes a restored snapshot and the records that it holds](bug-expiry-rule-deletes-restored-snapshot.md)
-- [A read from a time after an idle stream's last record fails with `EXPIRED`](bug-idle-stream-expires-time-reader.md)
+- [An expiry rule deleted a restored snapshot and the records that it held](bug-expiry-rule-deletes-restored-snapshot.md)
+- [A read from a time after an idle stream's last record failed with `EXPIRED`](bug-idle-stream-expires-time-reader.md)
 - [An expiry rule deleted an idle stream's state](bug-idle-stream-expires.md)
 - [One damaged stream blocked a restore](bug-restore-blocked-by-one-stream.md)
 - [`restore` accepted a claimed `cluster_id`](bug-restore-claimed-cluster-id.md)
@@ -205,13 +224,13 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [`restore` took refused and deleted snapshots](bug-restore-takes-refused-snapshot.md)
 - [A restore ignored the origins of an unreadable descriptor](bug-restore-without-descriptor.md)
 - [A load of a restored snapshot expired at its replacement](bug-restored-snapshot-expires-early.md)
-- [A second election gives an empty server the claim, and watermarks pass its objects](bug-second-election-splits-objects.md)
+- [A second election gave an empty server the claim, and watermarks passed its objects](bug-second-election-splits-objects.md)
 - [An empty second server made intact records unreadable](bug-second-server-false-unreadable.md)
 - [A short listing page was reported as missing objects](bug-short-page-false-unreadable.md)
 - [Short listing pages stopped the watermark](bug-short-page-stops-offload.md)
-- [A commit with a wrong checksum replaces a good snapshot](bug-snapshot-checksum-unverified.md)
+- [A commit with a wrong checksum replaced a good snapshot](bug-snapshot-checksum-unverified.md)
 - [An expiry rule deleted a snapshot](bug-snapshot-expires.md)
-- [A load from a wrong bucket reports an intact snapshot as unreadable (open)](bug-snapshot-load-from-wrong-bucket.md)
+- [A load from a wrong bucket reported an intact snapshot as unreadable](bug-snapshot-load-from-wrong-bucket.md)
 - [A snapshot transfer stayed with its zone's stuck brokers](bug-snapshot-never-leaves-zone.md)
 - [A snapshot transfer timed out behind its own window](bug-snapshot-slow-link.md)
 - [A sole broker claimed a wrong bucket](bug-sole-broker-claims-bucket.md)
@@ -219,6 +238,21 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Refused deletions blocked later tombstones](bug-tombstone-waits-for-sweeps.md)
 - [A truncated response was reported as a corrupt object](bug-truncated-body-reported-as-corrupt.md)
 - [`verify` reported a pending upload as a gap](bug-verify-pending-upload.md)
+- [A corrupt deletion marker revived a snapshot](bug-corrupt-deletion-marker.md)
+- [A failing credential source yielded another identity](bug-credential-source-falls-through.md)
+- [A delayed commit gave a producer a snapshot after its deletion](bug-delayed-commit-follows-deletion.md)
+- [A bucket without any marker needs `adopt-bucket`](bug-expired-markers-stop-offload.md)
+- [Streams that could not upload stopped the offload of others](bug-failing-streams-hold-upload-buffers.md)
+- [A restart ended `history_unreadable` while the object was still corrupt](bug-findings-forgotten-at-restart.md)
+- [A server that ignores SSE-KMS kept records unencrypted](bug-ignored-sse-kms-stores-records.md)
+- [A failing copy of a marker was not reported](bug-marker-copy-not-reported.md)
+- [The offload lag started at zero after a restart](bug-offload-lag-resets.md)
+- [A proxy's status 200 passed as a deletion or a copy](bug-proxy-confirms-deletion.md)
+- [Reads waited for a failed object store while targets had the records](bug-reads-wait-for-failed-object-store.md)
+- [One refused copy stopped all renewals, unreported](bug-renewal-blocked-by-one-object.md)
+- [A restore under an earlier origin's id wrote under the old prefix](bug-restore-reuses-origin-id.md)
+- [A repeated commit confirmed a snapshot that no target had recorded](bug-snapshot-confirmed-before-recorded.md)
+- [An upload over http could be altered](bug-unsigned-upload-over-http.md)
 
 ### Controllers, metadata and failover
 
@@ -243,10 +277,17 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Targets forgot the metadata version that they had seen](bug-target-forgets-metadata-version.md)
 - [A throttled controller stayed the leader](bug-throttled-leader-delays-commits.md)
 - [A throttled owner looked busy](bug-throttled-owner-looks-busy.md)
-- [Transfers that make progress are aborted (open)](bug-transfer-timeouts-waste-link.md)
+- [Transfers that made progress were aborted](bug-transfer-timeouts-waste-link.md)
 - [A command that timed out overrode a later, confirmed one](bug-unchanged-command-not-ordered.md)
 - [An unreachable owner kept its streams](bug-unreachable-owner-keeps-streams.md)
 - [The last target's warm-up prolonged a total outage](bug-warm-up-prolongs-outage.md)
+- [`node drain` of a lost target never ended](bug-drain-of-lost-target.md)
+- [A duplicate process witnessed a controller's clean stop](bug-duplicate-is-zone-witness.md)
+- [A target stayed down after its duplicate had ended](bug-duplicate-keeps-target-down.md)
+- [An owner whose link carries half of the load keeps its streams](bug-half-throttled-owner-keeps-streams.md)
+- [`accept-older-metadata` lost records whose segment was merged after the backup](bug-older-metadata-loses-merged-segment.md)
+- [A proposed roll to two members stalls when one of them fails](bug-proposed-pair-stalls.md)
+- [A broker that never registered is not reported](bug-unregistered-broker-not-reported.md)
 
 ### Commands, configuration and examples
 
@@ -268,3 +309,9 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [`produce` withheld a failure until its next input](bug-produce-failure-waits-for-input.md)
 - [A typing error printed the object store's secret](bug-secret-in-configuration-error.md)
 - [A certificate that cannot work was checked and reloaded](bug-unusable-certificate.md)
+- [One failed reload ended all later reloads of the rights](bug-failed-reload-ends-reloads.md)
+- [The example gateway called itself connected while it withheld reports](bug-gateway-connected-during-epoch-check.md)
+- [Hung name lookups blocked all other lookups](bug-hung-lookup-blocks-others.md)
+- [`certificate issue` could make `rights.yaml` invalid](bug-issue-invalidates-rights.md)
+- [`rotate-ca remove` succeeded without a rotation](bug-remove-without-rotation.md)
+- [No test found a lost write in a roll, or a buffer leak](bug-tests-miss-rolls-and-leaks.md)
