@@ -274,6 +274,11 @@ final class ArchiveCluster {
         .toList();
   }
 
+  /** Returns whether the bucket has a temporary marker copy, which {@link #listKeys} omits. */
+  boolean hasMarkerCopy() {
+    return getObjects().keySet().stream().anyMatch(key -> key.endsWith(".claim"));
+  }
+
   List<StreamReport> verifyBucket() {
     return new MapBucket(getObjects()).verifyCluster(cluster.getClusterId());
   }

@@ -30,7 +30,8 @@ final class BlockedDeletionTest {
     cluster.runFor(ofSeconds(2));
 
     assertThat(venue.getObjects()).containsKey(StreamDescriptor.formatTombstoneKey("old", 1));
-    cluster.waitUntil("the deletion", ofSeconds(15), () -> venue.listKeys().isEmpty());
+    cluster.waitUntil(
+        "the deletion", ofSeconds(15), () -> venue.listKeys().isEmpty() && !venue.hasMarkerCopy());
   }
 
   @Test

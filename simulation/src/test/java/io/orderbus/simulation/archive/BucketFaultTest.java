@@ -49,11 +49,11 @@ final class BucketFaultTest {
   void refusesStaleCopyThatReplacesTheBucketOfRunningBrokers() {
     archive.appendObjects(producer, 1);
     var staleObjects = new TreeMap<>(archive.getObjects());
-    staleObjects.keySet().removeIf(key -> key.endsWith(".claim"));
     archive.appendObjects(producer, 1);
     var currentObjects = new TreeMap<>(archive.getObjects());
 
-    archive.getObjects().keySet().retainAll(staleObjects.keySet());
+    archive.getObjects().clear();
+    archive.getObjects().putAll(staleObjects);
     verifyOffloadStops();
     assertThat(archive.getObjects()).containsOnlyKeys(staleObjects.keySet());
 

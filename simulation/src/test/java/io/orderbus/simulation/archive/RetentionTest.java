@@ -82,6 +82,10 @@ class RetentionTest {
 
     assertThat(venue.listKeys()).singleElement().matches(key -> key.start().offset() == 10);
     assertThat(venue.verifyBucket().getFirst().problems()).isEmpty();
+    cluster.runFor(ofSeconds(10));
+    cluster.waitUntil("the next deletion", ofSeconds(2), () -> venue.listKeys().size() == 1);
+    assertThat(venue.listKeys()).singleElement().matches(key -> key.start().offset() == 10);
+    assertThat(venue.verifyBucket().getFirst().problems()).isEmpty();
   }
 
   @Test

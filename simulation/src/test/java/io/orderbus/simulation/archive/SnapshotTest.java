@@ -95,7 +95,8 @@ final class SnapshotTest {
 
     venue.waitForResult(snapshots.getStore().deleteSnapshotAsync(STREAM, MATCHER));
     cluster.waitUntil("the expiry", TIMEOUT, () -> venue.getStartOffset() == 30);
-    cluster.waitUntil("the sweep", SWEEP_TIMEOUT, () -> snapshots.listKeys().isEmpty());
+    cluster.waitUntil(
+        "the sweep", SWEEP_TIMEOUT, () -> snapshots.listKeys().isEmpty() && !venue.hasMarkerCopy());
   }
 
   @Test
@@ -129,7 +130,8 @@ final class SnapshotTest {
     assertFailure(
         Code.STREAM_NOT_FOUND, "deleted", () -> snapshots.storeSnapshot(producer, 0, FIRST));
     assertThat(snapshots.listSnapshots()).isEmpty();
-    cluster.waitUntil("the deletion", TIMEOUT, () -> snapshots.listKeys().isEmpty());
+    cluster.waitUntil(
+        "the deletion", TIMEOUT, () -> snapshots.listKeys().isEmpty() && !venue.hasMarkerCopy());
   }
 
   @Test

@@ -69,16 +69,33 @@ final class OverloadTest {
     assertThat(load.getOwnerEpochs()).isEqualTo(epochs);
   }
 
-  @Test
-  void sharesCapacityEquallyAndSparesSlowProducers() {
+  /** The first three of the twelve producers need less than their share. */
+  private static OverloadCluster startUnequalOverload() {
     var load = new OverloadCluster(CONFIG, 1, 12);
     load.setDiskThroughput(CAPACITY);
+    for (int index = 0; index < load.producers.size(); index++) {
+      long rate = index < 3 ? CAPACITY / 100 : index == 3 ? 2 * CAPACITY : CAPACITY / 5;
+      OverloadCluster.setRate(load.producers.get(index), rate);
+    }
+    return load;
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The first limit of an overload also applies to a producer below its share",
+      withExceptions = AssertionError.class)
+  void refusesNoSlowProducerAtTheStartOfAnOverload() {
+    OverloadCluster load = startUnequalOverload();
+    load.runForSeconds(10);
+
+    assertThat(WriteStatistics.of(load.producers.subList(0, 3)).backpressureCount()).isZero();
+  }
+
+  @Test
+  void sharesCapacityEquallyAndSparesSlowProducers() {
+    OverloadCluster load = startUnequalOverload();
     List<RecordingProducer> slowProducers = load.producers.subList(0, 3);
     List<RecordingProducer> fastProducers = load.producers.subList(3, 12);
-    slowProducers.forEach(producer -> OverloadCluster.setRate(producer, CAPACITY / 100));
-    for (int index = 0; index < fastProducers.size(); index++) {
-      OverloadCluster.setRate(fastProducers.get(index), index == 0 ? 2 * CAPACITY : CAPACITY / 5);
-    }
     long startNanos = load.runForSeconds(10);
     long endNanos = load.runForSeconds(4);
     load.cluster.verifyHistories();

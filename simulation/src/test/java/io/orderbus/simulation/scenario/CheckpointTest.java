@@ -37,6 +37,10 @@ final class CheckpointTest {
     assertThat(cluster.getObjectStore().getObjects().tailMap(cluster.getClusterId()).keySet())
         .filteredOn(key -> !key.endsWith("claim") && !key.contains("/-generations/"))
         .hasSizeBetween(2, 4);
+    assertThat(cluster.getObjectStore().getObjects().keySet())
+        .as("generation markers and their temporary copies")
+        .filteredOn(key -> key.endsWith(".claim") || key.contains("/-generations/"))
+        .hasSizeLessThanOrEqualTo(3);
     cluster.verifyHistories();
   }
 }

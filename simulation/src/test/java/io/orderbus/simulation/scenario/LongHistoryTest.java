@@ -200,11 +200,15 @@ final class LongHistoryTest {
       int startCount = countRequests();
       deliveryRequestCount = null;
       int startFullPageCount = store.getFullPageListCount();
+      int startProvenCount = store.getProvenListCount();
       Duration seekTime = seek.apply(target);
       millis.accept(seekTime.toMillis());
       assertThat(store.getFullPageListCount() - startFullPageCount)
           .as("listings of 1000 keys, at one for each second of the scan")
           .isLessThanOrEqualTo(1 + (int) seekTime.toSeconds());
+      assertThat(store.getProvenListCount() - startProvenCount)
+          .as("proven listings, at one for the new owner's object")
+          .isLessThanOrEqualTo(1);
       requestCounts.accept(deliveryRequestCount - startCount);
     }
     System.out.printf(

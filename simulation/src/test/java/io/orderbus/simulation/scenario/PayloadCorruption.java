@@ -1,5 +1,7 @@
 package io.orderbus.simulation.scenario;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
@@ -31,15 +33,21 @@ public final class PayloadCorruption {
 
   /** Flips one bit in each WAL and spill file, in the first payload of one of {@code writes}. */
   static void corruptWrites(SimulatedDisk disk, List<Write> writes) {
+    int corruptFileCount = 0;
     for (Path file : listDataFiles(disk)) {
       ByteBuf content = Unpooled.wrappedBuffer(readFile(disk, file));
-      writes.stream()
-          .map(write -> Unpooled.wrappedBuffer(write.createPayload(0)))
-          .mapToInt(payload -> ByteBufUtil.indexOf(payload, content))
-          .filter(position -> position >= 0)
-          .min()
-          .ifPresent(position -> disk.flipBit(file, position, 0));
+      var firstPosition =
+          writes.stream()
+              .map(write -> Unpooled.wrappedBuffer(write.createPayload(0)))
+              .mapToInt(payload -> ByteBufUtil.indexOf(payload, content))
+              .filter(position -> position >= 0)
+              .min();
+      if (firstPosition.isPresent()) {
+        disk.flipBit(file, firstPosition.getAsInt(), 0);
+        corruptFileCount++;
+      }
     }
+    assertThat(corruptFileCount).as("files with one of the writes").isPositive();
   }
 
   /** Makes the block of the last payload in each WAL and spill file unreadable. */
