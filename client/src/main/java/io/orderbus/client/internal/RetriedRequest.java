@@ -133,8 +133,13 @@ final class RetriedRequest implements Cancellable {
       failureMessages.put(broker, failure.message());
       scheduleRetry();
     } else {
+      boolean hasOtherAttempt = !attempts.isEmpty() || !failureMessages.isEmpty();
       cancel();
-      callback.accept(result);
+      callback.accept(
+          hasOtherAttempt && result instanceof Result.Failure failure && failure.isSuperseded()
+              ? Result.Failure.createUnavailable(
+                  failure.message() + "; this command may have taken effect before that")
+              : result);
     }
   }
 

@@ -15,6 +15,7 @@ import io.orderbus.protocol.message.Command.SetRetention;
 import io.orderbus.protocol.message.Command.SnapshotChange;
 import io.orderbus.protocol.message.Command.StreamOperatorCommand;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
@@ -127,8 +128,9 @@ final class OperatorTransitions {
       return decision;
     }
     return isChangedSince(stream, command)
-        ? Decision.createRefusal(
-            "another command has changed stream \"%s\" meanwhile".formatted(stream.name()))
+        ? new Decision.Answer(
+            Result.Failure.createSuperseded(
+                "has changed stream \"%s\" meanwhile".formatted(stream.name())))
         : new PutStream(changed.withAttribute(new OperatorVersion(version), version));
   }
 

@@ -1,20 +1,28 @@
 package io.orderbus.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.orderbus.client.Admin;
 import io.orderbus.client.ClusterStatus;
+import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.NodeMode;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.CommandSender;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A command whose client has given up reaches the controllers after a later one was answered. */
 final class DelayedCommandTest {
@@ -114,6 +122,29 @@ final class DelayedCommandTest {
     assertThat(
             cluster.waitForResult("the retry", Duration.ofSeconds(1), sender.sendCommand(creation)))
         .isInstanceOf(Result.StreamCreated.class);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void reportsAppliedAndSupersededCommandAsUnknown(boolean changesNode) {
+    List.of("target-a1", "target-b1").forEach(id -> cluster.getServer(id).getDisk().setHung(true));
+    cluster.addServer(Role.BROKER, "c");
+    Admin admin = cluster.startClient("b").getClient().getAdmin();
+    cluster.runFor(Duration.ofMillis(300));
+    CompletableFuture<Void> first =
+        changesNode
+            ? admin.drainNodeAsync("broker-c1")
+            : admin.setRetentionAsync("orders", Duration.ofSeconds(1));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    var _ = changesNode ? admin.undrainNodeAsync("broker-c1") : admin.clearRetentionAsync("orders");
+
+    assertThatThrownBy(() -> cluster.waitForResult("the result", Duration.ofSeconds(3), first))
+        .hasMessageContaining("another command")
+        .cause()
+        .isInstanceOfSatisfying(
+            OrderbusException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(Code.UNAVAILABLE));
   }
 
   private void verifyRefused(Command command) {
