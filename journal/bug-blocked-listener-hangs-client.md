@@ -1,17 +1,28 @@
-# A listener that blocked hung its client
+# A listener that blocks hangs its client (open)
 
-Found by a model in a deployment trial. A latch or `CompletableFuture.allOf(...).join()` in a listener stopped all producers and
-readers of that client.
+Found by a model in a deployment trial. A latch or `CompletableFuture.allOf(...).join()` in a listener stops all producers and
+readers of that client. `close` throws after 10 s, with the listener's stack.
 
-**Cause.** Callbacks ran on the client's only thread, in the middle of its state machines.
+**Cause.** Callbacks run on the client's only thread, in the middle of its state machines.
 
-**Fix.** Results are queued, and callbacks run at the end of the same iteration, where the state is consistent. A standby thread
-takes over the event loop from one that a callback blocks (`LoopThreads`). Only that listener's results then wait. Futures pass
-them, since the listener may be waiting for one. A batch is sent once `handleTransmit` has returned for its writes.
+**Test.** `LoopbackTest.commitsOtherProducersWritesWhileAListenerBlocks`, marked as expected to fail.
 
-A separate thread for callbacks was not built: each result would wait for one change of thread, and each `handleTransmit` for two.
+## Tried and failed: a standby thread
 
-**Cost.** A copy of 26 bytes and one atomic operation per result, and a thread that wakes every 20 ms. A block still pauses the
-client for about 100 ms, or 1 s if the callback spins or does I/O. Different listeners can run at once while one is blocked.
+In ed78951, results were queued, and callbacks ran at the end of an iteration. A standby thread took over the event loop after a
+callback had waited for 100 ms, or had run for 1 s. That test passed, but a model that tested the change found new bugs:
 
-**Test.** Five cases of `LoopbackTest`, from `commitsOtherProducersWritesWhileAListenerBlocks` on.
+| Trigger | Effect | Cause | Case of `LoopbackTest` |
+|---|---|---|---|
+| Dependents of futures wait 1 ms each | No `BACKPRESSURE`; 615,563 pending results exhausted a heap of 128 MB | The loop ran between callbacks, and freed the queue faster than futures completed | `boundsThePendingFuturesWhileTheirDependentsAreSlow` |
+| Dependents of futures block | 1,714 threads after 40 s, and dependents out of order | Each got a thread | `runsSlowDependentsOfFuturesInOrderOnOneThread` |
+| A listener blocks in the logger | The client stopped, and another producer's `close` hung instead of throwing | The standby logged too, and `close` watched only its own listener | `reportsACallbackBlockedInTheLoggerWhenAnotherProducerCloses` |
+| A callback is descheduled or does I/O for 1 s (found by reading) | Callbacks that share unsynchronized state ran at once | A slow callback cannot be told from a blocked one | `callsNoOtherListenerDuringASlowCall` |
+
+All four cases fail with the standby thread. The last bug is inherent in it, and hits programs that follow the documentation,
+while the old bug needs a callback that blocks. So the change was undone.
+
+## Not built: one thread for all callbacks
+
+It would keep callbacks serial, and heartbeats and readers running. But a blocked listener would still delay all other results,
+and deadlock if it waits for one. Each result would wait for one change of thread, and each `handleTransmit` for two.

@@ -2,8 +2,7 @@ package io.orderbus.client;
 
 /**
  * Receives the results of a producer's {@code try} appends, on the client's event loop thread.
- * Methods must not block: one that does delays this listener's results, and a listener is never
- * called on two threads at once. An exception is logged and otherwise ignored.
+ * Methods must not block. An exception is logged and otherwise ignored.
  *
  * <p>First results arrive in send order. {@link #handleUnknown} is followed by the final outcome,
  * {@link #handleCommitted} or {@link #handleRejected}, unless the producer is closed first.

@@ -13,8 +13,7 @@ import java.util.concurrent.CompletableFuture;
  * }</pre>
  *
  * <p>A client has one event loop thread. Listeners run on it, and futures complete on it, so their
- * callbacks must not block; a blocking method throws {@link IllegalStateException} there. If one
- * blocks anyway, the client and its other callbacks continue on another thread.
+ * callbacks must not block; a blocking method throws {@link IllegalStateException} there.
  *
  * <p>A request is retried across brokers until the request timeout. A blocking method throws {@link
  * OrderbusException}, and its {@code Async} variant fails its future with it. Both throw {@link

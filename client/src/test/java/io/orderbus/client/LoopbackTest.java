@@ -4,6 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import ch.qos.logback.classic.Level;
+import ch.qos.logback.classic.Logger;
+import ch.qos.logback.classic.spi.ILoggingEvent;
+import ch.qos.logback.core.AppenderBase;
 import com.sun.management.ThreadMXBean;
 import io.netty.util.ResourceLeakDetector;
 import io.orderbus.client.AppendResult.Committed;
@@ -22,23 +26,28 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.awaitility.Awaitility;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.slf4j.LoggerFactory;
 
 /** The client on its own thread, with application threads and a real socket. */
 @Timeout(60)
@@ -52,7 +61,7 @@ class LoopbackTest {
   private final CountingListener listener = new CountingListener();
   private OrderbusClient client;
 
-  private static class CountingListener implements AppendListener {
+  private static final class CountingListener implements AppendListener {
     final AtomicLong committedCount = new AtomicLong();
     final AtomicLong failedCount = new AtomicLong();
     final AtomicReference<Runnable> nextCommitTask = new AtomicReference<>();
@@ -277,6 +286,9 @@ class LoopbackTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "Listeners run on the client's only thread",
+      withExceptions = AssertionError.class)
   void commitsOtherProducersWritesWhileAListenerBlocks() {
     Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
     Producer other = client.openProducer(ScriptedStream.NAME, "other");
@@ -293,94 +305,117 @@ class LoopbackTest {
   }
 
   @Test
-  void completesTheFutureForWhichAListenerWaits() {
+  void reportsACallbackBlockedInTheLoggerWhenAnotherProducerCloses() {
     Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
-    listener.nextCommitTask.set(
-        () -> CompletableFuture.allOf(producer.appendRecordAsync(new byte[1])).join());
+    Producer other = client.openProducer(ScriptedStream.NAME, "other");
+    Semaphore semaphore = new Semaphore(0);
+    var appender =
+        new AppenderBase<ILoggingEvent>() {
+          @Override
+          protected void append(ILoggingEvent event) {
+            semaphore.acquireUninterruptibly();
+            semaphore.release();
+          }
+        };
+    appender.start();
+    Logger logger = (Logger) LoggerFactory.getLogger("io.orderbus.client");
+    logger.setLevel(Level.WARN);
+    logger.addAppender(appender);
 
-    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+    try {
+      listener.nextCommitTask.set(() -> logger.error("a listener logs its result"));
+      producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+      Awaitility.await().until(semaphore::hasQueuedThreads);
 
-    Awaitility.await().until(() -> listener.committedCount.get() == 1);
+      assertThat(threads.submit(() -> catchThrowable(other::close)))
+          .succeedsWithin(Duration.ofSeconds(40), InstanceOfAssertFactories.THROWABLE)
+          .hasMessageContaining("a callback has blocked the client's event loop");
+    } finally {
+      logger.detachAppender(appender);
+      logger.setLevel(null);
+      semaphore.release();
+    }
   }
 
   @Test
-  void continuesWhileSeveralDependentsOfFuturesBlock() {
+  void callsNoOtherListenerDuringASlowCall() {
+    CountingListener otherListener = new CountingListener();
     Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
-    StreamReader reader = client.openReader(ScriptedStream.NAME, 0);
-    Semaphore semaphore = new Semaphore(0);
+    Producer other = client.openProducer(ScriptedStream.NAME, "other", otherListener);
+    CompletableFuture<Long> concurrentCallCount = new CompletableFuture<>();
+    listener.nextCommitTask.set(
+        () -> {
+          other.tryAppendRecord(ByteBuffer.allocate(1), 0);
+          // The thread stays RUNNABLE, as it does while it is descheduled.
+          long startNanos = System.nanoTime();
+          while (System.nanoTime() - startNanos < TimeUnit.SECONDS.toNanos(3)) {
+            Thread.onSpinWait();
+          }
+          concurrentCallCount.complete(otherListener.committedCount.get());
+        });
+
+    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+
+    assertThat(concurrentCallCount.join()).isZero();
+    Awaitility.await().until(() -> otherListener.committedCount.get() == 1);
+    assertThat(otherListener.eventLoopThread).isSameAs(listener.eventLoopThread);
+  }
+
+  @Test
+  void runsSlowDependentsOfFuturesInOrderOnOneThread() {
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    Set<Thread> callbackThreads = ConcurrentHashMap.newKeySet();
+    List<Integer> finishedIndexes = new CopyOnWriteArrayList<>();
     // On the event loop, so that each future is still incomplete when it gets its dependent.
     listener.nextCommitTask.set(
         () -> {
-          for (int index = 0; index < 3; index++) {
-            producer.appendRecordAsync(new byte[1]).thenRun(semaphore::acquireUninterruptibly);
-            client
-                .getEndOffsetAsync(ScriptedStream.NAME)
-                .thenRun(semaphore::acquireUninterruptibly);
+          for (int index : List.of(0, 1, 2)) {
+            producer
+                .appendRecordAsync(new byte[1])
+                .thenRun(
+                    () -> {
+                      callbackThreads.add(Thread.currentThread());
+                      sleepMillis(1000 - 500 * index);
+                      finishedIndexes.add(index);
+                    });
           }
         });
+
     producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
 
-    try {
-      Awaitility.await().until(() -> semaphore.getQueueLength() == 6);
-      assertThat(producer.appendRecordAsync(new byte[1]).join()).isEqualTo(new Committed(4));
-      while (reader.getNextOffset() < 5) {
-        reader.pollRecords((offset, timestampMicros, payload) -> {}, 5, Duration.ofHours(1));
-      }
-    } finally {
-      semaphore.release(6);
-    }
+    Awaitility.await().until(() -> finishedIndexes.size() == 3);
+    assertThat(callbackThreads).containsExactly(listener.eventLoopThread);
+    assertThat(finishedIndexes).containsExactly(0, 1, 2);
   }
 
   @Test
-  void holdsTheResultsOfASharedListenerWhileItSpins() {
-    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
-    Producer other = client.openProducer(ScriptedStream.NAME, "other", listener);
-    AtomicBoolean spinning = new AtomicBoolean();
-    listener.nextCommitTask.set(
-        () -> {
-          spinning.set(true);
-          while (spinning.get()) {
-            Thread.onSpinWait();
-          }
-        });
-    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
-    Awaitility.await().untilTrue(spinning);
+  void boundsThePendingFuturesWhileTheirDependentsAreSlow() {
+    client.close();
+    client =
+        OrderbusClient.builder()
+            .bootstrap(stream.brokers.get(0).info.address().toString())
+            .writeTimeout(Duration.ofSeconds(30))
+            .producerQueueBytes(4 << 20)
+            .build();
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway");
+    Thread appendingThread = Thread.currentThread();
+    byte[] payload = new byte[4 << 10];
+    AtomicLong pendingCount = new AtomicLong();
+    long maxPendingCount = 0;
 
-    try {
-      other.tryAppendRecord(ByteBuffer.allocate(1), 0);
-      assertThat(other.appendRecordAsync(new byte[1])).succeedsWithin(Duration.ofSeconds(20));
-      assertThat(listener.committedCount).hasValue(0);
-    } finally {
-      spinning.set(false);
+    for (int index = 0; index < 6000; index++) {
+      maxPendingCount = Math.max(maxPendingCount, pendingCount.incrementAndGet());
+      producer
+          .appendRecordAsync(payload)
+          .thenRun(
+              () -> {
+                sleepMillis(Thread.currentThread().equals(appendingThread) ? 0 : 1);
+                pendingCount.decrementAndGet();
+              });
     }
-    other.close();
-    assertThat(listener.committedCount).hasValue(2);
-  }
 
-  @Test
-  void transmitsAWriteOnlyAfterItsBlockedTransmitCall() {
-    Semaphore semaphore = new Semaphore(0);
-    var blockingListener =
-        new CountingListener() {
-          @Override
-          public void handleTransmit(long correlationId, long producerEpoch, long sequence) {
-            semaphore.acquireUninterruptibly();
-          }
-        };
-    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", blockingListener);
-    Producer other = client.openProducer(ScriptedStream.NAME, "other");
-    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
-    Awaitility.await().until(semaphore::hasQueuedThreads);
-
-    try {
-      assertThat(other.appendRecordAsync(new byte[1]))
-          .succeedsWithin(Duration.ofSeconds(20))
-          .isEqualTo(new Committed(0));
-    } finally {
-      semaphore.release();
-    }
-    producer.close();
-    assertThat(blockingListener.committedCount).hasValue(1);
+    // The queue of 4 MiB, the send window of 2 MiB, and one batch beyond it.
+    assertThat(maxPendingCount * payload.length).isLessThan(8 << 20);
   }
 
   @Test
@@ -458,6 +493,14 @@ class LoopbackTest {
         .bootstrap(stream.brokers.get(0).info.address().toString())
         .writeTimeout(Duration.ofSeconds(30))
         .build();
+  }
+
+  private static void sleepMillis(long millis) {
+    try {
+      Thread.sleep(millis);
+    } catch (InterruptedException exception) {
+      throw new AssertionError(exception);
+    }
   }
 
   private static ByteBuffer createPayload(int threadIndex, int index) {

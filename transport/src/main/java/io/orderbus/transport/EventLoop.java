@@ -39,23 +39,6 @@ public interface EventLoop {
    */
   void defer(Runnable task);
 
-  /**
-   * Runs {@code callback} now. If it blocks, the loop may continue on another thread, and this call
-   * then ends the calling task with an error that only the loop may catch. So call it only from a
-   * deferred task, while the loop's state is consistent.
-   */
-  default void runCallback(ApplicationCallback callback) {
-    callback.run();
-  }
-
-  /**
-   * Returns whether the caller runs the loop, or a callback that the loop has left behind. The
-   * default is for a simulation, which has one thread. Thread-safe.
-   */
-  default boolean isOwnThread() {
-    return true;
-  }
-
   /** Runs {@code task} once, after {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable task);
 

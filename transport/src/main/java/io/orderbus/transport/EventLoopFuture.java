@@ -10,15 +10,15 @@ import java.util.concurrent.TimeoutException;
  * thread would deadlock, so it throws {@link IllegalStateException} instead.
  */
 public final class EventLoopFuture<T> extends CompletableFuture<T> {
-  private final EventLoop eventLoop;
+  private final Thread eventLoopThread;
 
-  public EventLoopFuture(EventLoop eventLoop) {
-    this.eventLoop = eventLoop;
+  public EventLoopFuture(Thread eventLoopThread) {
+    this.eventLoopThread = eventLoopThread;
   }
 
   @Override
   public <U> CompletableFuture<U> newIncompleteFuture() {
-    return new EventLoopFuture<>(eventLoop);
+    return new EventLoopFuture<>(eventLoopThread);
   }
 
   @Override
@@ -40,8 +40,9 @@ public final class EventLoopFuture<T> extends CompletableFuture<T> {
     return super.get(timeout, unit);
   }
 
+  @SuppressWarnings("ReferenceEquality")
   private void checkBlockingAllowed() {
-    if (!isDone() && eventLoop.isOwnThread()) {
+    if (Thread.currentThread() == eventLoopThread && !isDone()) {
       throw new IllegalStateException(
           "join() or get() was called on the event loop that completes the future:"
               + " use thenAccept(), or wait on another thread");

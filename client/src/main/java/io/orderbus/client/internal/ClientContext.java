@@ -1,7 +1,6 @@
 package io.orderbus.client.internal;
 
 import io.orderbus.client.internal.snapshot.DefaultSnapshotStore;
-import io.orderbus.client.internal.write.CallbackDispatcher;
 import io.orderbus.client.internal.write.MemoryBudget;
 import io.orderbus.client.internal.write.WriteRing;
 import io.orderbus.protocol.metadata.Role;
@@ -24,7 +23,6 @@ final class ClientContext {
   private final ClientConfig config;
   private final MemoryBudget memoryBudget;
   private final EventLoop eventLoop;
-  private final CallbackDispatcher callbacks;
   private final OperationRunner operations;
   private final SessionTable sessions = new SessionTable();
   private final BrokerPool brokers;
@@ -38,9 +36,7 @@ final class ClientContext {
     this.memoryBudget = memoryBudget;
     this.config = config;
     this.eventLoop = eventLoop;
-    this.callbacks = new CallbackDispatcher(eventLoop);
-    this.operations =
-        new OperationRunner(eventLoop, callbacks::addCompletion, config.requestTimeout().toNanos());
+    this.operations = new OperationRunner(eventLoop, config.requestTimeout().toNanos());
     Network peers =
         new IncarnationCheckingNetwork(network, eventLoop, Role.CLIENT, incarnation -> {});
     this.brokers = new BrokerPool(eventLoop, peers, config.bootstrap(), sessions);
@@ -56,10 +52,6 @@ final class ClientContext {
 
   EventLoop getEventLoop() {
     return eventLoop;
-  }
-
-  CallbackDispatcher getCallbacks() {
-    return callbacks;
   }
 
   OperationRunner getOperations() {

@@ -59,7 +59,7 @@ public final class DefaultClient implements OrderbusClient {
   private final Admin admin;
   private final Runnable stopEventLoop;
   private final Cancellable tickTimer;
-  private final CompletableFuture<Void> termination;
+  private final CompletableFuture<Void> termination = new EventLoopFuture<>(Thread.currentThread());
   private boolean closing;
 
   /** Starts a client on an event loop that the caller owns. Call it on that loop's thread. */
@@ -77,7 +77,6 @@ public final class DefaultClient implements OrderbusClient {
     this.operations = context.getOperations();
     this.admin = new DefaultAdmin(context);
     this.stopEventLoop = stopEventLoop;
-    this.termination = new EventLoopFuture<>(eventLoop);
     this.tickTimer = eventLoop.scheduleRepeating(ClientContext.TICK_NANOS, this::handleTick);
     termination.thenRun(context::releaseMemory);
   }
@@ -227,7 +226,7 @@ public final class DefaultClient implements OrderbusClient {
   public void close() {
     CompletableFuture<Void> closed = closeAsync();
     if (!operations.isEventLoopThread()) {
-      operations.awaitClose(closed, context.getCallbacks()::findBlockedThread);
+      operations.awaitClose(closed);
       stopEventLoop.run();
     }
   }
@@ -295,7 +294,7 @@ public final class DefaultClient implements OrderbusClient {
   }
 
   private void stopIfDrained() {
-    if (closing && context.getSessions().isEmpty() && context.getCallbacks().isIdle()) {
+    if (closing && context.getSessions().isEmpty()) {
       tickTimer.cancel();
       context.getRoutes().close();
       context.getBrokers().close();
@@ -311,7 +310,6 @@ public final class DefaultClient implements OrderbusClient {
       String message = "the client stopped after an internal error: " + error;
       operations.close(message);
       context.getSessions().abortAll(message);
-      context.getCallbacks().flush();
       context.getBrokers().close();
     } finally {
       termination.complete(null);

@@ -9,7 +9,6 @@ import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Operation<T> {
   private final EventLoop eventLoop;
-  private final Executor completions;
   private final long deadlineNanos;
   private final Consumer<Operation<?>> completionHandler;
   private final CompletableFuture<T> future;
@@ -29,12 +27,10 @@ final class Operation<T> {
 
   Operation(
       EventLoop eventLoop,
-      Executor completions,
       CompletableFuture<T> future,
       long deadlineNanos,
       Consumer<Operation<?>> completionHandler) {
     this.eventLoop = eventLoop;
-    this.completions = completions;
     this.future = future;
     this.deadlineNanos = deadlineNanos;
     this.completionHandler = completionHandler;
@@ -102,19 +98,10 @@ final class Operation<T> {
         });
   }
 
-  void complete(@Nullable T value) {
-    complete(value, () -> {});
-  }
-
-  /** Runs {@code onDiscard}, which is thread-safe, if the application will not get the value. */
-  void complete(@Nullable T value, Runnable onDiscard) {
+  /** Returns false if the application has cancelled the future, and so will not get the value. */
+  boolean complete(@Nullable T value) {
     finish();
-    completions.execute(
-        () -> {
-          if (!future.complete(value)) {
-            onDiscard.run();
-          }
-        });
+    return future.complete(value);
   }
 
   /** Fails with a {@link Result.Failure}, or with a result of an unexpected type. */
@@ -136,7 +123,7 @@ final class Operation<T> {
 
   void fail(Throwable failure) {
     finish();
-    completions.execute(() -> future.completeExceptionally(failure));
+    future.completeExceptionally(failure);
   }
 
   /** Returns the exception for a {@link Result.Failure}, or for a result of an unexpected type. */

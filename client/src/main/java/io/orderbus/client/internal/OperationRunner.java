@@ -2,18 +2,15 @@ package io.orderbus.client.internal;
 
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
-import io.orderbus.client.internal.write.CallbackDispatcher;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.EventLoopFuture;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -24,40 +21,35 @@ final class OperationRunner {
   private static final long BLOCKED_LOOP_TIMEOUT_SECONDS = 10;
 
   private final EventLoop eventLoop;
-  private final Executor completions;
+  private final Thread eventLoopThread = Thread.currentThread();
   private final long timeoutNanos;
-  private final Queue<Consumer<Executor>> submitted = new ConcurrentLinkedQueue<>();
+  private final Queue<Runnable> submitted = new ConcurrentLinkedQueue<>();
   private final Set<Operation<?>> running = new LinkedHashSet<>();
   private volatile @Nullable String closeMessage;
 
-  /** {@code completions} runs the tasks that complete the operations' futures. */
-  OperationRunner(EventLoop eventLoop, Executor completions, long timeoutNanos) {
-    this.completions = completions;
+  /** Call this on the event loop's thread. */
+  OperationRunner(EventLoop eventLoop, long timeoutNanos) {
     this.eventLoop = eventLoop;
     this.timeoutNanos = timeoutNanos;
   }
 
   /** Returns a future that the event loop will complete. */
   <T> CompletableFuture<T> createFuture() {
-    return new EventLoopFuture<>(eventLoop);
+    return new EventLoopFuture<>(eventLoopThread);
   }
 
   /** Runs {@code action} on the event loop, and returns the future of its operation. */
   <T> CompletableFuture<T> submit(Consumer<Operation<T>> action) {
     Operation<T> operation =
         new Operation<>(
-            eventLoop,
-            completions,
-            createFuture(),
-            eventLoop.getTimeNanos() + timeoutNanos,
-            running::remove);
-    submitted.add(refusals -> startOperation(operation, action, refusals));
+            eventLoop, createFuture(), eventLoop.getTimeNanos() + timeoutNanos, running::remove);
+    submitted.add(() -> startOperation(operation, action));
     // A stopped loop drops tasks. Either close() sees the queued operation, or this sees the
     // message.
     if (closeMessage == null) {
-      eventLoop.execute(() -> startSubmitted(completions));
+      eventLoop.execute(this::startSubmitted);
     } else {
-      startSubmitted(Runnable::run);
+      startSubmitted();
     }
     return operation.getFuture();
   }
@@ -93,31 +85,31 @@ final class OperationRunner {
   }
 
   /**
-   * Waits for {@code termination}, which a callback delays while it has a {@code blockedThread}.
+   * Waits for {@code termination} for as long as the event loop runs tasks.
    *
-   * @throws IllegalStateException if that lasts. Its cause has the thread's stack.
+   * @throws IllegalStateException if a callback blocks the loop. Its cause has the loop's stack.
    */
-  void awaitClose(CompletableFuture<Void> termination, Supplier<Optional<Thread>> blockedThread) {
-    Optional<Thread> previous = Optional.empty();
-    int blockedSeconds = 0;
+  void awaitClose(CompletableFuture<Void> termination) {
     while (!termination.isDone()) {
-      termination.copy().completeOnTimeout(null, 1, TimeUnit.SECONDS).join();
-      Optional<Thread> current = blockedThread.get();
-      blockedSeconds = current.equals(previous) ? blockedSeconds + 1 : 1;
-      previous = current;
-      if (!termination.isDone()
-          && current.isPresent()
-          && blockedSeconds >= BLOCKED_LOOP_TIMEOUT_SECONDS) {
+      CompletableFuture<Void> probe = CompletableFuture.runAsync(() -> {}, eventLoop::execute);
+      termination
+          .copy()
+          .completeOnTimeout(null, BLOCKED_LOOP_TIMEOUT_SECONDS, TimeUnit.SECONDS)
+          .join();
+      if (!termination.isDone() && !probe.isDone()) {
+        Throwable loopStack = new Throwable("stack of thread " + eventLoopThread.getName());
+        loopStack.setStackTrace(eventLoopThread.getStackTrace());
         throw new IllegalStateException(
-            "cannot close: a callback has blocked the client's event loop thread for %d s"
+            "cannot close: a callback has blocked the client's event loop for %d s"
                 .formatted(BLOCKED_LOOP_TIMEOUT_SECONDS),
-            CallbackDispatcher.captureStack(current.get()));
+            loopStack);
       }
     }
   }
 
+  @SuppressWarnings("ReferenceEquality")
   boolean isEventLoopThread() {
-    return eventLoop.isOwnThread();
+    return Thread.currentThread() == eventLoopThread;
   }
 
   void checkBlockingAllowed() {
@@ -130,30 +122,24 @@ final class OperationRunner {
   /** Fails all present and future operations with {@code message}. Call it on the event loop. */
   void close(String message) {
     closeMessage = message;
-    startSubmitted(completions);
+    startSubmitted();
     List.copyOf(running).forEach(operation -> operation.fail(Code.CLOSED, message));
   }
 
-  /** {@code refusals} fails the futures of the operations that follow the close. */
-  private void startSubmitted(Executor refusals) {
-    for (var starter = submitted.poll(); starter != null; starter = submitted.poll()) {
-      starter.accept(refusals);
+  private void startSubmitted() {
+    for (Runnable starter = submitted.poll(); starter != null; starter = submitted.poll()) {
+      starter.run();
     }
   }
 
   /** Runs on the event loop until {@link #close}, and on any thread after it. */
-  private <T> void startOperation(
-      Operation<T> operation, Consumer<Operation<T>> action, Executor refusals) {
+  private <T> void startOperation(Operation<T> operation, Consumer<Operation<T>> action) {
     String message = closeMessage;
     if (message == null) {
       running.add(operation);
       action.accept(operation);
     } else {
-      refusals.execute(
-          () ->
-              operation
-                  .getFuture()
-                  .completeExceptionally(new OrderbusException(Code.CLOSED, message)));
+      operation.getFuture().completeExceptionally(new OrderbusException(Code.CLOSED, message));
     }
   }
 }

@@ -113,7 +113,7 @@ final class ProducerHandle implements Producer {
   public void close() {
     CompletableFuture<Void> closed = closeAsync();
     if (!operations.isEventLoopThread()) {
-      operations.awaitClose(closed, reporter::findBlockedThread);
+      operations.awaitClose(closed);
     }
   }
 
@@ -205,8 +205,7 @@ final class ProducerHandle implements Producer {
       long correlationId,
       int flags) {
     int length = WriteFormat.HEADER_BYTES + recordBytes;
-    boolean isListenerFull = (flags & WriteFormat.FUTURE_FLAG) == 0 && reporter.isListenerFull();
-    if (isListenerFull || !gate.tryReserve(length)) {
+    if (!gate.tryReserve(length)) {
       return gate.isClosed() ? AppendStatus.CLOSED : AppendStatus.BACKPRESSURE;
     }
     int index = ring.tryClaim(length);

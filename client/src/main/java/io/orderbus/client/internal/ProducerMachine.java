@@ -113,13 +113,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
         new ProducerGate(context.getConfig().producerQueueBytes(), context.getMemoryBudget());
     this.reporter =
         new ResultReporter(
-            eventLoop,
-            context.getCallbacks(),
             route.getStreamName(),
             route.getStreamId(),
             producerName,
-            options.getListener().orElse(null),
-            this::requestTransmission);
+            options.getListener().orElse(null));
     this.pipeline =
         new WritePipeline(eventLoop.getAllocator(), route.getStreamId(), gate, reporter);
     Consumer<RejectReason> onResume = cause -> rejectBacklogIfDue(writeTimeoutNanos / 4, cause);
@@ -262,10 +259,6 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
       LOGGER.warn("{} closes: {}", reporter, end.message());
       finishClose();
     }
-  }
-
-  private void requestTransmission() {
-    sender.requestTransmission();
   }
 
   private void updateAdmission(long nowNanos) {

@@ -98,7 +98,9 @@ final class ProducerOpener implements SessionTable.Participant {
     if (result instanceof Result.ProducerInfo info) {
       Producer producer =
           new ProducerMachine(context, route, producerName, options, info).getHandle();
-      operation.complete(producer, producer::close);
+      if (!operation.complete(producer)) {
+        producer.close();
+      }
     } else if (result instanceof Result.Failure failure
         && failure.code() == ErrorCode.PRODUCER_FENCED) {
       // The epoch has changed since it was read. The operation's deadline bounds the repetition.

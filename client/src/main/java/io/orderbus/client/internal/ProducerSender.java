@@ -143,7 +143,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
         transmissionEnabled
             && stallTimeoutFactor == 1
             && eventLoop.getTimeNanos() - lastAckNanos < writeTimeoutNanos / 4 * 3;
-    return progressing || pipeline.isWaitingForListener() || overloadedBrokers.contains(broker)
+    return progressing || overloadedBrokers.contains(broker)
         ? RejectReason.OVERLOADED
         : RejectReason.UNAVAILABLE;
   }
@@ -208,7 +208,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   /** Replaces a stalled session. The stall timeout starts after the recent {@code latencyNanos}. */
   void handleTick(long nowNanos, long latencyNanos) {
     BrokerLink broker = selector.getSelected();
-    boolean idle = transmissionEnabled && (pipeline.isEmpty() || isBlockedByListener());
+    boolean idle = transmissionEnabled && pipeline.isEmpty();
     if (broker == null && !searchingBrokers.isEmpty()) {
       searchTickCount++;
     }
@@ -267,10 +267,6 @@ final class ProducerSender implements BrokerSelector.Sessions {
                 pipeline.getWindow().getOldestEndPosition(),
                 pipeline.getRemainingNanos(nowNanos),
                 nowNanos);
-  }
-
-  private boolean isBlockedByListener() {
-    return pipeline.isWaitingForListener() && pipeline.getWindow().getSentBytes() == 0;
   }
 
   /** The first timeout leaves half of the write timeout to the next session. */

@@ -59,7 +59,9 @@ final class ReaderOpener {
     }
     StreamReader reader =
         new ReaderMachine(context, route, options, start, minTimestampMicros).getHandle();
-    operation.complete(reader, reader::close);
+    if (!operation.complete(reader)) {
+      reader.close();
+    }
   }
 
   /** Rounds up, and saturates. */

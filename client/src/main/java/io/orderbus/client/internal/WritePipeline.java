@@ -134,14 +134,7 @@ final class WritePipeline {
   }
 
   boolean canTransmit() {
-    return window.hasCapacity()
-        && !isWaitingForListener()
-        && (needsRetransmission() || !queuedWrites.isEmpty());
-  }
-
-  /** Returns whether a batch is unsent because the listener has not taken its writes' ids. */
-  boolean isWaitingForListener() {
-    return reporter.hasPendingTransmit();
+    return window.hasCapacity() && (needsRetransmission() || !queuedWrites.isEmpty());
   }
 
   /** Transmits the next batches that the session lacks. Requires {@link #canTransmit}. */
@@ -187,10 +180,7 @@ final class WritePipeline {
     gate.releaseBytes(writeBytes);
     int batchLength = output.writerIndex() - batchIndex;
     unacknowledgedBytes += batchLength;
-    // Otherwise it is sent later, like a batch that a new session lacks.
-    if (!isWaitingForListener()) {
-      sendBatches(broker, output, batchIndex, batchLength);
-    }
+    sendBatches(broker, output, batchIndex, batchLength);
   }
 
   /** Transmits the first unsent batches again, unchanged, up to the end of their chunk. */
@@ -286,7 +276,6 @@ final class WritePipeline {
   void clear() {
     queuedWrites.clear();
     transmittedWrites.clear();
-    reporter.releaseMemoryIfIdle();
     transmittedBatches.clear();
     transmittedWriteBytes = 0;
     gate.setTransmittedBytes(0);

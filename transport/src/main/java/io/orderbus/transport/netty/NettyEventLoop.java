@@ -6,18 +6,15 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
-import io.orderbus.transport.ApplicationCallback;
 import io.orderbus.transport.BusyPoll;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.netty.LoopThreads.ThreadReplacedError;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -49,7 +46,6 @@ final class NettyEventLoop implements EventLoop {
   private final Consumer<Throwable> fatalErrorHandler;
   private final BusyPoll busyPoll;
   private final LoopPacer pacer;
-  private final LoopThreads threads;
   private final IoLoop ioLoop;
   private final NettyEventLoop socketLoop;
   private boolean working;
@@ -73,9 +69,7 @@ final class NettyEventLoop implements EventLoop {
     this.socketBuffers = new SocketBuffers(allocator);
     this.memoryReserve = new MemoryReserve(allocator);
     this.fatalErrorHandler = fatalErrorHandler;
-    ThreadFactory threadFactory = new DefaultThreadFactory(threadName);
-    this.threads = new LoopThreads(this, threadFactory, this::isStopped, this::continueIteration);
-    this.ioLoop = new IoLoop(threadFactory, driver);
+    this.ioLoop = new IoLoop(threadName, driver);
     this.socketLoop =
         options.hasSocketThread()
             ? new NettyEventLoop(
@@ -131,20 +125,6 @@ final class NettyEventLoop implements EventLoop {
   }
 
   @Override
-  public void runCallback(ApplicationCallback callback) {
-    if (stopped) {
-      callback.run();
-    } else {
-      threads.runCallback(callback);
-    }
-  }
-
-  @Override
-  public boolean isOwnThread() {
-    return isLoopThread() || threads.isBlocked(Thread.currentThread());
-  }
-
-  @Override
   public Cancellable schedule(long delayNanos, Runnable task) {
     return stopped
         ? Cancellable.NONE
@@ -197,8 +177,6 @@ final class NettyEventLoop implements EventLoop {
     if (!stopped) {
       try {
         task.run();
-      } catch (ThreadReplacedError replaced) {
-        throw replaced;
       } catch (Throwable error) {
         fail(error);
       }
@@ -304,16 +282,7 @@ final class NettyEventLoop implements EventLoop {
     }
   }
 
-  /** Runs the loop on a thread that has replaced a blocked one during the deferred tasks. */
-  private void continueIteration() {
-    // A further callback may block too, so the sockets come first.
-    runAll(flushTasks);
-    execute(() -> {});
-    ioLoop.runUntilReplaced();
-  }
-
   private void finishIteration() {
-    threads.countIteration();
     if (!tasks.isEmpty()) {
       markWorking();
       tasks.add(END_OF_TASKS);
@@ -354,14 +323,8 @@ final class NettyEventLoop implements EventLoop {
   }
 
   private final class IoLoop extends SingleThreadIoEventLoop {
-    IoLoop(ThreadFactory threadFactory, SocketDriver driver) {
-      super(null, threadFactory, driver.createIoHandlerFactory());
-    }
-
-    @Override
-    public boolean inEventLoop(Thread thread) {
-      Thread substitute = threads.getSubstitute();
-      return substitute == null ? super.inEventLoop(thread) : substitute.equals(thread);
+    IoLoop(String threadName, SocketDriver driver) {
+      super(null, new DefaultThreadFactory(threadName), driver.createIoHandlerFactory());
     }
 
     void wakeUp() {
@@ -391,28 +354,17 @@ final class NettyEventLoop implements EventLoop {
 
     @Override
     protected void run() {
-      runUntilReplaced();
-      // Netty releases its resources on this thread.
-      termination.join();
-      threads.removeSubstitute();
-    }
-
-    void runUntilReplaced() {
       try {
         super.run();
-      } catch (ThreadReplacedError replaced) {
-        return;
       } catch (Throwable error) {
         fail(error);
-      }
-      try {
+      } finally {
         // Netty closes the sockets only in an iteration that starts during shutdown.
         ioHandler().prepareToDestroy();
         runAllTasks();
         stopSocketLoop();
         socketBuffers.release();
         memoryReserve.release();
-      } finally {
         termination.complete(null);
       }
     }

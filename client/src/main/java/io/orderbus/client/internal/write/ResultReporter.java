@@ -6,13 +6,10 @@ import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.RejectReason;
 import io.orderbus.client.WriteId;
-import io.orderbus.client.internal.write.ResultQueue.ResultType;
-import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.EventLoopFuture;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -27,13 +24,6 @@ import org.slf4j.LoggerFactory;
 public final class ResultReporter {
   private static final Logger LOGGER = LoggerFactory.getLogger(ResultReporter.class);
 
-  private static final RejectReason[] REASONS = RejectReason.values();
-
-  private final EventLoop eventLoop;
-  private final CallbackDispatcher dispatcher;
-  private final ResultQueue results;
-  private final boolean handlesTransmit;
-  private final Runnable onTransmitsReported;
   private final String streamName;
   private final int streamId;
   private final String producerName;
@@ -42,24 +32,12 @@ public final class ResultReporter {
   private final Map<Long, CompletableFuture<AppendResult>> futures = new ConcurrentHashMap<>();
   private final Map<Long, CompletableFuture<AppendResult.Outcome>> unknownOutcomes =
       new LinkedHashMap<>();
-  private final CompletableFuture<Void> termination;
+  private final CompletableFuture<Void> termination = new EventLoopFuture<>(Thread.currentThread());
   private long listenerErrorCount;
 
-  /** {@code onTransmitsReported} runs whenever {@link #hasPendingTransmit} becomes false. */
+  /** Call this on the event loop's thread. */
   public ResultReporter(
-      EventLoop eventLoop,
-      CallbackDispatcher dispatcher,
-      String streamName,
-      int streamId,
-      String producerName,
-      @Nullable AppendListener listener,
-      Runnable onTransmitsReported) {
-    this.eventLoop = eventLoop;
-    this.dispatcher = dispatcher;
-    this.results = new ResultQueue(eventLoop, dispatcher, listener, new Receiver());
-    this.handlesTransmit = listener != null && overridesHandleTransmit(listener);
-    this.onTransmitsReported = onTransmitsReported;
-    this.termination = new EventLoopFuture<>(eventLoop);
+      String streamName, int streamId, String producerName, @Nullable AppendListener listener) {
     this.streamName = streamName;
     this.streamId = streamId;
     this.producerName = producerName;
@@ -100,51 +78,82 @@ public final class ResultReporter {
     return termination;
   }
 
-  /** Returns the thread that the listener blocks. Thread-safe. */
-  public Optional<Thread> findBlockedThread() {
-    return listener == null ? Optional.empty() : dispatcher.findBlockedThread(listener);
-  }
-
-  /** Returns whether a blocked listener has too many results waiting. Thread-safe. */
-  public boolean isListenerFull() {
-    return results.isFull();
-  }
-
-  /** Returns whether a write must not leave the process, since the listener has not seen its id. */
-  public boolean hasPendingTransmit() {
-    return results.hasPendingTransmit();
-  }
-
-  public void releaseMemoryIfIdle() {
-    results.releaseMemoryIfEmpty();
-  }
-
   void reportTransmit(long correlationId, int flags, long producerEpoch, long sequence) {
-    if (handlesTransmit && !hasFuture(flags)) {
-      results.addResult(ResultType.TRANSMITTED, false, correlationId, producerEpoch, sequence);
+    if (!hasFuture(flags)) {
+      try {
+        getListener().handleTransmit(correlationId, producerEpoch, sequence);
+      } catch (Throwable error) {
+        logListenerError(error);
+      }
     }
   }
 
   void reportCommitted(long correlationId, int flags, long offset) {
-    results.addResult(ResultType.COMMITTED, hasFuture(flags), correlationId, 0, offset);
+    if (hasFuture(flags)) {
+      completeFuture(correlationId, new AppendResult.Committed(offset));
+      return;
+    }
+    try {
+      getListener().handleCommitted(correlationId, offset);
+    } catch (Throwable error) {
+      logListenerError(error);
+    }
   }
 
   public void reportRejected(long correlationId, int flags, RejectReason reason) {
-    results.addResult(ResultType.REJECTED, hasFuture(flags), correlationId, 0, reason.ordinal());
+    if (hasFuture(flags)) {
+      completeFuture(correlationId, new AppendResult.Rejected(reason));
+      return;
+    }
+    try {
+      getListener().handleRejected(correlationId, reason);
+    } catch (Throwable error) {
+      logListenerError(error);
+    }
   }
 
   public void reportUnknown(long correlationId, int flags, long producerEpoch, long sequence) {
-    results.addResult(ResultType.UNKNOWN, hasFuture(flags), correlationId, producerEpoch, sequence);
+    WriteId writeId = new WriteId(streamName, streamId, producerName, producerEpoch, sequence);
+    if (hasFuture(flags)) {
+      CompletableFuture<AppendResult.Outcome> outcome =
+          new EventLoopFuture<>(Thread.currentThread());
+      unknownOutcomes.put(correlationId, outcome);
+      takeFuture(correlationId).complete(new AppendResult.Unknown(writeId, outcome));
+      return;
+    }
+    try {
+      getListener().handleUnknown(correlationId, writeId);
+    } catch (Throwable error) {
+      logListenerError(error);
+    }
   }
 
   /** Reports that an unknown write gets no final outcome. */
   void reportExpired(long correlationId, int flags) {
-    results.addResult(ResultType.EXPIRED, hasFuture(flags), correlationId, 0, 0);
+    if (hasFuture(flags)) {
+      Objects.requireNonNull(unknownOutcomes.remove(correlationId))
+          .completeExceptionally(
+              new OrderbusException(
+                  Code.EXPIRED,
+                  this + " has an unknown write that may have expired: use getAppendOutcome"));
+      return;
+    }
+    try {
+      getListener().handleExpired(correlationId);
+    } catch (Throwable error) {
+      logListenerError(error);
+    }
   }
 
   /** Reports that no result follows. */
   public void reportTermination() {
-    results.close();
+    for (CompletableFuture<AppendResult.Outcome> outcome : unknownOutcomes.values()) {
+      outcome.completeExceptionally(
+          new OrderbusException(
+              Code.CLOSED, this + " was closed with an unknown write: use getAppendOutcome"));
+    }
+    unknownOutcomes.clear();
+    termination.complete(null);
   }
 
   @Override
@@ -152,31 +161,13 @@ public final class ResultReporter {
     return "producer \"%s\" of stream \"%s\"".formatted(producerName, streamName);
   }
 
-  private Runnable createOutcomeCompletion(long futureId, AppendResult.Outcome outcome) {
-    CompletableFuture<? super AppendResult.Outcome> future =
-        unknownOutcomes.containsKey(futureId) ? takeOutcome(futureId) : takeFuture(futureId);
-    return () -> future.complete(outcome);
-  }
-
-  private Runnable createUnknownCompletion(long futureId, WriteId writeId) {
-    CompletableFuture<AppendResult.Outcome> outcome = new EventLoopFuture<>(eventLoop);
-    unknownOutcomes.put(futureId, outcome);
-    CompletableFuture<AppendResult> future = takeFuture(futureId);
-    return () -> future.complete(new AppendResult.Unknown(writeId, outcome));
-  }
-
-  private Runnable createFailure(CompletableFuture<?> outcome, Code code, String description) {
-    return () ->
-        outcome.completeExceptionally(
-            new OrderbusException(code, this + " " + description + ": use getAppendOutcome"));
-  }
-
-  private WriteId createWriteId(long producerEpoch, long sequence) {
-    return new WriteId(streamName, streamId, producerName, producerEpoch, sequence);
-  }
-
-  private CompletableFuture<AppendResult.Outcome> takeOutcome(long futureId) {
-    return Objects.requireNonNull(unknownOutcomes.remove(futureId));
+  private void completeFuture(long futureId, AppendResult.Outcome outcome) {
+    CompletableFuture<AppendResult.Outcome> unknownOutcome = unknownOutcomes.remove(futureId);
+    if (unknownOutcome == null) {
+      takeFuture(futureId).complete(outcome);
+    } else {
+      unknownOutcome.complete(outcome);
+    }
   }
 
   private CompletableFuture<AppendResult> takeFuture(long futureId) {
@@ -196,66 +187,5 @@ public final class ResultReporter {
 
   private static boolean hasFuture(int flags) {
     return (flags & WriteFormat.FUTURE_FLAG) != 0;
-  }
-
-  /** The writes of a listener that keeps the empty default need not wait for its call. */
-  private static boolean overridesHandleTransmit(AppendListener listener) {
-    try {
-      return !listener
-          .getClass()
-          .getMethod("handleTransmit", long.class, long.class, long.class)
-          .getDeclaringClass()
-          .equals(AppendListener.class);
-    } catch (NoSuchMethodException e) {
-      throw new AssertionError(e);
-    }
-  }
-
-  private final class Receiver implements ResultQueue.Receiver {
-    @Override
-    public void callListener(ResultType type, long correlationId, long producerEpoch, long value) {
-      try {
-        switch (type) {
-          case TRANSMITTED -> getListener().handleTransmit(correlationId, producerEpoch, value);
-          case COMMITTED -> getListener().handleCommitted(correlationId, value);
-          case REJECTED -> getListener().handleRejected(correlationId, REASONS[(int) value]);
-          case UNKNOWN ->
-              getListener().handleUnknown(correlationId, createWriteId(producerEpoch, value));
-          case EXPIRED -> getListener().handleExpired(correlationId);
-        }
-      } catch (Throwable error) {
-        logListenerError(error);
-      }
-    }
-
-    @Override
-    public Runnable createCompletion(
-        ResultType type, long futureId, long producerEpoch, long value) {
-      return switch (type) {
-        case TRANSMITTED -> throw new IllegalArgumentException("a future has no transmit call");
-        case COMMITTED -> createOutcomeCompletion(futureId, new AppendResult.Committed(value));
-        case REJECTED ->
-            createOutcomeCompletion(futureId, new AppendResult.Rejected(REASONS[(int) value]));
-        case UNKNOWN -> createUnknownCompletion(futureId, createWriteId(producerEpoch, value));
-        case EXPIRED ->
-            createFailure(
-                takeOutcome(futureId), Code.EXPIRED, "has an unknown write that may have expired");
-      };
-    }
-
-    @Override
-    public void handleTransmitsReported() {
-      onTransmitsReported.run();
-    }
-
-    @Override
-    public void handleEnd() {
-      for (CompletableFuture<AppendResult.Outcome> outcome : unknownOutcomes.values()) {
-        dispatcher.addCompletion(
-            createFailure(outcome, Code.CLOSED, "was closed with an unknown write"));
-      }
-      unknownOutcomes.clear();
-      dispatcher.addCompletion(() -> termination.complete(null));
-    }
   }
 }
