@@ -82,6 +82,7 @@ final class SegmentStore implements Closeable {
     pool.recoverFiles(index, holes);
     spill.recoverFiles(index, holes.getRecentSegments(catalog.getRunNumber() - 1));
     index.streamSegments().filter(holes::mayHideTail).forEach(index::recordDamage);
+    index.recordDamageOfUnindexedSegments();
     catalog.writeNow();
     directories.deleteAcceptanceFiles();
     directories.prepareWal();

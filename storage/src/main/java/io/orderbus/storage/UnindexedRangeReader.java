@@ -57,6 +57,7 @@ final class UnindexedRangeReader implements AutoCloseable {
             LOG.info("{} is readable again", range.getFile().getPath());
             indexTask.run();
             index.removeUnindexedRange(range);
+            index.recordDamageOfUnindexedSegments();
             finishRead();
           },
           _ -> finishRead());

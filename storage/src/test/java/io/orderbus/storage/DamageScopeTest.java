@@ -135,6 +135,49 @@ class DamageScopeTest {
     assertThat(target.findMissingIndexes(damaged, 0, 29)).isEmpty();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"manifest", "identity", "spill/identity"})
+  void namesReadErrorOfBothCopiesAndStartsOnceReadsRecover(String name) {
+    storeSegments();
+    target.stop(true);
+    Path file = TargetFixture.DIRECTORY.resolve(name);
+    target.disk.addUnreadableBlock(file, 0);
+    target.disk.addUnreadableBlock(TargetFixture.DIRECTORY.resolve(name + ".copy"), 0);
+
+    assertThatThrownBy(target::start)
+        .hasMessageContaining("cannot read " + file)
+        .hasMessageNotContaining("empty");
+
+    target.disk.clearUnreadableBlocks();
+    target.start();
+    verifyComplete(damaged, 29);
+  }
+
+  @Test
+  void distrustsSegmentOfLateFooterWhoseTailWasInLostWalFile() throws IOException {
+    startWithUnreadableFootersAndLostWal();
+
+    recoverReads();
+
+    assertThat(target.getStatus(damaged).lastIndex()).isBetween(0L, 1999L);
+    assertThat(target.getStatus(damaged).intact()).isFalse();
+  }
+
+  @Test
+  void distrustsSegmentOfLateFooterAfterAnotherRestart() throws IOException {
+    startWithUnreadableFootersAndLostWal();
+    // These recycle every WAL file.
+    target.storeEntries(later, 0, 3000);
+    target.runForMillis(200);
+    target.stop(true);
+    target.disk.clearUnreadableBlocks();
+
+    target.start();
+
+    assertThat(target.getStatus(damaged).lastIndex()).isBetween(0L, 1999L);
+    assertThat(target.getStatus(damaged).intact()).isFalse();
+  }
+
   @Test
   void ignoresUnreadableBlocksInUnusedSpace() {
     storeSegments();
@@ -254,6 +297,20 @@ class DamageScopeTest {
     target.storeEntries(earlier, 0, 9);
     target.storeEntries(damaged, 0, 29);
     target.storeEntries(later, 0, 9);
+  }
+
+  /** No readable frame or footer shows that {@code damaged} exists. */
+  private void startWithUnreadableFootersAndLostWal() throws IOException {
+    target.storeEntries(damaged, 0, 2000);
+    target.runForMillis(200);
+    target.stop(true);
+    for (Path file : target.listFiles("spill-")) {
+      target.disk.addUnreadableBlock(file, target.disk.readFile(file).length - 1);
+    }
+    for (Path file : target.listFiles("wal-")) {
+      target.disk.delete(file);
+    }
+    target.startWithoutMissingFiles();
   }
 
   private List<Problem.Kind> listProblemKinds() {

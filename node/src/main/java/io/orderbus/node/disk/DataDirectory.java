@@ -142,6 +142,7 @@ public final class DataDirectory implements Closeable {
       Disk disk, Path path, NodeConfig node, RandomGenerator random) throws IOException {
     Identity identity = null;
     boolean corrupt = false;
+    UnreadableCopyException readFailure = null;
     List<Path> invalidFiles = new ArrayList<>();
     for (String name : IDENTITY_FILES) {
       Path file = path.resolve(name);
@@ -165,9 +166,16 @@ public final class DataDirectory implements Closeable {
         LOG.error("{}", e.getMessage());
         corrupt = true;
         invalidFiles.add(file);
+      } catch (UnreadableCopyException e) {
+        LOG.error("{}", e.getMessage());
+        readFailure = e;
+        invalidFiles.add(file);
       }
     }
     if (identity == null) {
+      if (readFailure != null) {
+        throw readFailure.createStartFailure();
+      }
       if (corrupt || findDataFile(disk, path).isPresent()) {
         throw new DirectoryMismatchException(
             ("directory %s has been used, but has no valid identity file. Restore one of %s, or"

@@ -1,6 +1,5 @@
 package io.orderbus.node.disk;
 
-import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.transport.EventLoop;
 import java.io.Closeable;
 import java.io.IOException;
@@ -92,7 +91,8 @@ public interface Disk {
   /**
    * Like {@link #readFile}, for a file that has a second copy.
    *
-   * @throws MalformedDataException if the file opens and a read fails, as that of a bad sector does
+   * @throws UnreadableCopyException if the file opens and a read fails, as that of a bad sector
+   *     does
    */
   default byte[] readRedundantFile(Path file) throws IOException {
     try {
@@ -100,7 +100,7 @@ public interface Disk {
     } catch (FileSystemException e) {
       throw e;
     } catch (IOException e) {
-      throw new MalformedDataException("cannot read %s: %s".formatted(file, e.getMessage()), e);
+      throw new UnreadableCopyException(file, e);
     }
   }
 

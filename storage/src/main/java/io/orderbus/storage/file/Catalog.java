@@ -37,7 +37,7 @@ public final class Catalog implements AutoCloseable {
   private long streamVersion;
   private long durableStreamVersion;
   private Runnable versionListener = () -> {};
-  private final int lastDamagedRun;
+  private int lastDamagedRun;
   private final DamageTable damageTable;
   private boolean changed;
   private boolean writing;
@@ -67,6 +67,14 @@ public final class Catalog implements AutoCloseable {
 
   public int getLastDamagedRun() {
     return lastDamagedRun;
+  }
+
+  /** Records that no segment of {@code runNumber} or an earlier run is intact. */
+  public void raiseLastDamagedRun(int runNumber) {
+    if (runNumber > lastDamagedRun) {
+      lastDamagedRun = runNumber;
+      requestWrite();
+    }
   }
 
   /** Returns the last metadata version that this or an earlier run has stored durably. */

@@ -7,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.ChecksummedFile;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
+import io.orderbus.node.disk.UnreadableCopyException;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.codec.Codec;
 import java.io.IOException;
@@ -61,6 +62,7 @@ public final class ManifestFiles {
   /** Returns the newest valid copy, after making it durable. */
   public Optional<Manifest> read() throws IOException {
     Manifest newest = null;
+    UnreadableCopyException readFailure = null;
     for (int index = 0; index < copies.size(); index++) {
       Path path = copies.get(index);
       if (!disk.exists(path)) {
@@ -75,7 +77,13 @@ public final class ManifestFiles {
         }
       } catch (MalformedDataException e) {
         LOG.warn("Ignoring a copy of the manifest: {}", e.getMessage());
+      } catch (UnreadableCopyException e) {
+        LOG.warn("Ignoring a copy of the manifest: {}", e.getMessage());
+        readFailure = e;
       }
+    }
+    if (newest == null && readFailure != null) {
+      throw readFailure.createStartFailure();
     }
     disk.syncDirectory(directory);
     return Optional.ofNullable(newest);

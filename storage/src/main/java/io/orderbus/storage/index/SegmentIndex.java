@@ -37,6 +37,7 @@ public final class SegmentIndex {
   private int checkedStreamId;
   private boolean hasMetadata;
   private int corruptionCount;
+  private int lastUnattributedLossRun;
 
   public SegmentIndex(Catalog catalog) {
     this.catalog = catalog;
@@ -229,6 +230,22 @@ public final class SegmentIndex {
   /** Makes {@code segment} not intact, in this run and in later ones. */
   public void recordDamage(StoredSegment segment) {
     catalog.getDamageTable().recordSegment(segment.getStreamId(), segment.getSegmentId());
+  }
+
+  /** Records that entries of unknown segments are lost, from {@code runNumber} or before it. */
+  public void recordUnattributedLoss(int runNumber) {
+    catalog.getDamageTable().recordIncompleteRun(runNumber);
+    lastUnattributedLossRun = Math.max(lastUnattributedLossRun, runNumber);
+  }
+
+  /**
+   * Marks the runs of an unattributed loss as damaged, if a range is unindexed. That range may add
+   * a segment whose tail is lost, even in a later run that no longer finds the loss.
+   */
+  public void recordDamageOfUnindexedSegments() {
+    if (!unindexedRanges.isEmpty()) {
+      catalog.raiseLastDamagedRun(lastUnattributedLossRun);
+    }
   }
 
   /** Records, for this run and for later ones, that an entry of {@code segment} is corrupt. */

@@ -161,7 +161,7 @@ public final class SpillStore implements AutoCloseable {
   }
 
   private void recordLostFile(SegmentIndex index, Set<StoredSegment> recentSegments) {
-    catalog.getDamageTable().recordIncompleteRun(catalog.getRunNumber() - 1);
+    index.recordUnattributedLoss(catalog.getRunNumber() - 1);
     index
         .streamSegments()
         .filter(segment -> mayEndInSpill(segment, recentSegments))

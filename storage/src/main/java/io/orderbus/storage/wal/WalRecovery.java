@@ -132,6 +132,7 @@ final class WalRecovery {
     List<WalFormat.Frame> frames =
         WalFormat.findFramesOfCorruptGroup(contents, record, hole.position(), hole.endPosition());
     if (frames.isEmpty()) {
+      index.recordUnattributedLoss(record.runNumber());
       holes.addHole(record, hole.position());
     }
     for (WalFormat.Frame frame : frames) {
@@ -147,7 +148,7 @@ final class WalRecovery {
 
   private void reportCorruption(WalFile file, String cause) {
     LOG.error("WAL file {} is corrupt: {}", file.getPath(), cause);
-    catalog.getDamageTable().recordIncompleteRun(file.getRecord().runNumber());
+    index.recordUnattributedLoss(file.getRecord().runNumber());
     holes.addHole(file.getRecord(), file.getRecord().sizeBytes());
   }
 
