@@ -24,6 +24,7 @@ import io.orderbus.client.RecordHandler;
 import io.orderbus.client.StreamReader;
 import io.orderbus.client.WriteId;
 import io.orderbus.client.internal.DefaultClient;
+import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
 import io.orderbus.protocol.metadata.Role;
@@ -45,6 +46,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two disks of an ensemble are lost together with the owner, which is outside the fault model. */
 final class AcceptedLossTest {
@@ -103,6 +106,20 @@ final class AcceptedLossTest {
     corruptWrites("b", client -> client.getZone().equals("a"));
     corruptWrites("c", client -> !client.getZone().equals("a"));
     loseDisks("a");
+
+    assertThat(acceptLoss()).isGreaterThanOrEqualTo(endOffset);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"b, c", "c, b"})
+  void readsFromOtherMemberAfterFailedRead(String unreadableZone, String readableZone) {
+    long endOffset = loaded.stream.getKnownEndOffset();
+    corruptWal(unreadableZone, 0.99);
+    LoadedCluster.restartHost(loaded.getTarget(readableZone));
+    loseDisks("a");
+    operator.waitForProblem("stream_data_missing");
+    SimulatedDisk disk = loaded.getTarget(unreadableZone).getDisk();
+    disk.setFailedReads((_, _) -> !loaded.getMetadata().isTakeoverComplete());
 
     assertThat(acceptLoss()).isGreaterThanOrEqualTo(endOffset);
   }

@@ -10,6 +10,7 @@ import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.MetadataLoss;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Link;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -30,6 +31,7 @@ final class ChainSurvey {
   /** The latest index that each replica could not return. It may still have later entries. */
   private final Map<Replica, Long> missingIndexes = new LinkedHashMap<>();
 
+  private final Map<Replica, Integer> failedReadCounts = new LinkedHashMap<>();
   private final Map<Replica, Cancellable> pendingFences = new LinkedHashMap<>();
 
   /** The highest commit index in any reply. */
@@ -56,7 +58,10 @@ final class ChainSurvey {
     return missing.isEmpty() && copies.update();
   }
 
-  /** Returns a replica that has the entry at {@code index}, which is above the watermark. */
+  /**
+   * Returns a replica that has the entry at {@code index}, which is above the watermark. Prefers
+   * the one with the fewest failed reads, so that a lasting failure excludes no other.
+   */
   Optional<Replica> findHolder(long index) {
     Stream<Replica> members =
         chain.reversed().stream()
@@ -69,7 +74,7 @@ final class ChainSurvey {
     return Stream.concat(members, copies.streamCandidates(index))
         .filter(replica -> getLastIndex(replica) >= index)
         .filter(replica -> missingIndexes.getOrDefault(replica, -1L) != index)
-        .findFirst();
+        .min(Comparator.comparing(replica -> failedReadCounts.getOrDefault(replica, 0)));
   }
 
   /** Returns the last index of {@code replica} that is in the chain, or -1. */
@@ -97,8 +102,9 @@ final class ChainSurvey {
     missingIndexes.put(replica, index);
   }
 
-  /** Makes {@link #update} ask {@code replica} again. */
+  /** Makes {@link #update} ask {@code replica} again, after a read from it has failed. */
   void forgetReply(Replica replica) {
+    failedReadCounts.merge(replica, 1, Integer::sum);
     lastIndexes.remove(replica);
     copies.forgetReply(replica.member.targetId());
   }
