@@ -118,7 +118,8 @@ final class StreamRegistry {
 
   void reportStalls(Consumer<ReportedProblem> sink) {
     for (BrokerStream stream : streamsById.values()) {
-      if (stream.getRole() instanceof Owner) {
+      if (stream.getRole() instanceof Owner owner) {
+        owner.reportUnreadableTargets(sink);
         stream.getMonitor().reportProblems(sink);
       }
     }

@@ -19,6 +19,8 @@ import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.Command.RenewSession;
 import io.orderbus.protocol.message.Command.StreamCommand;
@@ -98,6 +100,20 @@ public final class Owner implements StreamRole {
     return state instanceof Recovering(LogRecovery recovery)
         ? recovery.getDamagedTargetIds()
         : List.of();
+  }
+
+  /** Reports the running targets that the takeover waits for, which the metadata cannot show. */
+  public void reportUnreadableTargets(Consumer<ReportedProblem> sink) {
+    if (state instanceof Recovering(LogRecovery recovery)
+        && !recovery.getUnreadableTargetIds().isEmpty()) {
+      sink.accept(
+          ReportedProblem.ofStream(
+              Problem.Kind.STREAM_WAITS_FOR_TARGETS,
+              getStreamId(),
+              "the takeover waits for %s, which cannot read a block that may have the last acknowledged records."
+                  .formatted(String.join(", ", recovery.getUnreadableTargetIds())),
+              "Check the volumes of each. If the reads cannot recover, stop the target and run: orderbus node declare-lost TARGET"));
+    }
   }
 
   /** Returns the size of the entries that were ordered since the last call. */

@@ -24,6 +24,9 @@ final class StreamChecks {
   private final Set<Integer> unavailableStreamIds = new HashSet<>();
   private final Set<Replica> damagedReplicas = new HashSet<>();
 
+  /** The streams whose owner has itself reported the targets that its takeover waits for. */
+  private final Set<Integer> waitingStreamIds = new HashSet<>();
+
   StreamChecks(ClusterReport report, ClusterMetadata metadata, Findings findings) {
     this.metadata = metadata;
     this.findings = findings;
@@ -37,6 +40,9 @@ final class StreamChecks {
                       .isPresent())
           .forEach(unavailableStreamIds::add);
       damagedReplicas.addAll(condition.damagedReplicas());
+      condition.problems().stream()
+          .filter(problem -> problem.kind() == Kind.STREAM_WAITS_FOR_TARGETS)
+          .forEach(problem -> waitingStreamIds.addAll(problem.streamIds()));
     }
   }
 
@@ -180,7 +186,7 @@ final class StreamChecks {
           stream.name(),
           "every disk of a segment that is not offloaded is lost.",
           "Start the targets with their original disks. Otherwise run: orderbus stream accept-loss STREAM");
-    } else {
+    } else if (!waitingStreamIds.contains(stream.streamId())) {
       findings.add(
           Kind.STREAM_UNAVAILABLE,
           stream.name(),

@@ -69,6 +69,11 @@ final class ReadErrorTest {
     venue.runFor(ofSeconds(2));
     venue.verifyWritesAreRefused(ofMillis(random.nextInt(3_000, 15_000)));
     assertThat(venue.getTarget("a").isRunning()).isTrue();
+    assertThat(
+            new Operator(venue.cluster, "b")
+                .waitForProblem("stream_waits_for_targets")
+                .description())
+        .contains("waits for target-a1,");
     if (random.nextBoolean()) {
       LoadedCluster.restartHost(venue.getTarget("a"));
     }

@@ -15,4 +15,9 @@ public sealed interface LogRecovery extends Cancellable permits ArchiveRecovery,
   default List<String> getDamagedTargetIds() {
     return List.of();
   }
+
+  /** Returns the awaited targets that run, and cannot read the end of the open segment. */
+  default List<String> getUnreadableTargetIds() {
+    return List.of();
+  }
 }

@@ -32,6 +32,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -61,6 +62,9 @@ public final class TailRecovery implements LogRecovery {
   private final Runnable onRecovered;
   private final FenceReplies replies;
   private final Map<String, Cancellable> pendingFences = new TreeMap<>();
+
+  /** The members whose latest reply was {@code END_UNKNOWN}. */
+  private final Set<String> unreadableTargetIds = new TreeSet<>();
 
   // The reads of the next entries, which all have the same position.
   private final Map<String, Cancellable> pendingReads = new TreeMap<>();
@@ -117,6 +121,13 @@ public final class TailRecovery implements LogRecovery {
   }
 
   @Override
+  public List<String> getUnreadableTargetIds() {
+    return unreadableTargetIds.stream()
+        .filter(targetId -> fencing && !stream.broker().metadata().isLost(targetId))
+        .toList();
+  }
+
+  @Override
   public void cancel() {
     pendingFences.values().forEach(Cancellable::cancel);
     pendingFences.clear();
@@ -125,9 +136,13 @@ public final class TailRecovery implements LogRecovery {
 
   private void handleFenced(String targetId, Result result) {
     pendingFences.remove(targetId);
+    unreadableTargetIds.remove(targetId);
+    if (!(result instanceof SegmentStatus reply)) {
+      return;
+    }
     // A member that may have more than it reports is like one that is down.
-    if (!(result instanceof SegmentStatus reply)
-        || reply.readability() == Readability.END_UNKNOWN) {
+    if (reply.readability() == Readability.END_UNKNOWN) {
+      unreadableTargetIds.add(targetId);
       return;
     }
     replies.add(targetId, reply);
