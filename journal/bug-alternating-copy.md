@@ -38,3 +38,6 @@ on the cluster's previous one allows a few offloads a second in all.
 round trips later. Showing that an object is missing needs `CopyObject`. The controller log and wire version 3 gain two variants. A bucket that has lost the marker and its backup needs `adopt-bucket`.
 
 **Test.** `AlternatingEndpointTest.keepsAllCountedObjectsInTheBucketOrAllInItsCopy`. It replaces a case that required the original to win. The random runs draw such a copy.
+
+`deletesNoExpiredObjectWhileOnlyTheCopyHasTheDescriptor` and `deletesNoObjectWhileOnlyTheCopyHasTheTombstone` are expected to fail. The bucket loses the objects without
+the key that explains it, and after the expiry `verify` reports a gap.

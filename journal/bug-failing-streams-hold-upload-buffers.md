@@ -10,3 +10,5 @@ entries again. If 32 streams of one broker fail, they still hold every buffer.
 A related lead, that a refused deletion stops the refresh of a descriptor, no longer holds by reading: `ArchiveMaintenance` refreshes it beside the run, and each new run stores it first.
 
 **Test.** `FailingUploadTest.offloadsAStreamWhileOthersHaveABacklogThatCannotBeUploaded`.
+
+`offloadsAStreamWhile32OthersOfItsBrokerCannotUpload` is expected to fail. The case with 31 passes.

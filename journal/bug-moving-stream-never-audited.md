@@ -11,3 +11,5 @@ moved the backlog to those directories. That ends the [limit on replaced disks](
 A copy that takes longer than each ownership does not finish either.
 
 **Tests.** `MissingDataTest.repairsReplacedDiskWhileOwnerChangesEveryThreeSeconds`, and `keepsRecordsWhenEveryMachineRestartsOnWrongDirectoryAndIsReverted` for the exception.
+
+`repairsTwoReplacedDisksWhileOwnerChangesEveryThreeSeconds` and `repairsSlowReplacedDiskWhileOwnerChangesEveryThreeSeconds` are expected to fail. Both faults are repaired under one owner.

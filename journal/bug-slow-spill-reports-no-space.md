@@ -10,3 +10,5 @@ A spill that fails, or frees no file for 2 s, counts as full, so that the reserv
 **Cost.** With a hung spill volume in two zones, writes stall for 2 s before they are rejected. A target with a slow spill now leaves the ensemble for its lag, not for its level.
 
 **Test.** `SlowSpillTest`.
+
+Its case `keepsOwnerAndReportsNoLackOfSpaceWhileSpillTakesOverTwoSecondsForAFile` is expected to fail: writes get `NO_SPACE`.

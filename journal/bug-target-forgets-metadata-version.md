@@ -17,3 +17,6 @@ is applied, but times out. Deletions are exempt from waiting for targets that ar
 
 **Tests.** `OlderMetadataTest.reportsABackupThatLacksOnlyAChangeOfRetention`, `reportsABackupThatLacksAChangeConfirmedAtThePowerLoss` and
 `confirmsACommandWhileOneTargetCannotRecordIt`.
+
+**Still open.** `OlderMetadataTest.keepsDeletionConfirmedWhileTargetsOfTwoZonesAreDownOrReportsBackup` and `keepsDrainConfirmedWhileTargetsOfTwoZonesAreDownOrReportsBackup` are expected to fail.
+Their targets are cut from the controllers: with stopped targets, a deletion is not confirmed, because its fence needs them.

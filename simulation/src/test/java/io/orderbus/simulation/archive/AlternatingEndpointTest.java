@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;
@@ -20,6 +21,7 @@ import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The brokers' endpoint sends each request to the cluster's server or a second one, at random. */
 final class AlternatingEndpointTest {
@@ -84,6 +86,34 @@ final class AlternatingEndpointTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The put of a descriptor is not confirmed in the cluster's bucket",
+      withExceptions = AssertionError.class)
+  void deletesNoExpiredObjectWhileOnlyTheCopyHasTheDescriptor() {
+    archive.appendObjects(archive.openProducer("gateway"), 2);
+    redirectDescriptorPutsToCopy();
+
+    archive.expireAllRecords();
+
+    assertThat(archive.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The put of a tombstone is not confirmed in the cluster's bucket",
+      withExceptions = AssertionError.class)
+  void deletesNoObjectWhileOnlyTheCopyHasTheTombstone() {
+    archive.appendObjects(archive.openProducer("gateway"), 2);
+    redirectDescriptorPutsToCopy();
+    List<ObjectKey> keys = archive.listKeys();
+
+    archive.waitForResult(archive.client.getAdmin().deleteStreamAsync(ArchiveCluster.STREAM));
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(archive.listKeys()).containsAll(keys);
+  }
+
+  @Test
   void passesNoObjectThatOnlyASecondElectedServerGot() {
     ArchiveCluster venue = ArchiveCluster.startWithoutStream();
     InMemoryObjectStore secondStore = venue.cluster.createObjectStore();
@@ -112,6 +142,14 @@ final class AlternatingEndpointTest {
         .filteredOn(key -> !hasEntry(venue, key.streamId(), key.start().index()))
         .as("objects below a watermark that only the second server has")
         .isEmpty();
+  }
+
+  /** Copies the bucket to {@code other}, which then gets all puts of descriptors and tombstones. */
+  private void redirectDescriptorPutsToCopy() {
+    other.getObjects().putAll(archive.getObjects());
+    archive.redirectRequests(
+        other,
+        (method, key) -> method.equals("put") && StreamDescriptor.parseStreamId(key).isPresent());
   }
 
   private static void routeRequests(

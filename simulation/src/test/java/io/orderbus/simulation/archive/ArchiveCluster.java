@@ -164,10 +164,15 @@ final class ArchiveCluster {
   void failRequests(BiPredicate<String, String> filter) {
     InMemoryObjectStore failing = cluster.createObjectStore();
     failing.setFault(InMemoryObjectStore.Fault.FAIL, 1);
+    redirectRequests(failing, filter);
+  }
+
+  /** Like {@link #failRequests}, but {@code destination} serves those requests. */
+  void redirectRequests(InMemoryObjectStore destination, BiPredicate<String, String> filter) {
     for (ServerHost broker : cluster.getServers(Role.BROKER)) {
       broker.setObjectStoreRouter(
           store -> {
-            ObjectStore failingStore = failing.connect(broker.getEventLoop());
+            ObjectStore destinationStore = destination.connect(broker.getEventLoop());
             return (ObjectStore)
                 Proxy.newProxyInstance(
                     ObjectStore.class.getClassLoader(),
@@ -176,7 +181,7 @@ final class ArchiveCluster {
                         method.invoke(
                             arguments != null
                                     && filter.test(method.getName(), arguments[0].toString())
-                                ? failingStore
+                                ? destinationStore
                                 : store,
                             arguments));
           });

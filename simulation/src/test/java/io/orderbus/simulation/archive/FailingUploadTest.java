@@ -8,7 +8,9 @@ import io.orderbus.archive.ObjectKey;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.Producer;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClusterConfig;
+import io.orderbus.simulation.cluster.ServerHost;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -23,10 +25,7 @@ final class FailingUploadTest {
   /** Streams move away from a broker that cannot upload, so each broker gets several of them. */
   @Test
   void offloadsAStreamWhileOthersHaveABacklogThatCannotBeUploaded() {
-    venue.failRequests(
-        (method, key) ->
-            method.equals("put")
-                && ObjectKey.parse(key).filter(parsed -> parsed.streamId() > 1).isPresent());
+    failUploadsOfOtherStreams();
     for (int index = 0; index < 12; index++) {
       String name = "throttled-" + index;
       venue.createStream(name);
@@ -41,6 +40,19 @@ final class FailingUploadTest {
     venue.cluster.runFor(ofSeconds(20));
 
     assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(10);
+  }
+
+  @Test
+  void offloadsAStreamWhile31OthersOfItsBrokerCannotUpload() {
+    verifyOffloadOnOneBroker(/* failingStreamCount= */ 31);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Each failing stream holds one of the broker's 32 upload buffers",
+      withExceptions = AssertionError.class)
+  void offloadsAStreamWhile32OthersOfItsBrokerCannotUpload() {
+    verifyOffloadOnOneBroker(/* failingStreamCount= */ 32);
   }
 
   @Test
@@ -61,5 +73,32 @@ final class FailingUploadTest {
     }
 
     assertThat(venue.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
+  }
+
+  private void verifyOffloadOnOneBroker(int failingStreamCount) {
+    Producer producer = venue.openProducer("gateway");
+    venue.appendObjects(producer, 1);
+    failUploadsOfOtherStreams();
+    venue.cluster.getServers(Role.BROKER).stream().skip(1).forEach(ServerHost::kill);
+    venue.cluster.runFor(ofSeconds(5));
+    for (int index = 0; index < failingStreamCount; index++) {
+      String name = "refused-" + index;
+      venue.createStream(name);
+      Producer refused = venue.waitForResult(venue.client.openProducerAsync(name, "gateway"));
+      venue.waitForResult(refused.appendRecordAsync(new byte[1]));
+    }
+    venue.cluster.runFor(ofSeconds(10));
+
+    venue.appendRecords(producer, 10);
+    venue.cluster.runFor(ofSeconds(30));
+
+    assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(20);
+  }
+
+  private void failUploadsOfOtherStreams() {
+    venue.failRequests(
+        (method, key) ->
+            method.equals("put")
+                && ObjectKey.parse(key).filter(parsed -> parsed.streamId() > 1).isPresent());
   }
 }

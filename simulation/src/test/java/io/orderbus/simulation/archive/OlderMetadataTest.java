@@ -19,6 +19,7 @@ import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
 import io.orderbus.client.StreamReader;
+import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.simulation.cluster.ClusterConfig;
@@ -34,10 +35,13 @@ import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All controllers start on a backup of their directories. */
 class OlderMetadataTest {
@@ -94,6 +98,37 @@ class OlderMetadataTest {
         .forEach(ServerHost::start);
 
     waitForRollbackReport(new Operator(quiet.cluster, "a"), "older metadata");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A deletion does not wait for targets that are down to record its version",
+      withExceptions = AssertionError.class)
+  void keepsDeletionConfirmedWhileTargetsOfTwoZonesAreDownOrReportsBackup() {
+    venue.createStream("retired");
+    cluster.runFor(ofSeconds(2));
+    Runnable backup = backUpControllers(cluster);
+
+    executeAndRollBack(admin -> admin.deleteStreamAsync("retired"), backup);
+
+    if (cluster.getMetadata().findStream("retired").isPresent()) {
+      waitForRollbackReport(operator, "older metadata");
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A command to a node does not wait for targets that are down to record its version",
+      withExceptions = AssertionError.class)
+  void keepsDrainConfirmedWhileTargetsOfTwoZonesAreDownOrReportsBackup() {
+    cluster.runFor(ofSeconds(2));
+    Runnable backup = backUpControllers(cluster);
+
+    executeAndRollBack(admin -> admin.drainNodeAsync("broker-c1"), backup);
+
+    if (cluster.getMetadata().findNode("broker-c1").orElseThrow().mode() != NodeMode.DRAINED) {
+      waitForRollbackReport(operator, "older metadata");
+    }
   }
 
   @Test
@@ -396,6 +431,27 @@ class OlderMetadataTest {
                     problem ->
                         problem.kind().equals("metadata_commits_stalled")
                             && problem.description().contains(nodeId)));
+  }
+
+  /** Only target-a1 records {@code command}. All other servers then start on {@code backup}. */
+  private void executeAndRollBack(
+      Function<Admin, CompletableFuture<Void>> command, Runnable backup) {
+    ServerHost recorder = cluster.getServer("target-a1");
+    // Brokers still reach these targets, which the fence of a deletion requires.
+    Cancellable cut =
+        cluster
+            .getNetworkFaults()
+            .cutBothWays(
+                host -> host.getRole() == STORAGE && !host.equals(recorder),
+                host -> host.getRole() == CONTROLLER);
+    cluster.runFor(ofSeconds(2));
+    operator.execute(command);
+
+    cluster.getServers().forEach(ServerHost::powerOff);
+    cut.cancel();
+    backup.run();
+    cluster.getServers().stream().filter(host -> !host.equals(recorder)).forEach(ServerHost::start);
+    cluster.runFor(ofSeconds(10));
   }
 
   private void restartOwner() {

@@ -9,21 +9,36 @@ import io.orderbus.client.RejectReason;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.history.Write;
+import java.time.Duration;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full WAL whose spill is only slow is overload, not a lack of space. */
 final class SlowSpillTest {
   @ParameterizedTest
   @ValueSource(ints = {1, 3})
   void keepsOwnerAndReportsNoLackOfSpaceWhileSpillProgresses(int producerCount) {
+    verifySlowSpill(producerCount, ofMillis(200));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A spill that frees no file for 2 s counts as full",
+      withExceptions = AssertionError.class)
+  void keepsOwnerAndReportsNoLackOfSpaceWhileSpillTakesOverTwoSecondsForAFile() {
+    verifySlowSpill(/* producerCount= */ 1, ofMillis(1200));
+  }
+
+  /** A copy of a WAL file of 4 MiB takes two tasks of {@code taskLatency}. */
+  private static void verifySlowSpill(int producerCount, Duration taskLatency) {
     var load = new OverloadCluster(CONFIG, 1, producerCount);
     List<Integer> epochs = load.getOwnerEpochs();
     load.cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.FAIL, 1);
-    // A copy of 4 MiB then takes two tasks of 200 ms.
     for (ServerHost target : load.cluster.getServers(Role.STORAGE)) {
-      target.getDisk().setThreadLatency("spill", ofMillis(200).toNanos());
+      target.getDisk().setThreadLatency("spill", taskLatency.toNanos());
     }
     load.setTotalRate(30 << 20);
 

@@ -16,6 +16,7 @@ import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of a backlog disappear from the targets while the object store is down. */
 final class MissingDataTest {
@@ -102,6 +104,36 @@ final class MissingDataTest {
         .flatMap(Segment::ensemble)
         .noneMatch(cluster.getMetadata()::hasLostDisk);
     cluster.verifyHistories();
+  }
+
+  @Test
+  void repairsTwoReplacedDisksUnderOneOwner() {
+    replaceDisks("b", "c");
+    verifyRepair(/* ownerCount= */ 1, ofSeconds(30));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With several replaced disks, an owner's first audit comes after 10 s",
+      withExceptions = AssertionError.class)
+  void repairsTwoReplacedDisksWhileOwnerChangesEveryThreeSeconds() {
+    replaceDisks("b", "c");
+    verifyRepair(/* ownerCount= */ 10, ofSeconds(3));
+  }
+
+  @Test
+  void repairsSlowReplacedDiskUnderOneOwner() {
+    replaceDiskWithSlowOne();
+    verifyRepair(/* ownerCount= */ 1, ofSeconds(30));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A copy that takes longer than each ownership does not finish",
+      withExceptions = AssertionError.class)
+  void repairsSlowReplacedDiskWhileOwnerChangesEveryThreeSeconds() {
+    replaceDiskWithSlowOne();
+    verifyRepair(/* ownerCount= */ 10, ofSeconds(3));
   }
 
   @Test
@@ -198,6 +230,31 @@ final class MissingDataTest {
       venue.verifyWritesResume();
     }
     assertThat(venue.getMetadata().epoch()).isEqualTo(epoch);
+  }
+
+  private void replaceDisks(String... zones) {
+    for (String zone : zones) {
+      venue.getTarget(zone).replaceMachine();
+      venue.getTarget(zone).start();
+      venue.runFor(ofSeconds(1));
+    }
+  }
+
+  /** The copy of the backlog of 4 MiB then takes at least 4 s. */
+  private void replaceDiskWithSlowOne() {
+    replaceDisks("b");
+    venue.getTarget("b").getDisk().setThroughput(1 << 20);
+  }
+
+  private void verifyRepair(int ownerCount, Duration ownershipDuration) {
+    for (int count = 0; count < ownerCount; count++) {
+      LoadedCluster.restartHost(venue.getOwner());
+      venue.runFor(ownershipDuration);
+    }
+
+    assertThat(venue.getMetadata().chain())
+        .flatMap(Segment::ensemble)
+        .noneMatch(cluster.getMetadata()::hasLostDisk);
   }
 
   private boolean hasGap() {
