@@ -29,7 +29,7 @@ final class DurableBlobStore extends ForwardingBlobStore {
   private static final String STAGING_BUCKET = "staging";
 
   /** Keys that are also safe relative paths. The clusters' markers start with a dot. */
-  private static final Pattern SUPPORTED_KEY = Pattern.compile("\\.?\\w[\\w.-]*(/\\w[\\w.-]*)*");
+  private static final Pattern SUPPORTED_KEY = Pattern.compile("\\.?\\w[\\w.-]*(/[\\w-][\\w.-]*)*");
 
   private final Path root;
   private final String bucket;
