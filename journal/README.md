@@ -132,7 +132,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 ### Producers and sessions
 
 - [An attach above the last sequence suppressed acknowledgements](bug-attach-ahead-suppresses-acks.md)
-- [A listener that blocked hung its client](bug-blocked-listener-hangs-client.md)
+- [A listener that blocks hangs its client (open)](bug-blocked-listener-hangs-client.md)
 - [A cancelled open fenced the next producer](bug-cancelled-open-fences.md)
 - [A close left a new epoch open](bug-close-leaves-epoch-open.md)
 - [The next writes of evicted producers were rejected](bug-evicted-writes-rejected.md)
@@ -205,6 +205,10 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [The spill index exhausted the heap](bug-spill-index-exhausts-heap.md)
 - [A stream counted as available without space](bug-stream-available-without-space.md)
 - [A target lost space or its reserve](bug-target-loses-space.md)
+- [A merge put the only copies on two wrong directories](bug-merge-onto-wrong-directories.md)
+- [A stream that changed its owner often was never repaired](bug-moving-stream-never-audited.md)
+- [A read error at a start advised emptying the directory](bug-read-error-advises-emptying.md)
+- [The status did not name the target whose unreadable block delayed a takeover](bug-unreadable-takeover-status.md)
 
 ### The object store, snapshots and restore
 
@@ -253,6 +257,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A restore under an earlier origin's id wrote under the old prefix](bug-restore-reuses-origin-id.md)
 - [A repeated commit confirmed a snapshot that no target had recorded](bug-snapshot-confirmed-before-recorded.md)
 - [An upload over http could be altered](bug-unsigned-upload-over-http.md)
+- [`history_unreadable` named expired records after `accept-older-metadata`](bug-expired-history-reported-after-rollback.md)
 
 ### Controllers, metadata and failover
 
@@ -288,6 +293,12 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [`accept-older-metadata` lost records whose segment was merged after the backup](bug-older-metadata-loses-merged-segment.md)
 - [A proposed roll to two members stalls when one of them fails](bug-proposed-pair-stalls.md)
 - [A broker that never registered is not reported](bug-unregistered-broker-not-reported.md)
+- [One unreadable copy stalled `accept-loss`](bug-accept-loss-repeats-failed-read.md)
+- [An applied command was reported as refused](bug-applied-command-reported-refused.md)
+- [A target failed at every start with "two extents contain index"](bug-duplicate-extents-at-start.md)
+- [A segment that was indexed late reported a lost tail as intact](bug-late-segment-reported-intact.md)
+- [Severe CPU starvation changes the owner](bug-starved-brokers-change-owner.md)
+- [`stream list` showed `open` for a stream without a running owner](bug-stopped-owner-listed-as-open.md)
 
 ### Commands, configuration and examples
 
@@ -315,3 +326,4 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [`certificate issue` could make `rights.yaml` invalid](bug-issue-invalidates-rights.md)
 - [`rotate-ca remove` succeeded without a rotation](bug-remove-without-rotation.md)
 - [No test found a lost write in a roll, or a buffer leak](bug-tests-miss-rolls-and-leaks.md)
+- [Two faults of the socket thread](bug-socket-thread-pause.md)
