@@ -1,4 +1,4 @@
-# Review of the tests that changed after 744635c
+# Review of the tests that changed from 744635c to 406d5f4d
 
 A model that wrote none of the changes read the changed lines of the existing tests, checkers, generators, planted bugs and `spec/`.
 This continues the [earlier review](changed-tests-review.md). Verdicts on old forms come from reading, unless marked "ran". It ran neither Spin nor the planted bugs, and did not decode `schema-golden.txt`.
@@ -32,6 +32,7 @@ Since the [overload fix](bug-overload-fails-accepted-writes.md), a producer belo
 | `SyncObserver` | A fence's reply reports the synced index, as a notice does. It matches replies by request id, which a broker's links and runs can share. |
 | `AuthorizationTest` | A ping needs no right, and returns nothing. |
 | `S3UploadTest`, `CredentialsChainTest`, `LateOutcomeTest`, `ExpiryRuleTest` | The old forms asserted the bug. |
+| `LoopbackTest` | The fix for blocked listeners was undone, so its cases are gone, and the original case is expected to fail again. |
 | `FalseRefusalTest` | Its slow link moved to `SlowUploadTest`, with a real broker. |
 | `InMemoryObjectStore`, `ObjectDamage` | A late put must equal the content before the injected corruption. |
 
