@@ -14,10 +14,10 @@ callback had waited for 100 ms, or had run for 1 s. That test passed, but a mode
 
 | Trigger | Effect | Cause | Case of `LoopbackTest` |
 |---|---|---|---|
-| Dependents of futures wait 1 ms each | No `BACKPRESSURE`; 615,563 pending results exhausted a heap of 128 MB | The loop ran between callbacks, and freed the queue faster than futures completed | `boundsThePendingFuturesWhileTheirDependentsAreSlow` |
+| Dependents of futures wait 1 ms each | No `BACKPRESSURE`; 615,563 pending results exhausted a heap of 128 MB | The loop ran between callbacks, and freed the queue faster than futures completed. There was a [second cause](bug-ring-refuses-burst.md) | `boundsThePendingFuturesWhileTheirDependentsAreSlow` |
 | Dependents of futures block | 1,714 threads after 40 s, and dependents out of order | Each got a thread | `runsSlowDependentsOfFuturesInOrderOnOneThread` |
 | A listener blocks in the logger | The client stopped, and another producer's `close` hung instead of throwing | The standby logged too, and `close` watched only its own listener | `reportsACallbackBlockedInTheLoggerWhenAnotherProducerCloses` |
-| A callback is descheduled or does I/O for 1 s (found by reading) | Callbacks that share unsynchronized state ran at once | A slow callback cannot be told from a blocked one | `callsNoOtherListenerDuringASlowCall` |
+| A callback that never blocks meets an allocation stall of ZGC for 1 s | Callbacks ran at once and out of order. If it was the client's own, as in a snapshot read, no request completed again | A slow callback cannot be told from a blocked one | `callsNoOtherListenerDuringASlowCall` |
 
 All four cases fail with the standby thread. The last bug is inherent in it, and hits programs that follow the documentation,
 while the old bug needs a callback that blocks. So the change was undone.

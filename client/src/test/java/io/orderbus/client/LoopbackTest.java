@@ -12,6 +12,7 @@ import com.sun.management.ThreadMXBean;
 import io.netty.util.ResourceLeakDetector;
 import io.orderbus.client.AppendResult.Committed;
 import io.orderbus.client.AppendResult.Unknown;
+import io.orderbus.client.internal.write.WriteRing;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.SuspendReason;
@@ -416,6 +417,34 @@ class LoopbackTest {
 
     // The queue of 4 MiB, the send window of 2 MiB, and one batch beyond it.
     assertThat(maxPendingCount * payload.length).isLessThan(8 << 20);
+  }
+
+  @Test
+  void acceptsOnlyOneRingOfFuturesWhileTheEventLoopIsBusy() {
+    client.close();
+    client =
+        OrderbusClient.builder()
+            .bootstrap(stream.brokers.get(0).info.address().toString())
+            .writeTimeout(Duration.ofSeconds(4))
+            .build();
+    Producer producer = client.openProducer(ScriptedStream.NAME, "gateway", listener);
+    Semaphore semaphore = new Semaphore(0);
+    listener.nextCommitTask.set(semaphore::acquireUninterruptibly);
+    producer.tryAppendRecord(ByteBuffer.allocate(1), 0);
+    Awaitility.await().until(semaphore::hasQueuedThreads);
+    byte[] payload = new byte[4 << 10];
+
+    try {
+      assertThatThrownBy(
+              () -> {
+                for (int index = 0; index < WriteRing.CAPACITY_BYTES / payload.length; index++) {
+                  producer.appendRecordAsync(payload);
+                }
+              })
+          .hasMessageContaining("has a full queue");
+    } finally {
+      semaphore.release();
+    }
   }
 
   @Test

@@ -209,6 +209,10 @@ final class ProducerHandle implements Producer {
       return gate.isClosed() ? AppendStatus.CLOSED : AppendStatus.BACKPRESSURE;
     }
     int index = ring.tryClaim(length);
+    if (index == WriteRing.FULL && mustWaitForRing(flags)) {
+      gate.releaseBytes(length);
+      return AppendStatus.BACKPRESSURE;
+    }
     try {
       if (index == WriteRing.FULL) {
         ring.addToOverflow(
@@ -230,6 +234,14 @@ final class ProducerHandle implements Producer {
     }
     ring.publish(index, length);
     return AppendStatus.ACCEPTED;
+  }
+
+  /**
+   * Returns whether a write waits for the ring instead of using the overflow queue. No budget
+   * counts a future's heap, so the ring bounds the futures that accumulate behind slow callbacks.
+   */
+  private boolean mustWaitForRing(int flags) {
+    return (flags & WriteFormat.FUTURE_FLAG) != 0 && !operations.isEventLoopThread();
   }
 
   private static void putRecord(
