@@ -51,7 +51,7 @@ public final class Archive {
     this.catalog = new ObjectCatalog(clusterId, storeWithCopies, origins);
     this.snapshots = new SnapshotArchive(clusterId, storeWithCopies, retries, copies);
     this.renewal = new ObjectRenewal(clusterId, loop, storeWithCopies, retries);
-    this.findingMarkers = new FindingMarkers(clusterId, store);
+    this.findingMarkers = new FindingMarkers(clusterId, store, objectStore);
     this.cleaner = new ArchiveCleaner(clusterId, loop, store, retries, this);
     this.cache = new ObjectCache(loop, storeWithCopies, catalog, CACHE_BYTES);
   }

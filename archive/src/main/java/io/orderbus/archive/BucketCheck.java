@@ -408,12 +408,13 @@ final class BucketCheck {
   }
 
   private void findKey(String prefix, String startAfter, Runnable onFound, Runnable onMissing) {
-    listKeys(
+    FilteredListing.listObjects(
+        store,
         prefix,
         startAfter,
-        1,
-        new ArrayList<>(),
-        keys -> (keys.isEmpty() ? onMissing : onFound).run());
+        /* maxKeyCount= */ 1,
+        page -> (page.objects().isEmpty() ? onMissing : onFound).run(),
+        listener::handleFailure);
   }
 
   private void listAllKeys(String prefix, Consumer<List<String>> onListed) {

@@ -293,7 +293,9 @@ public final class BucketGate implements ObjectStore {
             prepareListing(
                 directory,
                 startAfter,
-                listing -> listing.listObjects(onPage, onUnproven),
+                listing ->
+                    listing.listObjects(
+                        onPage, next -> listProven(directory, next, onPage, onFailure), onUnproven),
                 onUnproven),
         onFailure);
   }

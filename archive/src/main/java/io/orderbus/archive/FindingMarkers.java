@@ -37,9 +37,13 @@ public final class FindingMarkers {
   private final String prefix;
   private final ObjectStore store;
 
-  FindingMarkers(String clusterId, ObjectStore store) {
+  /** Serves the deletions. They are optional, so their failure is no problem of the store. */
+  private final ObjectStore unmonitoredStore;
+
+  FindingMarkers(String clusterId, ObjectStore store, ObjectStore unmonitoredStore) {
     this.prefix = ".unreadable/" + clusterId + "/";
     this.store = store;
+    this.unmonitoredStore = unmonitoredStore;
   }
 
   public void listMarkers(Consumer<List<Marker>> onListed, Runnable onFailure) {
@@ -52,7 +56,7 @@ public final class FindingMarkers {
 
   /** Runs {@code onFinished} also after a failure. */
   public void deleteMarker(Marker marker, Runnable onFinished) {
-    store.delete(formatKey(marker), onFinished, _ -> onFinished.run());
+    unmonitoredStore.delete(formatKey(marker), onFinished, _ -> onFinished.run());
   }
 
   private void listMarkersAfter(

@@ -83,7 +83,8 @@ final class ObjectCatalog {
       Consumer<RuntimeException> onFailure) {
     // The keys of a restored stream have the prefixes of several clusters.
     String rangeClusterId = startAfter.substring(0, startAfter.indexOf('/'));
-    store.list(
+    FilteredListing.listObjects(
+        store,
         ObjectKey.formatPrefix(rangeClusterId, streamId),
         startAfter,
         PAGE_KEY_COUNT,

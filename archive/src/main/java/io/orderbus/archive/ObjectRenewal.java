@@ -173,7 +173,8 @@ final class ObjectRenewal {
       KeyInterval interval = Objects.requireNonNull(remaining);
       Summary object = listedObjects.peek();
       if (object == null) {
-        store.list(
+        FilteredListing.listObjects(
+            store,
             prefix,
             interval.startAfter(),
             PAGE_KEY_COUNT,

@@ -93,7 +93,8 @@ final class ObjectTimeSearch implements Cancellable {
     private void startProbe(long offset) {
       LogPosition position = LogPosition.atOffset(offset);
       String prefix = catalog.formatPrefix(streamId, position);
-      store.list(
+      FilteredListing.listObjects(
+          store,
           prefix,
           ObjectKey.formatStartAfter(prefix, position),
           1,

@@ -85,7 +85,7 @@ public final class RangeCheck {
     if (isProven) {
       store.listProven(prefix, startAfter, onPage, onFailure);
     } else {
-      store.list(prefix, startAfter, PAGE_KEY_COUNT, onPage, onFailure);
+      FilteredListing.listObjects(store, prefix, startAfter, PAGE_KEY_COUNT, onPage, onFailure);
     }
   }
 

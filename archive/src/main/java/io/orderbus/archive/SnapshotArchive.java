@@ -111,7 +111,8 @@ public final class SnapshotArchive {
     if (storingClusterId.equals(clusterId)) {
       store.listProven(directory, startAfter, onPage, onFailure);
     } else {
-      store.list(directory, startAfter, /* maxKeyCount= */ 1, onPage, onFailure);
+      FilteredListing.listObjects(
+          store, directory, startAfter, /* maxKeyCount= */ 1, onPage, onFailure);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.orderbus.broker.recovery;
 
+import io.orderbus.archive.BucketMarkers;
 import io.orderbus.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.ObjectStore.Summary;
@@ -132,7 +133,10 @@ final class StoredSnapshots {
 
   private Stream<String> listMarkerKeys(Marker marker) {
     String prefix = marker.formatKeyPrefix(stream.clusterId(), stream.streamId());
-    return bucket.listObjects(prefix, prefix).map(Summary::key);
+    return bucket
+        .listObjects(prefix, prefix)
+        .map(Summary::key)
+        .filter(key -> !BucketMarkers.isMarker(key));
   }
 
   /** Returns the snapshot of a manifest or marker, unless it is damaged or was never committed. */

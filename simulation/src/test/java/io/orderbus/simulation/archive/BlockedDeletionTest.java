@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.SnapshotObjects;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.client.Producer;
@@ -72,6 +73,35 @@ final class BlockedDeletionTest {
     venue.acceptLossOfAllDisks();
 
     assertThat(venue.openProducer("gateway").getInitialPosition().lastSequence()).isEqualTo(10);
+  }
+
+  @Test
+  void reportsNoProblemOnceAMissingObjectIsBackWhileDeletionsAreRefused() {
+    refuseDeletions();
+    venue.appendObjects(producer, 3);
+    String key = venue.listKeys().get(venue.listKeys().size() - 2).toString();
+    byte[] content = venue.getObjects().remove(key);
+    venue.restartBrokers();
+    cluster.waitUntil(
+        "a finding's marker",
+        ArchiveCluster.TIMEOUT,
+        () -> venue.getObjects().keySet().stream().anyMatch(k -> k.startsWith(".unreadable/")));
+
+    venue.getObjects().put(key, content);
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(venue.waitForResult(venue.client.getAdmin().getClusterStatusAsync()).problems())
+        .isEmpty();
+  }
+
+  @Test
+  void verifiesABucketWithALeftoverCopyAmongTheSnapshotMarkers() {
+    venue.appendObjects(producer, 1);
+    String markerKey = SnapshotObjects.Marker.DELETION.formatKey("old", 1, 0);
+
+    venue.getObjects().put(markerKey + "." + "0".repeat(32) + ".claim", new byte[17]);
+
+    assertThat(venue.verifyBucket()).isNotEmpty().flatMap(StreamReport::problems).isEmpty();
   }
 
   @SuppressWarnings("unchecked")
