@@ -258,6 +258,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A repeated commit confirmed a snapshot that no target had recorded](bug-snapshot-confirmed-before-recorded.md)
 - [An upload over http could be altered](bug-unsigned-upload-over-http.md)
 - [`history_unreadable` named expired records after `accept-older-metadata`](bug-expired-history-reported-after-rollback.md)
+- [Leftover marker copies made an intact object unreadable](bug-leftover-marker-copies.md)
+- [A refused deletion of a finding's marker was reported as a failure to offload](bug-refused-marker-deletion.md)
 
 ### Controllers, metadata and failover
 
@@ -299,6 +301,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A segment that was indexed late reported a lost tail as intact](bug-late-segment-reported-intact.md)
 - [Severe CPU starvation changes the owner](bug-starved-brokers-change-owner.md)
 - [`stream list` showed `open` for a stream without a running owner](bug-stopped-owner-listed-as-open.md)
+- [On a slow store with timeouts, watermarks advance less often than in 68925da](bug-slow-store-confirmation.md)
 
 ### Commands, configuration and examples
 
@@ -327,3 +330,4 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [`rotate-ca remove` succeeded without a rotation](bug-remove-without-rotation.md)
 - [No test found a lost write in a roll, or a buffer leak](bug-tests-miss-rolls-and-leaks.md)
 - [Two faults of the socket thread](bug-socket-thread-pause.md)
+- [A replaced AWS credentials file was not reloaded](bug-credentials-file-not-reloaded.md)

@@ -1,5 +1,7 @@
 package io.orderbus.archive.s3;
 
+import java.time.Duration;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
 import software.amazon.awssdk.auth.credentials.AwsCredentials;
@@ -15,11 +17,12 @@ import software.amazon.awssdk.core.SdkSystemSetting;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.profiles.Profile;
 import software.amazon.awssdk.profiles.ProfileFile;
-import software.amazon.awssdk.profiles.ProfileFileSupplier;
 import software.amazon.awssdk.profiles.ProfileFileSystemSetting;
 import software.amazon.awssdk.profiles.ProfileProperty;
 import software.amazon.awssdk.utils.SdkAutoCloseable;
 import software.amazon.awssdk.utils.SystemSetting;
+import software.amazon.awssdk.utils.cache.CachedSupplier;
+import software.amazon.awssdk.utils.cache.RefreshResult;
 
 /**
  * The first of the SDK's default providers that is configured at the start: variables, web
@@ -36,6 +39,8 @@ final class CredentialsChain implements AwsCredentialsProvider, SdkAutoCloseable
           ProfileProperty.ROLE_ARN,
           ProfileProperty.CREDENTIAL_PROCESS,
           ProfileProperty.SSO_ROLE_NAME);
+
+  private static final Duration PROFILE_RELOAD_INTERVAL = Duration.ofSeconds(1);
 
   private final Source source = selectSource();
 
@@ -71,7 +76,7 @@ final class CredentialsChain implements AwsCredentialsProvider, SdkAutoCloseable
       return new Source(
           "the profile",
           ProfileCredentialsProvider.builder()
-              .profileFile(ProfileFileSupplier.defaultSupplier())
+              .profileFile(CachedSupplier.builder(CredentialsChain::readProfileFiles).build())
               .build());
     }
     if (isSet(SdkSystemSetting.AWS_CONTAINER_CREDENTIALS_FULL_URI)
@@ -82,6 +87,13 @@ final class CredentialsChain implements AwsCredentialsProvider, SdkAutoCloseable
         "the instance's role, and neither object_store.access_key, AWS_ACCESS_KEY_ID, a web"
             + " identity nor a profile is set",
         InstanceProfileCredentialsProvider.create());
+  }
+
+  /** The SDK's supplier misses a change whose modification time is not after its last read. */
+  private static RefreshResult<ProfileFile> readProfileFiles() {
+    return RefreshResult.builder(ProfileFile.defaultProfileFile())
+        .staleTime(Instant.now().plus(PROFILE_RELOAD_INTERVAL))
+        .build();
   }
 
   /** A profile that has only other settings, such as a region, is no source. */

@@ -10,6 +10,7 @@ import java.io.PrintStream;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.Executor;
@@ -119,6 +120,18 @@ class CredentialsChainTest {
     assertThat(uploadObject()).contains("no AWS credentials from the profile");
 
     writeCredentialsFile("file-1");
+
+    waitForUploadWithKey("file-1");
+  }
+
+  @Test
+  void reloadsACredentialsFileWithAnOldModificationTime() throws IOException {
+    String file = writeFile("credentials", "");
+    startUploader(Map.of("AWS_SHARED_CREDENTIALS_FILE", file));
+    assertThat(uploadObject()).contains("no AWS credentials from the profile");
+
+    writeCredentialsFile("file-1");
+    Files.setLastModifiedTime(Path.of(file), FileTime.fromMillis(0));
 
     waitForUploadWithKey("file-1");
   }
