@@ -213,6 +213,7 @@ public final class ClusterState {
               .findStream(proposal.streamId())
               .flatMap(
                   stream -> StreamTransitions.applyProposal(metadata, stream, proposal, version))
+              .or(() -> StreamTransitions.applyToTombstone(metadata, proposal, version))
               .map(ClusterState::toUpdate);
     };
   }

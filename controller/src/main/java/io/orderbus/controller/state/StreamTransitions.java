@@ -64,10 +64,7 @@ final class StreamTransitions {
       case RecordGap(Gap gap) -> Optional.of(stream.withAttribute(gap, version));
       case ClearGap _ -> Optional.of(stream.withoutAttribute(Gap.class, version));
       case RecordBucket bucket -> recordBucket(metadata, stream, bucket, version);
-      case AdvanceBucketGeneration(var parent, var next) ->
-          parent.equals(metadata.getBucketGeneration()) && next.number() > parent.number()
-              ? Optional.of(stream.withAttribute(next, version))
-              : Optional.empty();
+      case AdvanceBucketGeneration advance -> advanceGeneration(metadata, stream, advance, version);
       case AssessLoss assessment ->
           assessLoss(stream, assessment, version)
               .map(assessed -> MetadataLossTransitions.endLoss(assessed, version));
@@ -79,6 +76,27 @@ final class StreamTransitions {
               ? Optional.of(recordOffload(updateLog(stream, stream.chain(), advance, version)))
               : Optional.empty();
     };
+  }
+
+  /** A deletion needs a generation to confirm it in the bucket, even if no stream remains. */
+  static Optional<StreamMetadata> applyToTombstone(
+      ClusterMetadata metadata, ProposeChange proposal, long version) {
+    return proposal.change() instanceof AdvanceBucketGeneration advance
+        ? metadata
+            .findDeletedStream(proposal.streamId())
+            .flatMap(tombstone -> advanceGeneration(metadata, tombstone, advance, version))
+        : Optional.empty();
+  }
+
+  private static Optional<StreamMetadata> advanceGeneration(
+      ClusterMetadata metadata,
+      StreamMetadata stream,
+      AdvanceBucketGeneration advance,
+      long version) {
+    return advance.parent().equals(metadata.getBucketGeneration())
+            && advance.next().number() > advance.parent().number()
+        ? Optional.of(stream.withAttribute(advance.next(), version))
+        : Optional.empty();
   }
 
   private static Optional<StreamMetadata> recordBucket(
