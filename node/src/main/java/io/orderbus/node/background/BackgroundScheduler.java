@@ -150,6 +150,12 @@ public final class BackgroundScheduler {
         && queue.tasks.size() > (queue.tasks.contains(task) ? 1 : 0);
   }
 
+  /** Returns whether a buffer of {@code workClass} is left once each waiting task has one. */
+  public boolean hasFreeBuffer(WorkClass workClass) {
+    WorkQueue queue = getQueue(workClass);
+    return queue.bufferCount + queue.tasks.size() < workClass.maxBufferCount;
+  }
+
   public void releaseBuffers(WorkClass workClass, int bufferCount) {
     WorkQueue queue = getQueue(workClass);
     queue.bufferCount -= bufferCount;

@@ -1,6 +1,7 @@
 package io.orderbus.simulation.archive;
 
 import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
+import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -12,6 +13,8 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store refuses some uploads of entries, and serves all other requests. */
@@ -21,6 +24,9 @@ final class FailingUploadTest {
 
   private final ArchiveCluster venue =
       new ArchiveCluster(ClusterConfig.DEFAULT.withTuning(SMALL_OBJECTS));
+
+  private int firstFailingStreamId = 2;
+  private int failedUploadCount;
 
   /** Streams move away from a broker that cannot upload, so each broker gets several of them. */
   @Test
@@ -42,17 +48,50 @@ final class FailingUploadTest {
     assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(10);
   }
 
-  @Test
-  void offloadsAStreamWhile31OthersOfItsBrokerCannotUpload() {
-    verifyOffloadOnOneBroker(/* failingStreamCount= */ 31);
+  /** A broker has 32 upload buffers. */
+  @ParameterizedTest
+  @ValueSource(ints = {31, 32, 100})
+  void offloadsAStreamWhileOthersOfItsBrokerCannotUpload(int failingStreamCount) {
+    Producer producer = startFailingStreamsOnOneBroker(failingStreamCount);
+
+    venue.appendRecords(producer, 10);
+    venue.cluster.runFor(ofSeconds(30));
+
+    assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(20);
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each failing stream holds one of the broker's 32 upload buffers",
-      withExceptions = AssertionError.class)
-  void offloadsAStreamWhile32OthersOfItsBrokerCannotUpload() {
-    verifyOffloadOnOneBroker(/* failingStreamCount= */ 32);
+  void offloadsAStreamThatHasFailedWhileOthersStillFail() {
+    Producer producer = startFailingStreamsOnOneBroker(40);
+    firstFailingStreamId = 1;
+    venue.appendRecords(producer, 10);
+    venue.cluster.runFor(ofMinutes(2));
+
+    firstFailingStreamId = 2;
+    venue.cluster.runFor(ofSeconds(70));
+
+    assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(20);
+  }
+
+  /** Each exchange reads an object from the targets, and starts its retries at 50 ms again. */
+  @Test
+  void exchangesBuffersRarelyDuringAnOutageAndOffloadsAllAfterIt() {
+    Producer producer = startFailingStreamsOnOneBroker(64);
+    venue.cluster.runFor(ofSeconds(60));
+    firstFailingStreamId = 1;
+    failedUploadCount = 0;
+    venue.appendRecords(producer, 10);
+    venue.cluster.runFor(ofMinutes(2));
+    // Without exchanges, each buffer makes one attempt in 1.2 s.
+    assertThat(failedUploadCount).isBetween(32, 32 * 120 * 3 / 2);
+
+    firstFailingStreamId = Integer.MAX_VALUE;
+    venue.cluster.runFor(ofSeconds(10));
+
+    assertThat(venue.waitForResult(venue.client.getAdmin().listStreamsAsync()))
+        .hasSize(65)
+        .allMatch(stream -> stream.offloadedOffset() > 0);
+    assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(20);
   }
 
   @Test
@@ -75,7 +114,7 @@ final class FailingUploadTest {
     assertThat(venue.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
   }
 
-  private void verifyOffloadOnOneBroker(int failingStreamCount) {
+  private Producer startFailingStreamsOnOneBroker(int failingStreamCount) {
     Producer producer = venue.openProducer("gateway");
     venue.appendObjects(producer, 1);
     failUploadsOfOtherStreams();
@@ -88,17 +127,19 @@ final class FailingUploadTest {
       venue.waitForResult(refused.appendRecordAsync(new byte[1]));
     }
     venue.cluster.runFor(ofSeconds(10));
-
-    venue.appendRecords(producer, 10);
-    venue.cluster.runFor(ofSeconds(30));
-
-    assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(20);
+    return producer;
   }
 
   private void failUploadsOfOtherStreams() {
     venue.failRequests(
-        (method, key) ->
-            method.equals("put")
-                && ObjectKey.parse(key).filter(parsed -> parsed.streamId() > 1).isPresent());
+        (method, key) -> {
+          boolean isFailing =
+              method.equals("put")
+                  && ObjectKey.parse(key)
+                      .filter(parsed -> parsed.streamId() >= firstFailingStreamId)
+                      .isPresent();
+          failedUploadCount += isFailing ? 1 : 0;
+          return isFailing;
+        });
   }
 }

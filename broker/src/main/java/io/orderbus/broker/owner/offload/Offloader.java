@@ -14,6 +14,8 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Backoff;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -49,7 +51,7 @@ final class Offloader {
 
   private static final int MAX_UPLOAD_COUNT = 16;
 
-  /** After this many failures of an upload, the stream leaves all buffers but one to others. */
+  /** After this many failures of an upload, the stream leaves its buffers to others. */
   private static final int MAX_FAILURE_COUNT = 3;
 
   private static final int CHUNK_BYTES = 128 << 10;
@@ -60,6 +62,12 @@ final class Offloader {
   private final BackgroundScheduler scheduler;
   private final ByteBufAllocator allocator;
   private final BackgroundScheduler.Task startTask = this::startObject;
+
+  /**
+   * During a hold-down the stream takes only a free buffer. Otherwise failing streams would take
+   * the buffers from each other without pause, and read an object from the targets each time.
+   */
+  private final Backoff bufferBackoff = new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
 
   /** The objects after {@code storedEnd} in log order, without the one being built. */
   private final Deque<Upload> uploads = new ArrayDeque<>();
@@ -182,13 +190,13 @@ final class Offloader {
     restartUploads();
   }
 
-  /** Otherwise two streams whose keys the store refuses would hold all buffers of the broker. */
+  /** Otherwise streams whose keys the store refuses would hold all buffers of the broker. */
   private void releaseBuffersIfFailing() {
-    if (maxUploadCount > 1
-        && uploads.size() > 1
+    if (!uploads.isEmpty()
         && uploads.getFirst().isFailing()
         && scheduler.isBufferNeededByOthers(WorkClass.UPLOAD, startTask)) {
       maxUploadCount = 1;
+      bufferBackoff.startHoldDown(stream.broker().clock().getTimeNanos());
       restartUploads();
     }
   }
@@ -221,7 +229,9 @@ final class Offloader {
   private void requestObject() {
     if (!building
         && uploads.size() < maxUploadCount
-        && getLastCandidateIndex() >= objectStart.index()) {
+        && getLastCandidateIndex() >= objectStart.index()
+        && (!bufferBackoff.isHeldDown(stream.broker().clock().getTimeNanos())
+            || scheduler.hasFreeBuffer(WorkClass.UPLOAD))) {
       scheduler.submitTask(WorkClass.UPLOAD, startTask);
     }
   }
@@ -301,6 +311,7 @@ final class Offloader {
       storedEnd = uploads.removeFirst().end;
     }
     maxUploadCount = MAX_UPLOAD_COUNT;
+    bufferBackoff.reset();
     scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
     confirmStoredObjects();
     requestObject();
