@@ -139,7 +139,6 @@ public final class BrokerNode implements Node {
             new BrokerCounters(),
             new NodeProblems());
     streams = new StreamRegistry(context, new PeerPool(node, eventLoop, peers, clock));
-    connections = new InboundConnections(context, streams, policy);
     loadReporter = new LoadReporter(context, streams);
     pathMonitor =
         new PathMonitor(
@@ -149,7 +148,10 @@ public final class BrokerNode implements Node {
             clock,
             context.targets(),
             context.counters()::getConfirmedBytes,
-            cache::getUncommittedBytes);
+            cache::getUncommittedBytes,
+            context.loopMonitor(),
+            streams.getPeers()::getRemoteLinks);
+    connections = new InboundConnections(context, streams, pathMonitor, policy);
     context.problems().addSource(pathMonitor::reportProblems);
     context.problems().addSource(streams.getPeers()::reportProblems);
     context.problems().addSource(context.targets()::reportProblems);
@@ -275,6 +277,7 @@ public final class BrokerNode implements Node {
   private void handleTick() {
     context.clock().tick();
     pathMonitor.handleTick();
+    streams.getPeers().handleTick();
     streams.updateRoles();
     deletionFences.retryRequests();
     loadReporter.sendReportIfDue();
@@ -311,7 +314,7 @@ public final class BrokerNode implements Node {
           streams.getUnavailableStreamIds(),
           streams.getPeers().getUnreachableBrokerIds(),
           getUploadState(),
-          pathMonitor.getStatus(context.loopMonitor().isSaturated()));
+          pathMonitor.getStatus());
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.session.ClientConnection;
+import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
@@ -35,13 +36,14 @@ final class InboundConnections implements ConnectionHandler {
   private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
   private final BatchReader batchReader = new BatchReader();
 
-  InboundConnections(BrokerContext broker, StreamRegistry streams, AccessPolicy policy) {
+  InboundConnections(
+      BrokerContext broker, StreamRegistry streams, PathMonitor pathMonitor, AccessPolicy policy) {
     this.authorizer = new ClientAuthorizer(broker.eventLoop(), broker.metadata(), policy);
     this.eventLoop = broker.eventLoop();
     this.counters = broker.counters();
     this.streams = streams;
     this.creations = new UnversionedCreations(broker);
-    this.requests = new RequestRouter(broker, streams, creations);
+    this.requests = new RequestRouter(broker, streams, creations, pathMonitor);
   }
 
   int getClientCount() {

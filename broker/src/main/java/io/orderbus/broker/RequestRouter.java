@@ -2,6 +2,7 @@ package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.snapshot.SnapshotService;
+import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
@@ -13,6 +14,8 @@ import io.orderbus.protocol.message.Command.PingBroker;
 import io.orderbus.protocol.message.Command.SnapshotCommand;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.Command.TargetCommand;
+import io.orderbus.protocol.message.Command.TestBrokerPath;
+import io.orderbus.protocol.message.Command.TestTargetPath;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.Message.Response;
@@ -40,9 +43,15 @@ final class RequestRouter {
   private final BrokerContext broker;
   private final StreamRegistry streams;
   private final UnversionedCreations creations;
+  private final PathMonitor pathMonitor;
   private final SnapshotService snapshots;
 
-  RequestRouter(BrokerContext broker, StreamRegistry streams, UnversionedCreations creations) {
+  RequestRouter(
+      BrokerContext broker,
+      StreamRegistry streams,
+      UnversionedCreations creations,
+      PathMonitor pathMonitor) {
+    this.pathMonitor = pathMonitor;
     this.creations = creations;
     this.broker = broker;
     this.streams = streams;
@@ -72,7 +81,16 @@ final class RequestRouter {
       case GetCondition _ ->
           callback.accept(
               new Result.ConditionReported(BrokerConditions.createCondition(broker, streams)));
-      case PingBroker _ -> callback.accept(new Result.Done());
+      case PingBroker _ ->
+          callback.accept(
+              connection.getPeer().role() == Role.BROKER
+                  ? new Result.PathReported(pathMonitor.getStatus())
+                  : new Result.Done());
+      case TestTargetPath test -> pathMonitor.handleTestRequest(test.bytesPerSecond(), callback);
+      case TestBrokerPath test -> {
+        streams.getPeers().handleTestRequest(test);
+        callback.accept(new Result.Done());
+      }
       case LookupStream lookup -> lookUpStream(lookup, callback);
       case TargetCommand command -> throw MalformedDataException.createUnexpected(command);
     }

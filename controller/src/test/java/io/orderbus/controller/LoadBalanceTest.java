@@ -169,11 +169,11 @@ class LoadBalanceTest {
   void replacesCongestedBrokerOnlyIfAnotherSendsTwiceAsMuch() {
     FakeNode congested = brokers.getFirst();
     cluster.runMillis(2000);
-    congested.pathStatus = new PathStatus(true, true, false, 100 * MEGABYTE);
-    brokers.getLast().pathStatus = new PathStatus(false, false, false, 190 * MEGABYTE);
+    congested.pathStatus = new PathStatus(true, true, false, false, 100 * MEGABYTE);
+    brokers.getLast().pathStatus = new PathStatus(false, false, false, false, 190 * MEGABYTE);
     verifyNoMoveFor(10_000);
 
-    congested.pathStatus = new PathStatus(true, true, false, 90 * MEGABYTE);
+    congested.pathStatus = new PathStatus(true, true, false, false, 90 * MEGABYTE);
     cluster.runMillis(2500);
 
     assertThat(cluster.getMetadata().getStreams())
@@ -191,7 +191,8 @@ class LoadBalanceTest {
         .filter(broker -> broker.info.nodeId().equals(brokerId))
         .forEach(
             broker ->
-                broker.pathStatus = new PathStatus(/* loopSaturated= */ true, false, false, 0));
+                broker.pathStatus =
+                    new PathStatus(/* loopSaturated= */ true, false, false, false, 0));
   }
 
   /** Fixes each stream's rate, in MB/s, from its current metadata. */

@@ -3,6 +3,7 @@ package io.orderbus.broker.follower;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.orderbus.node.NodeConfig;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
@@ -20,12 +21,18 @@ import io.orderbus.transport.Link;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** The link to another broker, which all streams that it owns and this broker follows share. */
 final class Peer implements Link.Listener {
   private static final int MAX_APPEND_BYTES = 256 << 10;
 
+  private final EventLoop eventLoop;
+  private final Network network;
+  private final NodeInfo node;
+  private final PeerComparison comparison;
   private final Link link;
   private final PeerMonitor monitor;
   private final MessageBatcher appends;
@@ -37,8 +44,14 @@ final class Peer implements Link.Listener {
       EventLoop eventLoop,
       Network network,
       NodeInfo node,
+      NodeConfig config,
       TickClock clock,
-      LongSupplier stallTimeoutNanos) {
+      LongSupplier stallTimeoutNanos,
+      Function<Peer, @Nullable Peer> findReference) {
+    this.eventLoop = eventLoop;
+    this.network = network;
+    this.node = node;
+    comparison = new PeerComparison(this, findReference, config, clock);
     link =
         new Link(
             eventLoop, network, node.address(), new ExpectedPeer(Role.BROKER, node.nodeId()), this);
@@ -48,6 +61,21 @@ final class Peer implements Link.Listener {
 
   Link getLink() {
     return link;
+  }
+
+  /** Returns the broker as it registered at this address. Its boot id may be outdated. */
+  NodeInfo getNode() {
+    return node;
+  }
+
+  /** Opens a further link to the broker, which the caller must close. */
+  Link openLink() {
+    return new Link(
+        eventLoop, network, node.address(), new ExpectedPeer(Role.BROKER, node.nodeId()));
+  }
+
+  PeerComparison getComparison() {
+    return comparison;
   }
 
   PeerMonitor getMonitor() {
@@ -89,6 +117,7 @@ final class Peer implements Link.Listener {
   void close() {
     appends.flush();
     appends.close();
+    comparison.stopTest();
     link.close();
   }
 

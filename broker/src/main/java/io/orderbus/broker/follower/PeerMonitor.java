@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.message.Command.PingBroker;
+import io.orderbus.protocol.message.PathStatus;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.Link;
 import java.util.ArrayDeque;
@@ -16,7 +17,8 @@ import java.util.function.LongSupplier;
  *
  * <p>Pings share the connection with the appends, so each answer proves that the earlier appends
  * have arrived. The timeout limits the time without progress, not the latency: a saturated link
- * delays every ping, but still completes one for each {@link #PROGRESS_BYTES}.
+ * delays every ping, but still completes one for each {@link #PROGRESS_BYTES}. {@link
+ * PeerComparison} judges such a link.
  */
 final class PeerMonitor {
   /** A link that carries less than this within the timeout is stalled. */
@@ -39,6 +41,8 @@ final class PeerMonitor {
 
   private long roundTripNanos;
   private long sentBytes;
+  private long forwardedBytes;
+  private PathStatus pathStatus = PathStatus.IDLE;
   private long receivedBytes;
   private long progressNanos;
 
@@ -71,6 +75,16 @@ final class PeerMonitor {
     return !verified || recovering;
   }
 
+  /** Returns the length of all forwarded appends. */
+  long getForwardedBytes() {
+    return forwardedBytes;
+  }
+
+  /** Returns the other broker's state, as of its last answer. */
+  PathStatus getPathStatus() {
+    return pathStatus;
+  }
+
   void restartTimeout() {
     progressNanos = clock.getTimeNanos();
   }
@@ -83,6 +97,7 @@ final class PeerMonitor {
   }
 
   void recordSentBytes(int byteCount) {
+    forwardedBytes += byteCount;
     sentBytes += byteCount;
     if (sentBytes >= PROGRESS_BYTES) {
       sendPing(/* paddingBytes= */ 0);
@@ -124,7 +139,8 @@ final class PeerMonitor {
   }
 
   private void handleResult(Result result) {
-    if (result instanceof Result.Done) {
+    if (result instanceof Result.PathReported(PathStatus status)) {
+      pathStatus = status;
       roundTripNanos = clock.getTimeNanos() - pingStartNanos.element();
       recovering = isStalled();
       verified = true;

@@ -13,8 +13,10 @@ import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -36,7 +38,7 @@ public final class PeerPool {
   /** One for each other broker of a group, and one for a link in standby. */
   private static final int MIN_PROBES_PER_ROUND = 3;
 
-  private final String selfId;
+  private final NodeConfig config;
   private final EventLoop eventLoop;
   private final Network network;
   private final TickClock clock;
@@ -47,7 +49,7 @@ public final class PeerPool {
   private long probeRoundCount;
 
   public PeerPool(NodeConfig config, EventLoop eventLoop, Network network, TickClock clock) {
-    this.selfId = config.nodeId();
+    this.config = config;
     this.eventLoop = eventLoop;
     this.network = network;
     this.clock = clock;
@@ -62,7 +64,7 @@ public final class PeerPool {
       Optional.ofNullable(peersById.remove(node.nodeId())).ifPresent(Peer::close);
       return;
     }
-    if (node.role() != Role.BROKER || node.nodeId().equals(selfId)) {
+    if (node.role() != Role.BROKER || node.nodeId().equals(config.nodeId())) {
       return;
     }
     Peer peer = peersById.get(node.nodeId());
@@ -78,17 +80,44 @@ public final class PeerPool {
       peer.close();
     }
     peersById.put(
-        node.nodeId(), new Peer(eventLoop, network, node, clock, this::getStallTimeoutNanos));
+        node.nodeId(),
+        new Peer(
+            eventLoop,
+            network,
+            node,
+            config,
+            clock,
+            this::getStallTimeoutNanos,
+            this::findReference));
   }
 
-  /** Returns the brokers that run, and to which this broker cannot forward appends. */
+  /** Returns the brokers that run, and to which this broker cannot forward its appends in time. */
   public List<String> getUnreachableBrokerIds() {
     return peersById.entrySet().stream()
-        .filter(entry -> entry.getValue().getMonitor().isStalled())
+        .filter(
+            entry ->
+                entry.getValue().getMonitor().isStalled()
+                    || entry.getValue().getComparison().isSlow())
         .map(Map.Entry::getKey)
         .filter(brokerId -> !downBrokerIds.contains(brokerId))
         .sorted()
         .toList();
+  }
+
+  /** Returns the connected links to the running brokers of the other zones. */
+  public List<Link> getRemoteLinks() {
+    return getRemotePeers().map(Peer::getLink).filter(Link::isConnected).toList();
+  }
+
+  public void handleTick() {
+    peersById.values().forEach(peer -> peer.getComparison().handleTick());
+  }
+
+  public void handleTestRequest(Command.TestBrokerPath request) {
+    Peer peer = findPeer(request.brokerId());
+    if (peer != null) {
+      peer.getComparison().handleTestRequest(request.bytesPerSecond());
+    }
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
@@ -131,6 +160,20 @@ public final class PeerPool {
 
   @Nullable Peer findPeer(String brokerId) {
     return peersById.get(brokerId);
+  }
+
+  private Stream<Peer> getRemotePeers() {
+    return peersById.values().stream()
+        .filter(peer -> !peer.getNode().zone().equals(config.zone()))
+        .filter(peer -> !downBrokerIds.contains(peer.getNode().nodeId()));
+  }
+
+  /** Returns a broker to compare {@code suspect} with, if possible of the third zone. */
+  private @Nullable Peer findReference(Peer suspect) {
+    return getRemotePeers()
+        .filter(peer -> !peer.equals(suspect) && peer.getComparison().isTimely())
+        .min(Comparator.comparing(peer -> peer.getNode().zone().equals(suspect.getNode().zone())))
+        .orElse(null);
   }
 
   private long getStallTimeoutNanos() {

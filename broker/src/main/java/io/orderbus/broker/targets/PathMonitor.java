@@ -1,17 +1,22 @@
 package io.orderbus.broker.targets;
 
+import io.orderbus.node.LoopMonitor;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.PathStatus;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Backoff;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -24,6 +29,8 @@ import org.slf4j.event.Level;
  * path. See journal/peer-health.md.
  */
 public final class PathMonitor {
+  private record RequestedTest(ThroughputProbe probe, Consumer<Result> callback) {}
+
   private static final Logger LOG = LoggerFactory.getLogger(PathMonitor.class);
   private static final double MEMBERS_PER_REMOTE_MEMBER =
       Segment.MAX_ENSEMBLE_SIZE / (Segment.MAX_ENSEMBLE_SIZE - 1.0);
@@ -34,6 +41,8 @@ public final class PathMonitor {
   private final TargetPool targets;
   private final LongSupplier confirmedBytes;
   private final LongSupplier uncommittedBytes;
+  private final LoopMonitor loopMonitor;
+  private final PathComparison comparison;
   private final SyncTimeouts timeouts;
   private final long tickNanos;
   private final Backoff testBackoff = TargetHealth.createHoldDown();
@@ -60,6 +69,14 @@ public final class PathMonitor {
   private @Nullable ThroughputProbe probe;
   private boolean failedTest;
 
+  /** The test that another broker has asked for. Its result says nothing about a fault here. */
+  private @Nullable RequestedTest requestedTest;
+
+  /** The confirmed rate when this broker was last outperformed, and the time of that. */
+  private double outperformedBytesPerSecond;
+
+  private long outperformedNanos;
+
   /** {@code confirmedBytes} counts what nodes in other zones have received from this broker. */
   public PathMonitor(
       NodeConfig config,
@@ -68,7 +85,10 @@ public final class PathMonitor {
       TickClock clock,
       TargetPool targets,
       LongSupplier confirmedBytes,
-      LongSupplier uncommittedBytes) {
+      LongSupplier uncommittedBytes,
+      LoopMonitor loopMonitor,
+      Supplier<List<Link>> getRemoteBrokerLinks) {
+    this.loopMonitor = loopMonitor;
     this.uncommittedBytes = uncommittedBytes;
     this.confirmedBytes = confirmedBytes;
     this.eventLoop = eventLoop;
@@ -78,13 +98,16 @@ public final class PathMonitor {
     this.timeouts = SyncTimeouts.of(config);
     this.tickNanos = config.getHeartbeatIntervalNanos();
     this.sampleNanos = eventLoop.getTimeNanos();
+    this.comparison = new PathComparison(clock, timeouts, getRemoteBrokerLinks);
   }
 
-  public PathStatus getStatus(boolean loopSaturated) {
+  public PathStatus getStatus() {
+    boolean loopSaturated = loopMonitor.isSaturated();
     // Local traffic does not load the path, but it does load the event loop.
     double bytesPerSecond =
         loopSaturated && !hasBacklog() ? sentBytesPerSecond : confirmedBytesPerSecond;
-    return new PathStatus(loopSaturated, congested, failedTest, (long) bytesPerSecond);
+    return new PathStatus(
+        loopSaturated, congested, failedTest, comparison.isOutperformed(), (long) bytesPerSecond);
   }
 
   public void handleTick() {
@@ -93,6 +116,8 @@ public final class PathMonitor {
     if (congested || targets.getMembers().isEmpty()) {
       faultNanos = clock.getTimeNanos();
     }
+    updateComparison();
+    continueRequestedTest();
     if (probe != null) {
       probe.sendRound();
       if (probe.isFinished()) {
@@ -114,7 +139,21 @@ public final class PathMonitor {
           Math.max(
               PathStatus.REFERENCE_BYTES_PER_SECOND,
               Segment.MAX_ENSEMBLE_SIZE * streamBytesPerSecond);
+      // Backpressure has reduced the stream's rate to what the slow path carries.
+      if (!clock.hasElapsed(timeouts.failedNanos(), outperformedNanos)) {
+        testBytesPerSecond = Math.max(testBytesPerSecond, (long) (2 * outperformedBytesPerSecond));
+      }
       probe = null;
+    }
+  }
+
+  /** Tests the path at {@code bytesPerSecond} for a congested broker. */
+  public void handleTestRequest(long bytesPerSecond, Consumer<Result> callback) {
+    ThroughputProbe requestedProbe = createProbe(bytesPerSecond);
+    if (requestedProbe == null || requestedTest != null || congested || loopMonitor.isSaturated()) {
+      callback.accept(Failure.createUnavailable("the broker cannot test its path now"));
+    } else {
+      requestedTest = new RequestedTest(requestedProbe, callback);
     }
   }
 
@@ -145,6 +184,35 @@ public final class PathMonitor {
     congested &= !clock.hasElapsed(durationNanos, congestionNanos);
   }
 
+  /**
+   * Padding costs less processor time than orders, so it proves nothing against a saturated loop.
+   */
+  private void updateComparison() {
+    comparison.handleTick(
+        congested && !loopMonitor.isSaturated(),
+        Math.max(sentBytesPerSecond, confirmedBytesPerSecond));
+    if (comparison.isOutperformed()) {
+      outperformedBytesPerSecond = confirmedBytesPerSecond;
+      outperformedNanos = clock.getTimeNanos();
+    }
+  }
+
+  private void continueRequestedTest() {
+    RequestedTest test = requestedTest;
+    if (test == null) {
+      return;
+    }
+    test.probe().sendRound();
+    if (test.probe().isFinished()) {
+      requestedTest = null;
+      test.callback()
+          .accept(
+              test.probe().hasFailed() || congested
+                  ? Failure.createUnavailable("the targets answered the test too late")
+                  : new Result.Done());
+    }
+  }
+
   /** Returns whether the uncommitted entries take {@code slowNanos} at the confirmed rate. */
   private boolean hasBacklog() {
     return Segment.MAX_ENSEMBLE_SIZE * uncommittedBytes.getAsLong()
@@ -170,18 +238,24 @@ public final class PathMonitor {
   }
 
   private void startTest() {
+    if (confirmedBytesPerSecond >= testBytesPerSecond) {
+      // Real traffic is as good a proof, and padding would add to it.
+      finishTest(/* passed= */ true);
+    } else {
+      probe = createProbe(testBytesPerSecond);
+    }
+  }
+
+  /** Returns null if no quorum of the members is connected. */
+  private @Nullable ThroughputProbe createProbe(long bytesPerSecond) {
     List<Target> connected =
         targets.getMembers().stream()
             .filter(target -> target.getBackgroundLink().isConnected())
             .toList();
-    if (confirmedBytesPerSecond >= testBytesPerSecond) {
-      // Real traffic is as good a proof, and padding would add to it.
-      finishTest(/* passed= */ true);
-    } else if (connected.size() >= Segment.QUORUM) {
-      long bytesPerRound =
-          (long) (testBytesPerSecond * (tickNanos / 1e9) / Segment.MAX_ENSEMBLE_SIZE);
-      probe = new ThroughputProbe(connected, bytesPerRound, timeouts.slowNanos());
-    }
+    long bytesPerRound = (long) (bytesPerSecond * (tickNanos / 1e9) / Segment.MAX_ENSEMBLE_SIZE);
+    return connected.size() < Segment.QUORUM
+        ? null
+        : new ThroughputProbe(connected, bytesPerRound, timeouts.slowNanos());
   }
 
   private void finishTest(boolean passed) {

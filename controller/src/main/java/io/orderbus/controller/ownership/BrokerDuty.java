@@ -68,7 +68,8 @@ enum BrokerDuty {
 
   /** Returns whether {@code peer} has shown that it can do what {@code broker} fails at. */
   boolean outperforms(NodeHealth peer, NodeHealth broker) {
-    return isWorking(peer) && (this != SEND || sendsFarMore(peer, broker));
+    return isWorking(peer)
+        && (this != SEND || broker.getPathStatus().outperformed() || sendsFarMore(peer, broker));
   }
 
   private static boolean sendsFarMore(NodeHealth peer, NodeHealth broker) {

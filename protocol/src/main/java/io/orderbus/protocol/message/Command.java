@@ -333,12 +333,28 @@ public sealed interface Command {
   record GetCondition() implements Command {}
 
   /**
-   * Broker or client to broker, to test their connection. Result: {@link Result.Done}.
+   * Broker or client to broker, to test their connection. Result: {@link Result.PathReported} for a
+   * broker, and {@link Result.Done} for a client.
    *
    * @param padding ignored. It tests whether the path carries packets of the full size.
    */
   @TypeId(110)
   record PingBroker(ByteBuf padding) implements Command {}
+
+  /**
+   * A congested broker to another, which sends the targets {@code bytesPerSecond} of padding in
+   * all. Result: {@link Result.Done} if they answered in time.
+   */
+  @TypeId(115)
+  record TestTargetPath(long bytesPerSecond) implements Command {}
+
+  /**
+   * Broker to broker, if its path to {@code brokerId} does not carry {@code bytesPerSecond}. The
+   * receiver tests its own path, and reports a failure in its heartbeats. Result: {@link
+   * Result.Done}, at once.
+   */
+  @TypeId(116)
+  record TestBrokerPath(String brokerId, long bytesPerSecond) implements Command {}
 
   /**
    * Makes the running controllers take part in Raft without the log status of {@code controllerId}.

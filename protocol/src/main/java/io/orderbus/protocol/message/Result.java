@@ -172,6 +172,10 @@ public sealed interface Result {
   @TypeId(48)
   record ConditionReported(NodeCondition condition) implements Result {}
 
+  /** The state of a broker, as in its heartbeats. */
+  @TypeId(115)
+  record PathReported(PathStatus pathStatus) implements Result {}
+
   /** The upload is in progress. */
   @TypeId(80)
   record SnapshotBegun(long snapshotId) implements Result {}

@@ -15,7 +15,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The uplink of the owner's zone carries heartbeats and fence replies, but not the stream. */
 final class ThrottledZoneTest {
@@ -60,7 +59,6 @@ final class ThrottledZoneTest {
   }
 
   @Test
-  @ExpectedToFail("No other broker has shown that it can send twice as much as the owner")
   void handsOverWhenUplinkCarriesHalfOfTheLoad() {
     startCluster(/* brokersPerZone= */ 1);
     startLoad();
@@ -69,6 +67,38 @@ final class ThrottledZoneTest {
     load.runForSeconds(5);
 
     assertThat(cluster.getOwner(stream).getZone()).isNotEqualTo(throttledZone);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void keepsOwnerWhenUplinksOfAllZonesCarryHalfOfTheLoad(int brokersPerZone) {
+    startCluster(brokersPerZone);
+    startLoad();
+    for (String zone : SimulatedCluster.ZONES) {
+      cluster.getNetworkFaults().limitUplink(host -> host.getZone().equals(zone), 2_500_000);
+    }
+
+    load.runForSeconds(12);
+
+    assertThat(load.getOwnerEpochs()).containsExactly(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(longs = {2_500_000, 4_000_000})
+  void returnsNoStreamUntilUplinkCarriesTheLoad(long uplinkBytesPerSecond) {
+    startCluster(/* brokersPerZone= */ 1);
+    startLoad();
+    Cancellable limit = throttleZone(uplinkBytesPerSecond);
+    cluster.waitUntil("the handover", ofSeconds(8), () -> !hasStreamInThrottledZone());
+    load.producers.forEach(RecordingProducer::stopLoad);
+
+    for (int index = 0; index < 5; index++) {
+      cluster.createStream("idle-" + index);
+    }
+
+    assertThat(cluster.runUntil(this::hasStreamInThrottledZone, ofSeconds(60))).isFalse();
+    limit.cancel();
+    cluster.waitUntil("a stream returns", ofSeconds(170), this::hasStreamInThrottledZone);
   }
 
   @ParameterizedTest

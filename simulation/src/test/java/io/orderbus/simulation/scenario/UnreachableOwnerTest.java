@@ -135,11 +135,11 @@ final class UnreachableOwnerTest {
   }
 
   @Test
-  void keepsOwnerWhoseInboundLinksAreSaturated() {
+  void keepsOwnerWhenInboundLinksOfAllBrokersAreSaturated() {
     startCluster(1);
     int epoch = venue.getMetadata().epoch();
 
-    Cancellable limit = venue.network.limitListenPort(_ -> true, owner::equals, 500_000);
+    Cancellable limit = venue.network.limitListenPort(_ -> true, hasRole(Role.BROKER), 500_000);
     venue
         .getProducers()
         .forEach(producer -> producer.startLoad(ofMillis(10), 4, LARGE_RECORD_BYTES));
@@ -151,8 +151,6 @@ final class UnreachableOwnerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "A link that carries 64 KiB within the timeout counts as saturated, not as faulty")
   void replacesOwnerWhoseInboundLinksCarryAFractionOfTheLoad() {
     startCluster(1);
     venue
@@ -162,6 +160,68 @@ final class UnreachableOwnerTest {
     venue.network.limitListenPort(hasRole(Role.BROKER), owner::equals, 200_000);
 
     waitForFailover();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 500000, 2", "1, 500000, 1", "2, 500000, 2", "1, 2500000, 2"})
+  void replacesOwnerOnceIfOnlyItsInboundLinksAreSaturated(
+      int brokersPerZone, long bytesPerSecond, int loadedZoneCount) {
+    startCluster(brokersPerZone);
+    int epoch = venue.getMetadata().epoch();
+    List<String> loadedZones = venue.getFollowerZones().subList(0, loadedZoneCount);
+
+    Cancellable limit = venue.network.limitListenPort(_ -> true, owner::equals, bytesPerSecond);
+    venue
+        .getProducers(host -> loadedZones.contains(host.getZone()))
+        .forEach(producer -> producer.startLoad(ofMillis(10), 4, LARGE_RECORD_BYTES));
+    venue.runFor(ofSeconds(5));
+
+    assertThat(venue.getMetadata().epoch()).isEqualTo(epoch + 1);
+    assertThat(venue.getOwner().getZone()).isNotEqualTo(owner.getZone());
+    limit.cancel();
+    venue.cluster.verifyHistories();
+  }
+
+  @Test
+  void returnsNoStreamUntilInboundLinksCarryTheLoad() {
+    startCluster(1);
+    Operator operator = new Operator(venue.cluster, venue.getFollowerZones().getFirst());
+    operator.execute(admin -> admin.moveStreamAsync("orders", owner.getName()));
+    venue
+        .getProducers()
+        .forEach(producer -> producer.startLoad(ofMillis(10), 1, LARGE_RECORD_BYTES));
+    Cancellable limit = venue.network.limitListenPort(_ -> true, owner::equals, 400_000);
+    waitForFailover();
+    int epoch = venue.getMetadata().epoch();
+    venue.setWriteInterval(ofSeconds(1));
+
+    venue.runFor(ofSeconds(70));
+
+    assertThat(venue.getMetadata().epoch()).isEqualTo(epoch);
+    assertThat(operator.waitForProblem("broker_unreachable").description())
+        .contains(owner.getName());
+    limit.cancel();
+    venue.cluster.waitUntil("the return", ofSeconds(130), () -> venue.getOwner().equals(owner));
+    operator.waitUntilHealthy();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOwnerWhenLinksOfOneFollowerAreSlow(boolean toAllBrokers) {
+    startCluster(1);
+    int epoch = venue.getMetadata().epoch();
+    String faultyZone = venue.getFollowerZones().getFirst();
+    venue
+        .getProducers()
+        .forEach(producer -> producer.startLoad(ofMillis(10), 1, LARGE_RECORD_BYTES));
+
+    venue.network.limitListenPort(
+        host -> host.getZone().equals(faultyZone),
+        toAllBrokers ? hasRole(Role.BROKER) : owner::equals,
+        200_000);
+    venue.runFor(ofSeconds(8));
+
+    assertThat(venue.getMetadata().epoch()).isEqualTo(epoch);
   }
 
   private void startCluster(int brokersPerZone) {

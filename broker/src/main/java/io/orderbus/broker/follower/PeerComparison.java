@@ -1,0 +1,163 @@
+package io.orderbus.broker.follower;
+
+import io.orderbus.broker.targets.SyncTimeouts;
+import io.orderbus.node.NodeConfig;
+import io.orderbus.node.TickClock;
+import io.orderbus.protocol.message.Command.TestBrokerPath;
+import io.orderbus.protocol.message.PathStatus;
+import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.transport.Backoff;
+import java.time.Duration;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Tells a slow path to one broker from an overload. Both delay the forwarded appends, so it probes
+ * that broker and a reference broker together. The path is slow if it fails at a rate of which the
+ * reference takes twice as much, and it stays so until it passes at that rate.
+ */
+final class PeerComparison {
+  private static final Logger LOG = LoggerFactory.getLogger(PeerComparison.class);
+
+  /** Of the probe's rate to the appends' rate, and of the reference's rate to the probe's. */
+  private static final int RATE_RATIO = 2;
+
+  /** The rate of a stream that every broker is expected to carry. */
+  private static final long MIN_BYTES_PER_SECOND =
+      PathStatus.REFERENCE_BYTES_PER_SECOND / Segment.MAX_ENSEMBLE_SIZE;
+
+  private final Peer peer;
+  private final Function<Peer, @Nullable Peer> findReference;
+  private final TickClock clock;
+  private final SyncTimeouts timeouts;
+  private final long tickNanos;
+  private final Backoff testBackoff = new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(16));
+
+  private long sampleForwardedBytes;
+  private double forwardedBytesPerSecond;
+
+  /** When the link last had no delayed append. */
+  private long timelyNanos;
+
+  private long testBytesPerSecond;
+  private @Nullable PeerProbe probe;
+  private @Nullable PeerProbe referenceProbe;
+
+  /** Whether another broker has asked for the current test, which so is not passed on. */
+  private boolean requested;
+
+  private boolean slow;
+
+  PeerComparison(
+      Peer peer, Function<Peer, @Nullable Peer> findReference, NodeConfig config, TickClock clock) {
+    this.peer = peer;
+    this.findReference = findReference;
+    this.clock = clock;
+    this.timeouts = SyncTimeouts.of(config);
+    this.tickNanos = config.getHeartbeatIntervalNanos();
+    this.timelyNanos = clock.getTimeNanos();
+  }
+
+  boolean isSlow() {
+    return slow;
+  }
+
+  /** Returns whether the link is connected, and shows no delay. */
+  boolean isTimely() {
+    return !slow && peer.getLink().isConnected() && !isDelayed();
+  }
+
+  void handleTick() {
+    long byteCount = peer.getMonitor().getForwardedBytes() - sampleForwardedBytes;
+    sampleForwardedBytes += byteCount;
+    forwardedBytesPerSecond +=
+        (byteCount * 1e9 - forwardedBytesPerSecond * tickNanos) / timeouts.slowNanos();
+    if (!isDelayed() || forwardedBytesPerSecond < 1 || !peer.getLink().isConnected()) {
+      timelyNanos = clock.getTimeNanos();
+    }
+    if (probe != null) {
+      continueTest(probe);
+    } else if (slow) {
+      startTest(testBytesPerSecond, requested);
+    } else if (clock.hasElapsed(timeouts.slowNanos(), timelyNanos)) {
+      startTest((long) (RATE_RATIO * forwardedBytesPerSecond), /* isRequested= */ false);
+    }
+  }
+
+  /** Tests the path for another broker. The controllers need a report from each other zone. */
+  void handleTestRequest(long bytesPerSecond) {
+    if (probe == null && !slow) {
+      startTest(bytesPerSecond, /* isRequested= */ true);
+    }
+  }
+
+  void stopTest() {
+    if (probe != null) {
+      probe.close();
+      probe = null;
+    }
+    if (referenceProbe != null) {
+      referenceProbe.close();
+      referenceProbe = null;
+    }
+  }
+
+  private boolean isDelayed() {
+    return peer.getMonitor().getDelayNanos() >= timeouts.congestedNanos();
+  }
+
+  /** A saturated loop or a congested uplink delays the answers too, and has its own comparison. */
+  private boolean isTestable() {
+    PathStatus status = peer.getMonitor().getPathStatus();
+    return peer.getLink().isConnected() && !status.loopSaturated() && !status.congested();
+  }
+
+  private void startTest(long bytesPerSecond, boolean isRequested) {
+    if (testBackoff.isHeldDown(clock.getTimeNanos()) || !isTestable()) {
+      return;
+    }
+    testBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond);
+    requested = isRequested;
+    if (!slow) {
+      Peer reference = findReference.apply(peer);
+      if (reference == null) {
+        return;
+      }
+      referenceProbe = createProbe(reference, RATE_RATIO * testBytesPerSecond);
+    }
+    probe = createProbe(peer, testBytesPerSecond);
+  }
+
+  private PeerProbe createProbe(Peer destination, long bytesPerSecond) {
+    return new PeerProbe(destination.openLink(), (long) (bytesPerSecond * (tickNanos / 1e9)));
+  }
+
+  private void continueTest(PeerProbe currentProbe) {
+    currentProbe.sendRound();
+    if (referenceProbe != null) {
+      referenceProbe.sendRound();
+    }
+    if (currentProbe.isFinished()) {
+      finishTest(currentProbe.hasPassed(), referenceProbe != null && referenceProbe.hasPassed());
+    }
+  }
+
+  private void finishTest(boolean passed, boolean referencePassed) {
+    stopTest();
+    testBackoff.startHoldDown(clock.getTimeNanos());
+    slow = !passed && (slow || (referencePassed && isTestable()));
+    LOG.info(
+        "The path to broker {} is {}: bytesPerSecond={}, passed={}",
+        peer.getNode().nodeId(),
+        slow ? "slow" : "not shown to be slower than others",
+        testBytesPerSecond,
+        passed);
+    Peer witness = slow && !requested ? findReference.apply(peer) : null;
+    if (witness != null) {
+      var request = new TestBrokerPath(peer.getNode().nodeId(), testBytesPerSecond);
+      witness.getLink().call(request, timeouts.slowNanos(), _ -> {});
+    }
+  }
+}
