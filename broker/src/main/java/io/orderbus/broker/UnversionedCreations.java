@@ -1,13 +1,14 @@
 package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.metadata.StreamAttribute.OperatorVersion;
 import io.orderbus.transport.Connection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
@@ -42,9 +43,9 @@ final class UnversionedCreations {
             result -> {
               if (result instanceof Result.Failure) {
                 callback.accept(result);
-              } else if (isDeletedSince(creation.name(), openVersion)) {
+              } else if (dependsOnDeletion(creation.name(), openVersion)) {
                 connection.close(
-                    "stream \"%s\" was deleted since this connection opened: repeat its creation"
+                    "a stream was deleted since this connection opened: repeat the creation of \"%s\""
                         .formatted(creation.name()));
               } else {
                 var command = new CreateStreamInOrder(broker.metadata().getVersion(), creation);
@@ -53,10 +54,11 @@ final class UnversionedCreations {
             });
   }
 
-  private boolean isDeletedSince(String streamName, long version) {
-    return broker.metadata().getDeletedStreams().stream()
-        .filter(tombstone -> tombstone.name().equals(streamName))
-        .flatMap(tombstone -> tombstone.findAttribute(OperatorVersion.class).stream())
-        .anyMatch(deletion -> deletion.version() > version);
+  /** Returns whether a deletion after {@code version} may have ended the reason for a refusal. */
+  private boolean dependsOnDeletion(String streamName, long version) {
+    List<String> deletedNames = broker.metadata().listNamesDeletedSince(version);
+    return deletedNames.contains(streamName)
+        || (!deletedNames.isEmpty()
+            && broker.metadata().getStreams().size() + deletedNames.size() >= Limits.MAX_STREAMS);
   }
 }

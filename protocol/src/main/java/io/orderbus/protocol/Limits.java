@@ -18,6 +18,9 @@ public final class Limits {
   /** Largest wire frame. */
   public static final int MAX_FRAME_BYTES = 16 << 20;
 
+  /** Most streams of a cluster. */
+  public static final int MAX_STREAMS = 4096;
+
   /** Most rows of a stream's producer table. Their checkpoint fits in one entry. */
   public static final int MAX_PRODUCERS_PER_STREAM = 10_000;
 

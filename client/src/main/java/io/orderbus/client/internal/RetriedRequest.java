@@ -13,6 +13,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One idempotent command, sent to broker after broker until one gives a result other than {@link
@@ -40,6 +41,9 @@ final class RetriedRequest implements Cancellable {
   private Cancellable attemptTimer = Cancellable.NONE;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private int nextBrokerIndex;
+
+  /** Ends the retries. It is the result only once every attempt is refused. */
+  private Result.@Nullable Failure attemptRefusal;
 
   private RetriedRequest(
       EventLoop eventLoop,
@@ -131,16 +135,32 @@ final class RetriedRequest implements Cancellable {
     attempts.remove(broker);
     if (result instanceof Result.Failure failure && failure.code() == ErrorCode.UNAVAILABLE) {
       failureMessages.put(broker, failure.message());
-      scheduleRetry();
+    } else if (result instanceof Result.Failure failure && refusesOnlyOneAttempt(failure)) {
+      attemptRefusal = failure;
+      attemptTimer.cancel();
     } else {
-      boolean hasOtherAttempt = !attempts.isEmpty() || !failureMessages.isEmpty();
-      cancel();
-      callback.accept(
-          hasOtherAttempt && result instanceof Result.Failure failure && failure.isSuperseded()
-              ? Result.Failure.createUnavailable(
-                  failure.message() + "; this command may have taken effect before that")
-              : result);
+      complete(result);
+      return;
     }
+    if (attemptRefusal == null) {
+      scheduleRetry();
+    } else if (attempts.isEmpty()) {
+      complete(failureMessages.isEmpty() ? attemptRefusal : attemptRefusal.toUnknownOutcome());
+    }
+  }
+
+  /** Only the controllers' log orders all attempts of an operator's command. */
+  private boolean refusesOnlyOneAttempt(Result.Failure failure) {
+    if (command instanceof Command.OperatorCommand || command instanceof Command.DeleteSnapshot) {
+      return failure.code() == ErrorCode.PERMISSION_DENIED;
+    }
+    return command instanceof Command.DeclareControllerLost
+        || command instanceof Command.ResetTimestamps;
+  }
+
+  private void complete(Result result) {
+    cancel();
+    callback.accept(result);
   }
 
   private void scheduleRetry() {

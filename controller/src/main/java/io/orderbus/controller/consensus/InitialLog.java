@@ -2,6 +2,7 @@ package io.orderbus.controller.consensus;
 
 import io.orderbus.controller.consensus.LogRecord.Snapshot;
 import io.orderbus.controller.consensus.LogRecord.Vote;
+import io.orderbus.controller.state.CommandHistory;
 import io.orderbus.controller.state.StateSnapshot;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.protocol.metadata.MetadataUpdate;
@@ -42,7 +43,8 @@ public final class InitialLog {
             new MetadataUpdate(0, 1, List.of(), streams),
             Collections.nCopies(lastStreamId, 0L),
             List.of(),
-            List.of());
+            List.of(),
+            CommandHistory.Snapshot.createEmpty(1));
     List<LogRecord> records = List.of(new Vote(1, ""), new Snapshot(new LogId(1, 1), state));
     disk.createDirectories(directory);
     disk.replaceFile(

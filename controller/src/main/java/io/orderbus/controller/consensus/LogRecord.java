@@ -1,6 +1,7 @@
 package io.orderbus.controller.consensus;
 
 import io.orderbus.controller.state.Change;
+import io.orderbus.controller.state.CommandHistory;
 import io.orderbus.controller.state.StateSnapshot;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.metadata.MetadataUpdate;
@@ -40,7 +41,12 @@ public sealed interface LogRecord {
       return new Snapshot(
           lastId,
           new StateSnapshot(
-              state.incarnation, state.metadata, state.creationNonces, List.of(), List.of()));
+              state.incarnation,
+              state.metadata,
+              state.creationNonces,
+              List.of(),
+              List.of(),
+              CommandHistory.Snapshot.createEmpty(state.metadata.version())));
     }
   }
 

@@ -5,6 +5,7 @@ import io.orderbus.controller.state.Change.ApplyCommandInOrder;
 import io.orderbus.controller.state.Change.AssignOwner;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.controller.state.Change.UpdateStream;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.OperatorCommand;
@@ -29,12 +30,13 @@ public final class ClusterState {
   /**
    * With the {@link ChainBudget}, keeps the whole metadata and a snapshot within a server's frame.
    */
-  public static final int MAX_STREAMS = 4096;
+  public static final int MAX_STREAMS = Limits.MAX_STREAMS;
 
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final List<Long> creationNonces = new ArrayList<>();
   private final VersionHistory history = new VersionHistory();
   private final DiskHistory diskHistory = new DiskHistory();
+  private final CommandHistory commandHistory = new CommandHistory();
   private final ChainBudget chainBudget = new ChainBudget();
   private final NodeTransitions nodeTransitions = new NodeTransitions(metadata);
   private final OperatorTransitions operatorTransitions =
@@ -96,16 +98,15 @@ public final class ClusterState {
     computeUpdate(change)
         .ifPresent(
             update -> {
-              for (NodeMetadata node : update.nodes()) {
-                metadata
-                    .findNode(node.info().nodeId())
-                    .ifPresent(previous -> diskHistory.recordChange(previous, node));
-              }
+              update.nodes().forEach(this::recordNodeChange);
               metadata.apply(update);
               update.streams().forEach(chainBudget::putStream);
               recordSkip(change, update);
-              if (change instanceof ApplyCommandInOrder) {
+              if (change instanceof ApplyCommandInOrder(OperatorCommand command)) {
                 lastCommandVersion = update.version();
+                recordCommand(command);
+              } else if (change instanceof Change.ApplyCommand(OperatorCommand command)) {
+                recordCommand(command);
               }
               if (change instanceof AddStream add) {
                 creationNonces.add(add.command().nonce());
@@ -115,12 +116,17 @@ public final class ClusterState {
             });
   }
 
-  /** Returns the result of {@code command} in this state, or nothing if it would change it. */
+  /**
+   * Returns the result of {@code command} in this state, or nothing if it would change it. If this
+   * state has the base version, a refusal means that no copy of the command ever takes effect.
+   */
   public Optional<Result> findResult(OperatorCommand command) {
-    return operatorTransitions.decideCommandInOrder(command, metadata.getVersion() + 1)
-            instanceof Decision.Answer(Result result)
-        ? Optional.of(result)
-        : Optional.empty();
+    return switch (decideCommandInOrder(command, metadata.getVersion() + 1)) {
+      case Decision.Answer(Failure refusal) ->
+          Optional.of(commandHistory.confirmRefusal(command, refusal));
+      case Decision.Answer(Result result) -> Optional.of(result);
+      default -> Optional.empty();
+    };
   }
 
   /**
@@ -146,11 +152,7 @@ public final class ClusterState {
               ErrorCode.STREAM_EXISTS, "stream \"%s\" already exists".formatted(command.name())));
     }
     if (metadata.getStreams().size() >= MAX_STREAMS) {
-      return Optional.of(
-          new Failure(
-              ErrorCode.LIMIT_EXCEEDED,
-              "cannot create stream \"%s\": the cluster has its limit of %d streams"
-                  .formatted(command.name(), MAX_STREAMS)));
+      return Optional.of(OperatorTransitions.createStreamLimitFailure(command.name()));
     }
     return Optional.empty();
   }
@@ -161,7 +163,8 @@ public final class ClusterState {
         metadata.createUpdate(0),
         List.copyOf(creationNonces),
         history.listSkips(),
-        diskHistory.listDisks());
+        diskHistory.listDisks(),
+        commandHistory.createSnapshot());
   }
 
   /** Advances to {@code snapshot}, which is not older than this state. */
@@ -174,6 +177,32 @@ public final class ClusterState {
     creationNonces.addAll(snapshot.creationNonces());
     snapshot.skips().forEach(history::addSkip);
     diskHistory.setDisks(snapshot.replacedDisks());
+    commandHistory.installSnapshot(snapshot.commands());
+  }
+
+  /** Precedes the update of the metadata to {@code node}. */
+  private void recordNodeChange(NodeMetadata node) {
+    String nodeId = node.info().nodeId();
+    Optional<NodeMetadata> previous = metadata.findNode(nodeId);
+    if (previous.isPresent()) {
+      diskHistory.recordChange(previous.get(), node);
+    } else if (metadata.findRemovedNode(nodeId).isEmpty()) {
+      commandHistory.addRegistration(new CommandHistory.Registration(nodeId, node.version()));
+    }
+  }
+
+  /** Follows the update of {@code command}, which a refusal also has. */
+  private void recordCommand(OperatorCommand command) {
+    if (CommandHistory.isTracked(command)
+        && findResult(command).filter(Result.Done.class::isInstance).isPresent()) {
+      commandHistory.addAppliedCommand(command);
+    }
+  }
+
+  private Decision decideCommandInOrder(OperatorCommand command, long version) {
+    return commandHistory
+        .findAnswer(command)
+        .orElseGet(() -> operatorTransitions.decideCommandInOrder(command, version));
   }
 
   private void recordSkip(Change change, MetadataUpdate update) {
@@ -182,6 +211,7 @@ public final class ClusterState {
       history.addSkip(new VersionHistory.Skip(update.baseVersion(), update.version(), isLoss));
     }
     if (isLoss) {
+      commandHistory.raiseForgottenVersion(update.version());
       int skippedIdCount = update.streams().getLast().streamId() - creationNonces.size();
       creationNonces.addAll(Collections.nCopies(skippedIdCount, 0L));
     }
@@ -201,7 +231,7 @@ public final class ClusterState {
       case Change.ApplyCommand(OperatorCommand command) ->
           toUpdate(operatorTransitions.decideCommand(command, version));
       case ApplyCommandInOrder(OperatorCommand command) ->
-          toUpdate(operatorTransitions.decideCommandInOrder(command, version));
+          toUpdate(decideCommandInOrder(command, version));
       case AddStream(CreateStream command) -> toUpdate(decideCreation(command, version));
       case AssignOwner assign ->
           metadata

@@ -3,7 +3,6 @@ package io.orderbus.controller.state;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.protocol.message.Command.SetNodeMode;
 import io.orderbus.protocol.message.ErrorCode;
-import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
@@ -67,9 +66,9 @@ final class NodeTransitions {
       return Decision.createRefusal(refusalReason.get());
     }
     if (node.modeVersion() > command.baseVersion()) {
-      return new Decision.Answer(
-          Result.Failure.createSuperseded(
-              "or run has changed node %s meanwhile: it is %s".formatted(nodeId, node.mode())));
+      return Decision.createRefusal(
+          "another command or run has changed node %s meanwhile: it is %s"
+              .formatted(nodeId, node.mode()));
     }
     NodeStatus status = getStatusInMode(node.status(), command.mode());
     return new Decision.PutNode(

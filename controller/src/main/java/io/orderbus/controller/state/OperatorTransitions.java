@@ -100,18 +100,28 @@ final class OperatorTransitions {
     };
   }
 
+  static Result createStreamLimitFailure(String streamName) {
+    return new Result.Failure(
+        ErrorCode.LIMIT_EXCEEDED,
+        "cannot create stream \"%s\": the cluster has its limit of %d streams"
+            .formatted(streamName, ClusterState.MAX_STREAMS));
+  }
+
+  /** Each reason for a refusal outlasts a deletion, so that no delayed copy applies. */
   private Decision createStream(CreateStreamInOrder command, long version) {
     String name = command.creation().name();
     Decision decision = creationDecider.apply(command.creation(), version);
-    boolean revertsDeletion =
-        decision instanceof PutStream
-            && metadata.getDeletedStreams().stream()
-                .anyMatch(
-                    deleted -> deleted.name().equals(name) && isChangedSince(deleted, command));
-    return revertsDeletion
-        ? Decision.createFailure(
-            ErrorCode.STREAM_EXISTS,
-            "stream \"%s\" existed during this command, and was deleted meanwhile".formatted(name))
+    if (decision instanceof Decision.Answer) {
+      return decision;
+    }
+    List<String> deletedNames = metadata.listNamesDeletedSince(command.baseVersion());
+    if (deletedNames.contains(name)) {
+      return Decision.createFailure(
+          ErrorCode.STREAM_EXISTS,
+          "stream \"%s\" existed during this command, and was deleted meanwhile".formatted(name));
+    }
+    return metadata.getStreams().size() + deletedNames.size() >= ClusterState.MAX_STREAMS
+        ? new Decision.Answer(createStreamLimitFailure(name))
         : decision;
   }
 
@@ -128,9 +138,8 @@ final class OperatorTransitions {
       return decision;
     }
     return isChangedSince(stream, command)
-        ? new Decision.Answer(
-            Result.Failure.createSuperseded(
-                "has changed stream \"%s\" meanwhile".formatted(stream.name())))
+        ? Decision.createRefusal(
+            "another command has changed stream \"%s\" meanwhile".formatted(stream.name()))
         : new PutStream(changed.withAttribute(new OperatorVersion(version), version));
   }
 

@@ -17,12 +17,14 @@ public record StateSnapshot(
     MetadataUpdate metadata,
     List<Long> creationNonces,
     List<VersionHistory.Skip> skips,
-    List<DiskHistory.ReplacedDisk> replacedDisks) {
+    List<DiskHistory.ReplacedDisk> replacedDisks,
+    CommandHistory.Snapshot commands) {
   public static final StateSnapshot EMPTY =
       new StateSnapshot(
           Incarnation.UNKNOWN,
           new MetadataUpdate(0, 0, List.of(), List.of()),
           List.of(),
           List.of(),
-          List.of());
+          List.of(),
+          CommandHistory.Snapshot.createEmpty(0));
 }

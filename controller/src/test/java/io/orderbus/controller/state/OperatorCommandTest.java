@@ -10,6 +10,7 @@ import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
 import io.orderbus.protocol.message.Command.CreateStream;
+import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.DeleteStream;
 import io.orderbus.protocol.message.Command.MoveStream;
 import io.orderbus.protocol.message.Command.OperatorCommand;
@@ -41,7 +42,7 @@ class OperatorCommandTest {
     assertThat(getNode("a").status()).isEqualTo(NodeStatus.DRAINING);
     applyCommand(new SetNodeMode(getVersion(), "a", NodeMode.ACTIVE));
 
-    assertRefused(drain);
+    assertConfirmedWithoutEffect(drain);
   }
 
   @Test
@@ -50,7 +51,39 @@ class OperatorCommandTest {
     applyCommand(move);
     applyCommand(new MoveStream(getVersion(), 1, ""));
 
-    assertRefused(move);
+    assertConfirmedWithoutEffect(move);
+  }
+
+  @Test
+  void reportsForgottenCommandAsUnknownAndRefusesLaterOnes() {
+    OperatorCommand move = new MoveStream(getVersion(), 1, "b");
+    applyCommand(move);
+    OperatorCommand neverApplied = new MoveStream(getVersion(), 1, "c");
+    for (int count = 0; count < CommandHistory.MAX_APPLIED_COMMANDS; count++) {
+      assertConfirmedWithoutEffect(move);
+      applyCommand(new MoveStream(getVersion(), 1, ""));
+    }
+
+    assertThat(state.isEffective(new ApplyCommandInOrder(move))).isFalse();
+    assertFailure(move, ErrorCode.UNAVAILABLE);
+    assertRefused(neverApplied);
+  }
+
+  @Test
+  void refusesCopyOfCreationBeyondLimitAfterDeletion() {
+    for (int index = 1; index < ClusterState.MAX_STREAMS; index++) {
+      state.applyChange(new AddStream(new CreateStream("stream-" + index, 1)));
+    }
+    var excess = new CreateStreamInOrder(getVersion(), new CreateStream("excess", 1));
+    assertFailure(excess, ErrorCode.LIMIT_EXCEEDED);
+
+    applyCommand(new CompleteDeletion(getVersion(), 1, true));
+
+    assertFailure(excess, ErrorCode.LIMIT_EXCEEDED);
+    assertThat(
+            state.isEffective(
+                new ApplyCommandInOrder(new CreateStreamInOrder(getVersion(), excess.creation()))))
+        .isTrue();
   }
 
   @Test
@@ -112,8 +145,24 @@ class OperatorCommandTest {
         .containsExactlyElementsOf(nodes);
     assertThat(state.getMetadata().getStreams()).containsExactlyElementsOf(streams);
     assertThat(state.isEffective(new ApplyCommandInOrder(command))).isFalse();
-    assertThat(((Result.Failure) state.findResult(command).orElseThrow()).code())
-        .isEqualTo(ErrorCode.PRECONDITION_FAILED);
+    assertFailure(command, ErrorCode.PRECONDITION_FAILED);
+  }
+
+  private void assertFailure(OperatorCommand command, ErrorCode expectedCode) {
+    assertThat(state.findResult(command))
+        .get()
+        .isInstanceOfSatisfying(
+            Result.Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
+  }
+
+  /** A lagging controller may answer from a snapshot that has both this and later commands. */
+  private void assertConfirmedWithoutEffect(OperatorCommand command) {
+    ClusterState restored = new ClusterState();
+    restored.installSnapshot(state.createSnapshot());
+    for (ClusterState copy : List.of(state, restored)) {
+      assertThat(copy.isEffective(new ApplyCommandInOrder(command))).isFalse();
+      assertThat(copy.findResult(command)).contains(new Result.Done());
+    }
   }
 
   private void updateNode(String nodeId, long bootId, NodeStatus status) {

@@ -16,21 +16,15 @@ public sealed interface Result {
   /** A failure, with a {@code message} that names its cause for a user. */
   @TypeId(0)
   record Failure(ErrorCode code, String message) implements Result {
-    /** Clients of wire version 2 know no further {@link ErrorCode}. */
-    private static final String SUPERSEDED_PREFIX = "another command ";
-
     public static Failure createUnavailable(String message) {
       return new Failure(ErrorCode.UNAVAILABLE, message);
     }
 
-    /** Refuses a command whose base version precedes another command's change. */
-    public static Failure createSuperseded(String change) {
-      return new Failure(ErrorCode.PRECONDITION_FAILED, SUPERSEDED_PREFIX + change);
-    }
-
-    /** Returns whether this is such a refusal, which the retry of an applied command also gets. */
-    public boolean isSuperseded() {
-      return code == ErrorCode.PRECONDITION_FAILED && message.startsWith(SUPERSEDED_PREFIX);
+    /** Returns the answer to a command of which this failure rules out only one attempt. */
+    public Failure toUnknownOutcome() {
+      return code == ErrorCode.UNAVAILABLE
+          ? this
+          : createUnavailable(message + "; another attempt of this command may have taken effect");
     }
 
     public static Failure createUploadEnded(String producerName, long snapshotId) {

@@ -163,6 +163,19 @@ public final class ClusterMetadata {
     return Collections.unmodifiableCollection(deletedStreamsById.values());
   }
 
+  /** Returns the name of each stream whose deletion has completed after {@code baseVersion}. */
+  public List<String> listNamesDeletedSince(long baseVersion) {
+    return getDeletedStreams().stream()
+        .filter(
+            tombstone ->
+                tombstone
+                    .findAttribute(StreamAttribute.OperatorVersion.class)
+                    .filter(deletion -> deletion.version() > baseVersion)
+                    .isPresent())
+        .map(StreamMetadata::name)
+        .toList();
+  }
+
   public Optional<NodeMetadata> findRemovedNode(String nodeId) {
     return Optional.ofNullable(removedNodesById.get(nodeId));
   }

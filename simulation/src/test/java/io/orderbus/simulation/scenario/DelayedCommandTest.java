@@ -1,11 +1,9 @@
 package io.orderbus.simulation.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orderbus.client.Admin;
 import io.orderbus.client.ClusterStatus;
-import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
@@ -126,7 +124,7 @@ final class DelayedCommandTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void reportsAppliedAndSupersededCommandAsUnknown(boolean changesNode) {
+  void confirmsAppliedAndSupersededCommand(boolean changesNode) {
     List.of("target-a1", "target-b1").forEach(id -> cluster.getServer(id).getDisk().setHung(true));
     cluster.addServer(Role.BROKER, "c");
     Admin admin = cluster.startClient("b").getClient().getAdmin();
@@ -139,12 +137,46 @@ final class DelayedCommandTest {
 
     var _ = changesNode ? admin.undrainNodeAsync("broker-c1") : admin.clearRetentionAsync("orders");
 
-    assertThatThrownBy(() -> cluster.waitForResult("the result", Duration.ofSeconds(3), first))
-        .hasMessageContaining("another command")
-        .cause()
-        .isInstanceOfSatisfying(
-            OrderbusException.class,
-            failure -> assertThat(failure.getCode()).isEqualTo(Code.UNAVAILABLE));
+    cluster.runFor(Duration.ofSeconds(3));
+    assertThat(first).isNotDone();
+    List.of("target-a1", "target-b1").forEach(id -> cluster.getServer(id).getDisk().setHung(false));
+    cluster.waitForResult("the result", Duration.ofSeconds(3), first);
+  }
+
+  /** The sender has no logic of its own, like a client of wire version 2. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void confirmsRetryOfAppliedCommandAfterLaterOne(boolean deletesStream) {
+    var command = new Command.SetRetention(baseVersion, streamId, 15_000);
+    cluster.runFor(Duration.ofMillis(100));
+    assertThat(executeCommand(command)).isEqualTo(new Result.Done());
+    operator.execute(
+        admin ->
+            deletesStream
+                ? admin.deleteStreamAsync("orders")
+                : admin.clearRetentionAsync("orders"));
+
+    assertThat(executeCommand(command)).isEqualTo(new Result.Done());
+    assertThat(cluster.getMetadata().getStreams())
+        .allMatch(metadata -> metadata.getRetention().maxAgeMillis() == 0);
+  }
+
+  @Test
+  void refusesCopyOfRefusedCommandOnceItsNodeHasRegistered() {
+    var drain = new Command.SetNodeMode(baseVersion, "broker-c2", NodeMode.DRAINED);
+    cluster.runFor(Duration.ofMillis(100));
+    verifyFailure(drain, ErrorCode.NODE_NOT_FOUND);
+    cluster.addServer(Role.BROKER, "c").start();
+    cluster.runFor(Duration.ofSeconds(1));
+
+    verifyFailure(drain, ErrorCode.NODE_NOT_FOUND);
+    assertThat(cluster.getMetadata().findNode("broker-c2").orElseThrow().mode())
+        .isEqualTo(NodeMode.ACTIVE);
+  }
+
+  private Result executeCommand(Command command) {
+    return cluster.waitForResult(
+        "the delayed command", Duration.ofSeconds(5), sender.sendCommand(command));
   }
 
   private void verifyRefused(Command command) {
@@ -152,9 +184,7 @@ final class DelayedCommandTest {
   }
 
   private void verifyFailure(Command command, ErrorCode expectedCode) {
-    assertThat(
-            cluster.waitForResult(
-                "the delayed command", Duration.ofSeconds(5), sender.sendCommand(command)))
+    assertThat(executeCommand(command))
         .isInstanceOfSatisfying(
             Result.Failure.class, failure -> assertThat(failure.code()).isEqualTo(expectedCode));
   }
