@@ -4,11 +4,13 @@ A model found it in the simulation, with saturated disks and a small WAL. Writes
 
 **Cause.** The space level and the rejection of entries counted only free WAL files.
 
-**Fix.** `DeferredEntries` also holds entries back before they would take the WAL to `LOW`, while spill has space and makes progress. The brokers' flow control does the rest.
-A spill that fails, or frees no file for 2 s, counts as full, so that the reserve stays and producers get a refusal.
+**Fix.** A target whose WAL is `LOW` while spill has space reports the level `SPILLING`. Without two members above it, the owner and its followers suspend the producers as
+`OVERLOADED`. Control entries and the records in flight use the remaining files, and beyond those `DeferredEntries` holds them back. The level counts as congestion, so it moves a stream only away from an outlier.
+The client also rejected a backlog as `UNAVAILABLE` if it was due at the end of such a suspension.
 
-**Cost.** With a hung spill volume in two zones, writes stall for 2 s before they are rejected. A target with a slow spill now leaves the ensemble for its lag, not for its level.
+**What failed.** The first fix held entries back before the level became `LOW`, and counted a spill that freed no file for 2 s as full. That kept the false `NO_SPACE`.
+Reporting `SPILLING` only after those 2 s failed too: the entries that had waited meanwhile overflowed the WAL, and the owner changed.
 
-**Test.** `SlowSpillTest`.
+**Cost.** Two changes of server messages. Producers resume at the next probe after a file is free, within 100 ms by default.
 
-Its case `keepsOwnerAndReportsNoLackOfSpaceWhileSpillTakesOverTwoSecondsForAFile` is expected to fail: writes get `NO_SPACE`.
+**Test.** `SlowSpillTest`, with up to a minute for a file.

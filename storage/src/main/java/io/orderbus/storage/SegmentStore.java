@@ -186,19 +186,18 @@ final class SegmentStore implements Closeable {
   }
 
   boolean hasSpace() {
-    return getSpaceLevel() == SpaceLevel.AVAILABLE;
+    return getSpaceLevel().hasSpace();
   }
 
   /** Returns the level of the WAL, which holds the part of the reserve that spill cannot free. */
   SpaceLevel getSpaceLevel() {
     SpaceLevel level = pool.getSpaceLevel(getReservedBytes() - getUsableSpillBytes());
-    return level == SpaceLevel.LOW && canWaitForSpill() ? SpaceLevel.AVAILABLE : level;
+    return level == SpaceLevel.LOW && canWaitForSpill() ? SpaceLevel.SPILLING : level;
   }
 
   /** Returns whether the next entry must wait for a write, or for spill to free a file. */
   boolean mustDeferEntries() {
-    return writer.isQueueFull()
-        || (pool.getAvailableBytes() < writer.getQueuedFileBytes() && canWaitForSpill());
+    return writer.isQueueFull() || (writer.lacksFreeFile() && canWaitForSpill());
   }
 
   /** Returns about how much more the WAL and spill can hold before the level is {@code LOW}. */
@@ -219,7 +218,9 @@ final class SegmentStore implements Closeable {
     RejectReason reason = writer.appendEntry(segment, request);
     if (reason == null) {
       reserve.addEntry(request);
-      if (!request.soleSegment() && hasSpace() && pool.getAvailableBytes() <= 0) {
+      if (!request.soleSegment()
+          && getSpaceLevel() == SpaceLevel.AVAILABLE
+          && pool.getAvailableBytes() <= 0) {
         segment.reportWalNearlyFull();
       }
     }
@@ -236,6 +237,16 @@ final class SegmentStore implements Closeable {
         spill.getUsedBytes(),
         spiller.pollFreeBytes(),
         hasSpace());
+  }
+
+  void reportSlowSpill(Consumer<ReportedProblem> sink) {
+    if (getSpaceLevel() == SpaceLevel.SPILLING) {
+      sink.accept(
+          ReportedProblem.ofNode(
+              Problem.Kind.TARGET_SLOW,
+              "takes no new records until its slow spill has freed a WAL file.",
+              "Check the object store, and the speed of the volume of spill_directory."));
+    }
   }
 
   void recordBootId(long bootId) {
@@ -281,7 +292,7 @@ final class SegmentStore implements Closeable {
 
   /** A spill that has space and is only slow is overload, which brokers' flow control handles. */
   private boolean canWaitForSpill() {
-    return spiller.canFreeWalFile() && getReservedBytes() <= getUsableSpillBytes();
+    return spiller.hasSpaceForWalFile() && getReservedBytes() <= getUsableSpillBytes();
   }
 
   private long getUsableSpillBytes() {

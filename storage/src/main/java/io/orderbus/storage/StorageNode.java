@@ -70,6 +70,7 @@ public final class StorageNode implements Node, AutoCloseable {
     NodeConfig config = storageConfig.node();
     this.store = store;
     problems.addSource(store::reportCorruption);
+    problems.addSource(store::reportSlowSpill);
     this.info = config.createNodeInfo(Role.STORAGE, store.getDiskId(), eventLoop.getRandom());
     this.listener =
         network.listen(config.listen(), new TargetService(eventLoop, store, info.bootId()));

@@ -16,6 +16,7 @@ import io.orderbus.protocol.message.Result.CopiesListed;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
+import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.DiscardSegment;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.ResumeSegment;
@@ -139,7 +140,7 @@ final class TargetService implements ConnectionHandler {
     RejectReason reason = storeEntry(connection, request);
     if (reason != null) {
       connection.send(new StoreRejected(request.streamId(), request.segmentId(), reason));
-    } else if (!store.hasSpace()) {
+    } else if (store.getSpaceLevel() != SpaceLevel.AVAILABLE) {
       connection.send(new SpaceLow(store.getSpaceLevel()));
     }
   }
@@ -207,7 +208,7 @@ final class TargetService implements ConnectionHandler {
   private Result getTargetStatus() {
     boolean hasSpace = store.hasSpace();
     if (hadSpace && !hasSpace) {
-      LOG.warn("Only the WAL's reserve is free: spill is full, failing or too slow");
+      LOG.warn("Only the WAL's reserve is free: spill is full or failing");
     } else if (hasSpace && !hadSpace) {
       LOG.info("The WAL has space again");
     }

@@ -222,7 +222,8 @@ public final class Follower implements StreamRole {
       case InstallCheckpoint install when install.epoch() == epoch ->
           skipTo(install.checkpoint().verify());
       case OwnerStatus status when status.epoch() == epoch ->
-          setAvailability(Availability.of(status.hasQuorum(), status.hasSpace()));
+          setAvailability(
+              Availability.of(status.hasQuorum(), status.hasSpace(), status.waitsForSpill()));
       case AppendRefused refused -> stream.listener().handleAppendRefused(refused.producerEpoch());
       case Replicate _, Commit _, InstallCheckpoint _, OwnerStatus _ -> {} // Of an earlier epoch.
 

@@ -194,6 +194,7 @@ final class ProducerSession {
         switch (stream.getClients().getAvailability()) {
           case UNAVAILABLE -> SuspendReason.UNAVAILABLE;
           case NO_SPACE -> SuspendReason.NO_SPACE;
+          case OVERLOADED -> SuspendReason.OVERLOADED;
           case AVAILABLE -> throttleTimer == null ? null : SuspendReason.OVERLOADED;
         };
     if (stream.getClients().isGapRecorded()) {

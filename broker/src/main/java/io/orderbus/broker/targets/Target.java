@@ -189,7 +189,7 @@ public final class Target {
 
   /** Returns whether the WAL is full or nearly so, although spill may have space. */
   public boolean isWalNearlyFull() {
-    return spaceLowSinceProbe || isFull();
+    return spaceLowSinceProbe || getSpaceLevel() != SpaceLevel.AVAILABLE;
   }
 
   /** Returns the level that the target last reported; {@code AVAILABLE} if it is unreachable. */
@@ -199,7 +199,7 @@ public final class Target {
 
   /** Returns whether the target has only its reserve of space left. */
   public boolean isFull() {
-    return getSpaceLevel() != SpaceLevel.AVAILABLE;
+    return !getSpaceLevel().hasSpace();
   }
 
   /** Keeps this target out of new ensembles for its hold-down. */
@@ -225,7 +225,7 @@ public final class Target {
     if (status.spaceLevel() == SpaceLevel.EXHAUSTED) {
       return Suitability.EXHAUSTED;
     }
-    if (!status.hasSpace() || node.status() == NodeStatus.DRAINING) {
+    if (isFull() || node.status() == NodeStatus.DRAINING) {
       return Suitability.RESTRICTED;
     }
     return health.getNanosSinceHoldDown() < 0 ? Suitability.RECOVERING : Suitability.HEALTHY;
@@ -363,7 +363,10 @@ public final class Target {
   }
 
   private void setStatus(@Nullable TargetStatus newStatus) {
-    if (newStatus != null && !newStatus.hasSpace()) {
+    if (newStatus != null && newStatus.spaceLevel() == SpaceLevel.SPILLING) {
+      // This is congestion, which moves no stream if the other members share it.
+      health.recordLag();
+    } else if (newStatus != null && !newStatus.hasSpace()) {
       // Each roll back to it copies the uncommitted tail, which would fill it again at once.
       reportFailure("it has only its reserve of space");
     }

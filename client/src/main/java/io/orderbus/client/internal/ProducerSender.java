@@ -155,6 +155,9 @@ final class ProducerSender implements BrokerSelector.Sessions {
     searchTickCount = 0;
     deniedSessions.removeSession(broker);
     boolean wasThrottled = overloadedBrokers.remove(broker) && selector.isSelected(broker);
+    if (wasThrottled) {
+      resumeCause = RejectReason.OVERLOADED;
+    }
     long previousWaitingSinceNanos = waitingSinceNanos;
     selector.setAvailable(broker, true);
     if (selector.isSelected(broker)) {

@@ -23,9 +23,14 @@ public sealed interface ReplicationMessage extends Message {
   @TypeId(31)
   record Unfollow(int streamId) implements ReplicationMessage {}
 
-  /** Owner to follower: whether the owner takes appends. Sent first, and on every change. */
+  /**
+   * Owner to follower: whether the owner takes appends. Sent first, and on every change.
+   *
+   * @param waitsForSpill whether it takes none until targets have spilled, although they have space
+   */
   @TypeId(32)
-  record OwnerStatus(int streamId, int epoch, boolean hasQuorum, boolean hasSpace)
+  record OwnerStatus(
+      int streamId, int epoch, boolean hasQuorum, boolean hasSpace, boolean waitsForSpill)
       implements ReplicationMessage {}
 
   /**

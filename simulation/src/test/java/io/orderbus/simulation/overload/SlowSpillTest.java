@@ -5,16 +5,18 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.client.Admin;
+import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.RejectReason;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.history.Write;
+import io.orderbus.simulation.scenario.Operator;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A full WAL whose spill is only slow is overload, not a lack of space. */
 final class SlowSpillTest {
@@ -25,11 +27,14 @@ final class SlowSpillTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A spill that frees no file for 2 s counts as full",
-      withExceptions = AssertionError.class)
   void keepsOwnerAndReportsNoLackOfSpaceWhileSpillTakesOverTwoSecondsForAFile() {
     verifySlowSpill(/* producerCount= */ 1, ofMillis(1200));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2500, 30_000})
+  void reportsOverloadInEveryZoneWhileSpillStalls(int taskLatencyMillis) {
+    verifySlowSpill(/* producerCount= */ 3, ofMillis(taskLatencyMillis));
   }
 
   /** A copy of a WAL file of 4 MiB takes two tasks of {@code taskLatency}. */
@@ -43,6 +48,9 @@ final class SlowSpillTest {
     load.setTotalRate(30 << 20);
 
     load.runForSeconds(5);
+    assertThat(new Operator(load.cluster, "a").execute(Admin::getClusterStatusAsync).problems())
+        .extracting(ClusterStatus.Problem::kind)
+        .doesNotContain("no_space", "target_full");
     load.setTotalRate(1 << 20);
     load.cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.NONE, 0);
     load.cluster.verifyHistories();

@@ -348,7 +348,7 @@ final class RandomRun {
   private void recordMessage(String sourceHost, String destinationHost, Message message) {
     RarePath.findPath(message).ifPresent(rarePaths::add);
     if (message instanceof SpaceLow(SpaceLevel level) && hasSpillLimit()) {
-      if (level == SpaceLevel.AVAILABLE) {
+      if (level.hasSpace()) {
         targetsAtSpillLimit.remove(sourceHost);
       } else {
         targetsAtSpillLimit.add(sourceHost);

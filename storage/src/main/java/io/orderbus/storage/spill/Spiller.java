@@ -33,11 +33,6 @@ public final class Spiller implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(Spiller.class);
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
   private static final long FAILED_SOURCE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final long NOT_WAITING = Long.MAX_VALUE;
-
-  /** Below the time without a sync after which brokers consider a target unreachable. */
-  private static final long STALL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
-
   private static final long COMPACTION_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Disk disk;
@@ -60,10 +55,6 @@ public final class Spiller implements AutoCloseable {
   private boolean busy;
   private boolean measuring;
   private boolean lastCopyFailed;
-
-  /** Since when the WAL has waited for its next copy. */
-  private long waitStartNanos = NOT_WAITING;
-
   private long lastFreeDiskBytes;
 
   public Spiller(
@@ -127,12 +118,8 @@ public final class Spiller implements AutoCloseable {
     return lastCopyFailed && pool.isBelowLowWatermark();
   }
 
-  /** Returns whether a wait can be expected to yield a free WAL file. */
-  public boolean canFreeWalFile() {
-    boolean isStalled =
-        waitStartNanos != NOT_WAITING
-            && eventLoop.getTimeNanos() - waitStartNanos >= STALL_TIMEOUT_NANOS;
-    return !isStalled && !isFailing() && getFreeBytes() >= budget.geometry().fileBytes();
+  public boolean hasSpaceForWalFile() {
+    return getFreeBytes() >= budget.geometry().fileBytes();
   }
 
   @Override
@@ -152,11 +139,9 @@ public final class Spiller implements AutoCloseable {
 
   private void requestCopy() {
     if (pool.isBelowLowWatermark()) {
-      waitStartNanos = Math.min(waitStartNanos, eventLoop.getTimeNanos());
       prepareCopy();
       return;
     }
-    waitStartNanos = NOT_WAITING;
     if (!busy && !compactionQueue.isEmpty()) {
       scheduler.submitTask(WorkClass.COMPACTION, compactionTask);
     }
@@ -213,9 +198,6 @@ public final class Spiller implements AutoCloseable {
           // One manifest write adds the copy and removes the source, so a restart sees only one.
           job.moveExtents(store.addFile(record, job.getSectionCount()), index);
           lastCopyFailed = false;
-          if (!(source instanceof SpillFile)) {
-            waitStartNanos = NOT_WAITING;
-          }
           releaseSource(source);
           finishCopy();
         },

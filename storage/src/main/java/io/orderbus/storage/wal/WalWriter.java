@@ -125,9 +125,9 @@ public final class WalWriter implements Closeable {
     return queuedGroups.size() >= MAX_QUEUED_GROUPS;
   }
 
-  /** Returns the size of the files that the queued groups need if they are full. */
-  public long getQueuedFileBytes() {
-    return (long) countFiles(queuedGroups.size()) * geometry.fileBytes();
+  /** Returns whether one more group would not fit in the free files. */
+  public boolean lacksFreeFile() {
+    return !hasCapacity(queuedGroups.size() + 1);
   }
 
   /** Returns whether a write has just failed, so that entries are rejected. */

@@ -96,7 +96,9 @@ public final class ChainWriter {
     }
     SegmentWriter newest = getNewestCommittingSegment(current);
     return Availability.of(
-        current.hasQuorum() && newest.hasQuorum(), newest.hasSpace(SpaceLevel.AVAILABLE));
+        current.hasQuorum() && newest.hasQuorum(),
+        newest.hasSpace(SpaceLevel.SPILLING),
+        /* waitsForSpill= */ !newest.hasSpace(SpaceLevel.AVAILABLE));
   }
 
   /** Returns whether two working members have sent something within {@code maxSilenceNanos}. */

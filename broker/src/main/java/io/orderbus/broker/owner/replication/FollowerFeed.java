@@ -61,7 +61,8 @@ public final class FollowerFeed {
             log.getStreamId(),
             epoch,
             availability != Availability.UNAVAILABLE,
-            availability == Availability.AVAILABLE));
+            availability.hasSpace(),
+            availability == Availability.OVERLOADED));
   }
 
   /** Sends what the follower lacks, as far as the connection takes it. */
