@@ -1,12 +1,31 @@
-# An owner whose link carries half of the load keeps its streams
+# An owner whose link carried a part of the load kept its streams
 
-**Open.** Model testers limited the uplink of an owner's zone to 2.5 MB/s, and 72% of the writes were rejected without a handover. A throttled listen port gave no failover either,
+Model testers limited the uplink of an owner's zone to 2.5 MB/s, and 72% of the writes were rejected without a handover. A throttled listen port gave no failover either,
 and packets that were reordered on the way to an owner stalled the other zones for 6 to 12 s.
 
-**Cause.** Both look like overload, which must keep the owner. A congested broker hands over only below 1.5 MB/s or below half of what another one sends, and an inbound link counts as
-stalled only below 64 KiB in 600 ms. `UnreachableOwnerTest.keepsOwnerWhoseInboundLinksAreSaturated` requires the latter.
+**Cause.** Both look like overload, which must keep the owner. A congested broker handed over only below 1.5 MB/s or below half of what another one sent, and an inbound link counted as
+stalled only below 64 KiB in 600 ms. No passive measure tells a full link from a bad one while the other brokers are idle.
 
-**Not attempted.** Telling the two apart needs a test of another broker's path at the stream's rate, whose padding would add to a real overload.
-A limit on the age of a ping would also depose an owner under overload.
+**Fix.** One rule for both directions: a path is slow if it delays its load while another broker's path passes a test at a multiple of that rate.
 
-**Tests.** `ThrottledZoneTest.handsOverWhenUplinkCarriesHalfOfTheLoad` and `UnreachableOwnerTest.replacesOwnerWhoseInboundLinksCarryAFractionOfTheLoad`, expected to fail.
+| Direction | Trigger | Test |
+|---|---|---|
+| To the targets (`PathComparison`) | The broker is congested for 800 ms | A broker of another zone sends the targets three times all that this one sends. |
+| From a follower (`PeerComparison`) | Forwarded appends are late for 400 ms | The follower sends the owner twice the appends' rate, and a broker of the third zone four times. If only the owner fails, it asks that broker to test too. |
+
+The controllers still need a report from every other zone, so one faulty follower deposes nobody. The verdict stays until the path passes a test above the rate that it carried, so the stream does not return.
+A broker with a saturated loop is not compared: padding is cheaper than orders.
+
+**A failed attempt.** The inbound test did not count if the owner was congested at its end, since a full uplink also delays the answers. On real processes, reordering made the owner congested about half of
+the time. That was too little for a handover by either rule, and two of three runs kept the owner. The test now counts unless the owner was congested for all of its last 400 ms.
+Three of three runs then handed over, with stalls of at most 0.7 s, at a load average of 74 to 100.
+
+**Cost.** An overload of the network gets padding for about 1 s, at intervals that double from 1 s to 16 s. A load that exceeds one broker's link, but not half of another's, moves once. Wire version 3 has
+three more variants and a field.
+
+**Not covered.** An inbound test needs a third broker, so with two a link is still judged only by its progress. A path with over about half of the others' capacity is kept.
+
+**Tests.** `ThrottledZoneTest.handsOverWhenUplinkCarriesHalfOfTheLoad` and `UnreachableOwnerTest.replacesOwnerWhoseInboundLinksCarryAFractionOfTheLoad`, and their neighbors for overload, one faulty follower and the return.
+
+**A replaced test.** `keepsOwnerWhoseInboundLinksAreSaturated` limited only the owner's port, to a sixth of the load, and required that the owner stay. That is this bug: the test that required a handover had a quarter.
+`keepsOwnerWhenInboundLinksOfAllBrokersAreSaturated` has the same load, limit and assertion, with the limit on every broker. `replacesOwnerOnceIfOnlyItsInboundLinksAreSaturated` has the old fault.

@@ -41,6 +41,9 @@ final class PeerComparison {
   /** When the link last had no delayed append. */
   private long timelyNanos;
 
+  /** When {@link #isTestable} last held. Jitter makes a broker congested only part of the time. */
+  private long testableNanos;
+
   private long testBytesPerSecond;
   private @Nullable PeerProbe probe;
   private @Nullable PeerProbe referenceProbe;
@@ -48,6 +51,10 @@ final class PeerComparison {
   /** Whether another broker has asked for the current test, which so is not passed on. */
   private boolean requested;
 
+  /** Another broker's request, which waits until a test can start. The rate is 0 without one. */
+  private long requestedBytesPerSecond;
+
+  private long requestNanos;
   private boolean slow;
 
   PeerComparison(
@@ -77,20 +84,27 @@ final class PeerComparison {
     if (!isDelayed() || forwardedBytesPerSecond < 1 || !peer.getLink().isConnected()) {
       timelyNanos = clock.getTimeNanos();
     }
+    if (isTestable()) {
+      testableNanos = clock.getTimeNanos();
+    }
     if (probe != null) {
       continueTest(probe);
     } else if (slow) {
       startTest(testBytesPerSecond, requested);
-    } else if (clock.hasElapsed(timeouts.slowNanos(), timelyNanos)) {
+    } else if (requestedBytesPerSecond > 0
+        && !clock.hasElapsed(timeouts.failedNanos(), requestNanos)) {
+      startTest(requestedBytesPerSecond, /* isRequested= */ true);
+    } else if (clock.hasElapsed(timeouts.slowNanos(), timelyNanos)
+        // A queue on the broker's uplink that is too short to report explains half of this.
+        && peer.getMonitor().getDelayNanos() >= 2 * timeouts.congestedNanos()) {
       startTest((long) (RATE_RATIO * forwardedBytesPerSecond), /* isRequested= */ false);
     }
   }
 
   /** Tests the path for another broker. The controllers need a report from each other zone. */
   void handleTestRequest(long bytesPerSecond) {
-    if (probe == null && !slow) {
-      startTest(bytesPerSecond, /* isRequested= */ true);
-    }
+    requestedBytesPerSecond = bytesPerSecond;
+    requestNanos = clock.getTimeNanos();
   }
 
   void stopTest() {
@@ -146,14 +160,19 @@ final class PeerComparison {
 
   private void finishTest(boolean passed, boolean referencePassed) {
     stopTest();
+    if (!passed && referencePassed && clock.hasElapsed(timeouts.slowNanos(), testableNanos)) {
+      // The broker's own state explains the failure. The next test waits for that state to end.
+      return;
+    }
     testBackoff.startHoldDown(clock.getTimeNanos());
-    slow = !passed && (slow || (referencePassed && isTestable()));
+    requestedBytesPerSecond = 0;
+    slow = !passed && (slow || referencePassed);
     LOG.info(
-        "The path to broker {} is {}: bytesPerSecond={}, passed={}",
+        "The test of the path to broker {} {}: bytesPerSecond={}, slowerThanReference={}",
         peer.getNode().nodeId(),
-        slow ? "slow" : "not shown to be slower than others",
+        passed ? "passed" : "failed",
         testBytesPerSecond,
-        passed);
+        slow);
     Peer witness = slow && !requested ? findReference.apply(peer) : null;
     if (witness != null) {
       var request = new TestBrokerPath(peer.getNode().nodeId(), testBytesPerSecond);
