@@ -60,6 +60,12 @@ public final class PathMonitor {
   private boolean congested;
   private long congestionNanos;
 
+  /**
+   * When the send queues of a quorum last had space. Entries wait in the log for a full queue, and
+   * pings do not.
+   */
+  private long writableNanos;
+
   /** When the path was last congested, or reached no quorum. */
   private long faultNanos;
 
@@ -173,8 +179,12 @@ public final class PathMonitor {
    * neither has an idle substitute. So while entries wait, weaker evidence prolongs a congestion.
    */
   private void updateCongestion() {
+    if (!targets.hasBlockedQuorum()) {
+      writableNanos = clock.getTimeNanos();
+    }
     boolean isBacklogged = congested && hasBacklog();
     if (targets.getQuorumDelayNanos(Target::getPathDelayNanos) >= timeouts.congestedNanos()
+        || clock.hasElapsed(timeouts.congestedNanos(), writableNanos)
         || (congested && targets.getMembers().isEmpty())
         || (isBacklogged && targets.hasLatePath(timeouts.congestedNanos()))) {
       congested = true;

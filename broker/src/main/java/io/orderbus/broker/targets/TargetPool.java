@@ -176,6 +176,16 @@ public final class TargetPool {
         .anyMatch(target -> target.isRunning() && target.getPathDelayNanos() >= delayNanos);
   }
 
+  /** Returns whether every quorum of the ensemble has a link whose send queue is full. */
+  boolean hasBlockedQuorum() {
+    long blockedCount =
+        getMembers().stream()
+            .map(Target::getLink)
+            .filter(link -> link.isConnected() && !link.isWritable())
+            .count();
+    return blockedCount > 0 && getMembers().size() - blockedCount < Segment.QUORUM;
+  }
+
   /** Returns the delay of the slowest member of the fastest quorum, or 0 without an ensemble. */
   long getQuorumDelayNanos(ToLongFunction<Target> getDelayNanos) {
     return getMembers().stream()
