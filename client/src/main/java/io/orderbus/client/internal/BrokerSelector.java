@@ -186,6 +186,13 @@ final class BrokerSelector {
     updateSessions();
   }
 
+  /** Ranks the selected broker last for a while. Its session stays until another is available. */
+  void demoteSelected() {
+    if (selected != null) {
+      rankLast(selected, DEMOTION_NANOS);
+    }
+  }
+
   /** Applies the rules of this class. Allocates nothing while the choice is stable. */
   void updateSessions() {
     if (!running) {

@@ -211,6 +211,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     }
     if (pipeline.isDue(nowNanos + EXPIRY_MARGIN_NANOS)) {
       admission.handleExpiry(pipeline.getWindow().getSentBytes());
+      sender.handleWriteTimeout();
       expireWrites(sender.getDelayCause());
     } else if (sender.isSearchOverdue()) {
       continueWithoutAcks();

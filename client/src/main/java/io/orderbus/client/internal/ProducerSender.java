@@ -201,6 +201,16 @@ final class ProducerSender implements BrokerSelector.Sessions {
     }
   }
 
+  /**
+   * Demotes the broker through which a write has missed its deadline. Late acknowledgements extend
+   * the stall timeout beyond the write timeout, and each new epoch restarts it.
+   */
+  void handleWriteTimeout() {
+    if (transmissionEnabled) {
+      selector.demoteSelected();
+    }
+  }
+
   void handleLinkChange(BrokerLink broker) {
     if (!broker.isConnected()) {
       suspensionCauses.remove(broker);

@@ -1,0 +1,58 @@
+package io.orderbus.simulation.overload;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.simulation.cluster.RecordingProducer;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.simulation.history.StreamHistory;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** All that one broker sends shares a link that carries a fraction of its load. */
+final class ThrottledBrokerTest {
+  private final OverloadCluster load = new OverloadCluster(OverloadCluster.CONFIG, 1, 3);
+  private final SimulatedCluster cluster = load.cluster;
+  private final StreamHistory stream = cluster.getStreams().getFirst();
+  private final ServerHost owner = cluster.getOwner(stream);
+
+  /** The acknowledgements become ever later, so the stall timeout exceeds the write timeout. */
+  @ParameterizedTest
+  @ValueSource(longs = {20_000, 30_000, 50_000, 80_000})
+  void leavesFollowerThroughWhichWritesTimeOut(long uplinkBytesPerSecond) {
+    ServerHost follower =
+        cluster.getServer(owner.getZone().equals("b") ? "broker-c1" : "broker-b1");
+    List<RecordingProducer> producers =
+        load.producers.stream()
+            .filter(producer -> producer.getHost().getZone().equals(follower.getZone()))
+            .toList();
+    load.setTotalRate(/* bytesPerSecond= */ 450_000);
+    load.runForSeconds(2);
+
+    cluster.getNetworkFaults().limitUplink(follower::equals, uplinkBytesPerSecond);
+    long startNanos = load.runForSeconds(3);
+    long endNanos = load.runForSeconds(2);
+    load.runForSeconds(1);
+
+    // Of 150 writes.
+    assertThat(WriteStatistics.of(producers, startNanos, endNanos).committedCount())
+        .isGreaterThan(140);
+    assertThat(load.getOwnerEpochs()).containsExactly(1);
+  }
+
+  /** A send queue that drains within 100 ms delays no ping, and the entries wait in the log. */
+  @Test
+  void replacesOwnerWhoseEntriesWaitForSendQueue() {
+    cluster.getNetwork().setHighWatermarkBytes(8 << 10);
+    load.setTotalRate(/* bytesPerSecond= */ 600_000);
+    load.runForSeconds(2);
+
+    cluster.getNetworkFaults().limitUplink(owner::equals, /* bytesPerSecond= */ 900_000);
+
+    cluster.waitUntil("the handover", ofSeconds(4), () -> !cluster.getOwner(stream).equals(owner));
+    cluster.verifyHistories();
+  }
+}
