@@ -277,7 +277,7 @@ public final class BrokerNode implements Node {
   private void handleTick() {
     context.clock().tick();
     pathMonitor.handleTick();
-    streams.getPeers().handleTick();
+    streams.getPeers().handleTick(context.loopMonitor().isSaturated());
     streams.updateRoles();
     deletionFences.retryRequests();
     loadReporter.sendReportIfDue();

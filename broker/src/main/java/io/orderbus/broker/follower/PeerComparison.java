@@ -76,7 +76,8 @@ final class PeerComparison {
     return !slow && peer.getLink().isConnected() && !isDelayed();
   }
 
-  void handleTick() {
+  /** This broker starts no test while {@code loopSaturated}, which the padding would worsen. */
+  void handleTick(boolean loopSaturated) {
     long byteCount = peer.getMonitor().getForwardedBytes() - sampleForwardedBytes;
     sampleForwardedBytes += byteCount;
     forwardedBytesPerSecond +=
@@ -89,7 +90,13 @@ final class PeerComparison {
     }
     if (probe != null) {
       continueTest(probe);
-    } else if (slow) {
+    } else if (!loopSaturated) {
+      startTestIfDue();
+    }
+  }
+
+  private void startTestIfDue() {
+    if (slow) {
       startTest(testBytesPerSecond, requested);
     } else if (requestedBytesPerSecond > 0
         && !clock.hasElapsed(timeouts.failedNanos(), requestNanos)) {

@@ -109,8 +109,8 @@ public final class PeerPool {
     return getRemotePeers().map(Peer::getLink).filter(Link::isConnected).toList();
   }
 
-  public void handleTick() {
-    peersById.values().forEach(peer -> peer.getComparison().handleTick());
+  public void handleTick(boolean loopSaturated) {
+    peersById.values().forEach(peer -> peer.getComparison().handleTick(loopSaturated));
   }
 
   public void handleTestRequest(Command.TestBrokerPath request) {
