@@ -4,6 +4,7 @@ import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
+import io.orderbus.protocol.message.StreamChange.PrepareRoll;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -31,7 +32,7 @@ public final class ChainBudget {
   public boolean admitsChange(Change change) {
     return totalBytes < MAX_BYTES
         || !(change instanceof Change.UpdateStream(ProposeChange proposal))
-        || !(proposal.change() instanceof OpenSegment)
+        || !(proposal.change() instanceof OpenSegment || proposal.change() instanceof PrepareRoll)
         || bytesByStreamId.getOrDefault(proposal.streamId(), 0) <= RESERVED_BYTES_PER_STREAM;
   }
 

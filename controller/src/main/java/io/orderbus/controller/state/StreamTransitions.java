@@ -12,6 +12,7 @@ import io.orderbus.protocol.message.StreamChange.ClearGap;
 import io.orderbus.protocol.message.StreamChange.ClearGapIfUnchanged;
 import io.orderbus.protocol.message.StreamChange.MergeSegments;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
+import io.orderbus.protocol.message.StreamChange.PrepareRoll;
 import io.orderbus.protocol.message.StreamChange.RecordBucket;
 import io.orderbus.protocol.message.StreamChange.RecordGap;
 import io.orderbus.protocol.message.StreamChange.RecordGapIfUnchanged;
@@ -48,6 +49,10 @@ final class StreamTransitions {
     return switch (proposal.change()) {
       case OpenSegment open ->
           openSegment(stream, open).map(chain -> updateLog(stream, chain, watermark, version));
+      case PrepareRoll(long streamVersion) ->
+          streamVersion == stream.version()
+              ? Optional.of(updateLog(stream, stream.chain(), watermark, version))
+              : Optional.empty();
       case MergeSegments merge ->
           mergeSegments(stream, merge).map(chain -> updateLog(stream, chain, watermark, version));
       case ReplaceSegment replace ->

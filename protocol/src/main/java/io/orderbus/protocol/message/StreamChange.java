@@ -22,6 +22,14 @@ public sealed interface StreamChange {
   record OpenSegment(long previousSegmentId, Segment segment) implements StreamChange {}
 
   /**
+   * Raises the stream's version and changes nothing else, which shows the owner that the
+   * controllers commit. It precedes the {@link OpenSegment} of a roll. Requires that the stream is
+   * at {@code streamVersion}.
+   */
+  @TypeId(5)
+  record PrepareRoll(long streamVersion) implements StreamChange {}
+
+  /**
    * Replaces the closed segment {@code replacedSegmentId} with a repaired copy, which may omit
    * entries that are offloaded. A copy that starts later replaces only the entries from its start.
    * Requires that the chain has that closed segment, and that the copy's id is of the stream's

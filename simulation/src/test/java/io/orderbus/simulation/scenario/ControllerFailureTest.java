@@ -27,7 +27,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 final class ControllerFailureTest {
   enum Damage {
@@ -62,10 +61,14 @@ final class ControllerFailureTest {
     cluster.verifyHistories();
   }
 
-  @Test
-  @ExpectedToFail("A takeover may fence only the proposed segment, so a commit needs both members")
-  void keepsCommittingWhenMemberOfProposedPairFails() {
-    controllers.forEach(Host::kill);
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsCommittingWhenMemberOfProposedPairFails(boolean controllersAnswer) {
+    if (controllersAnswer) {
+      controllers.forEach(controller -> controller.getDisk().setHung(true));
+    } else {
+      controllers.forEach(Host::kill);
+    }
     SimulatedDisk slowDisk = venue.getTarget("c").getDisk();
     slowDisk.setHung(true);
     venue.runFor(ofSeconds(1));

@@ -11,6 +11,7 @@ import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
+import io.orderbus.protocol.message.StreamChange.PrepareRoll;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -38,6 +39,11 @@ public final class ChainWriter {
   private enum Phase {
     /** The current segment alone commits, so a bad choice of ensemble causes no stall. */
     COPYING,
+    /**
+     * The same, until the controllers commit a change of the stream. Without them, a proposal would
+     * make every commit depend on the new segment for the whole outage.
+     */
+    PREPARING,
     /** An entry commits when both segments have it, so that the new one can catch up. */
     JOINT,
     /** The same, until the metadata shows the new segment. */
@@ -67,6 +73,9 @@ public final class ChainWriter {
    * commit index.
    */
   private long copyEndIndex;
+
+  /** The stream's metadata version when the roll finished copying. */
+  private long copiedStreamVersion;
 
   private long rollStartNanos;
   private boolean rollLackedSpace;
@@ -180,6 +189,8 @@ public final class ChainWriter {
       next.close();
       next = null;
       advanceCommitIndex();
+    } else if (next != null && phase == Phase.PREPARING) {
+      advanceCommitIndex();
     }
     if (isRollDue(ensemble)) {
       if (isRollUrgent()) {
@@ -235,7 +246,11 @@ public final class ChainWriter {
   }
 
   private SegmentWriter getNewestCommittingSegment(SegmentWriter currentWriter) {
-    return next != null && phase != Phase.COPYING ? next : currentWriter;
+    return next != null && needsBothSegments() ? next : currentWriter;
+  }
+
+  private boolean needsBothSegments() {
+    return phase == Phase.JOINT || phase == Phase.PROPOSED;
   }
 
   private void startRoll(List<Member> ensemble) {
@@ -257,13 +272,21 @@ public final class ChainWriter {
     if (next != null) {
       long nextQuorumIndex = next.getQuorumIndex();
       if (phase == Phase.COPYING && nextQuorumIndex >= copyEndIndex) {
-        phase = Phase.JOINT;
+        phase = current == null ? Phase.JOINT : Phase.PREPARING;
+        copiedStreamVersion = stream.getMetadata().version();
+      }
+      if (phase == Phase.PREPARING) {
+        if (stream.getMetadata().version() > copiedStreamVersion) {
+          phase = Phase.JOINT;
+        } else {
+          proposer.propose(new PrepareRoll(copiedStreamVersion));
+        }
       }
       if (phase == Phase.JOINT && nextQuorumIndex >= log.getCommitIndex()) {
         phase = Phase.PROPOSED;
         propose(next);
       }
-      if (phase != Phase.COPYING) {
+      if (needsBothSegments()) {
         quorumIndex = Math.min(quorumIndex, nextQuorumIndex);
       }
     }
