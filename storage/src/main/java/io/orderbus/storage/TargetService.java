@@ -33,6 +33,7 @@ import io.orderbus.storage.wal.WalWriter;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -45,11 +46,15 @@ final class TargetService implements ConnectionHandler {
   private final SegmentStore store;
   private final DeferredEntries deferredEntries;
   private final long bootId;
+  private final EventLoop eventLoop;
+  private final long startNanos;
   private boolean hadSpace = true;
 
   TargetService(EventLoop eventLoop, SegmentStore store, long bootId) {
     this.store = store;
     this.bootId = bootId;
+    this.eventLoop = eventLoop;
+    this.startNanos = eventLoop.getTimeNanos();
     store.recordBootId(bootId);
     this.deferredEntries =
         new DeferredEntries(eventLoop, store::mustDeferEntries, this::handleEntry);
@@ -219,7 +224,8 @@ final class TargetService implements ConnectionHandler {
         store.getSpaceLevel(),
         store.getFreeBytes(),
         store.isReadable(),
-        store.getIndex().getCorruptionCount());
+        store.getIndex().getCorruptionCount(),
+        TimeUnit.NANOSECONDS.toMillis(eventLoop.getTimeNanos() - startNanos));
   }
 
   private Result getSegmentStatus(StoredStream stream, long segmentId) {

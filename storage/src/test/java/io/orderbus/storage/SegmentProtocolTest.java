@@ -205,7 +205,7 @@ class SegmentProtocolTest {
     target.waitUntil(probe::isDone);
     assertThat(probe.join())
         .usingRecursiveComparison()
-        .ignoringFields("freeBytes")
+        .ignoringFields("freeBytes", "uptimeMillis")
         .isEqualTo(
             new TargetStatus(
                 target.node.getInfo().diskId(),
@@ -213,6 +213,7 @@ class SegmentProtocolTest {
                 SpaceLevel.AVAILABLE,
                 0,
                 true,
+                0,
                 0));
   }
 

@@ -24,6 +24,7 @@ import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -76,6 +77,7 @@ public final class Target {
   private long roundTripNanos;
   private int connectionCount;
   private long freeBytes;
+  private long uptimeMillis;
   private boolean spaceLowSinceProbe;
 
   Target(
@@ -148,6 +150,14 @@ public final class Target {
   /** Returns whether the target is reachable, and reports that it can read its files. */
   public boolean isReadable() {
     return status != null && status.readable();
+  }
+
+  /** Returns whether the registered run is up, and no probe has shown that it is older. */
+  public boolean hasStartedWithin(Duration duration) {
+    return isRunning()
+        && (status == null
+            || status.bootId() != node.info().bootId()
+            || uptimeMillis < duration.toMillis());
   }
 
   /** Returns nothing unless the target {@link #isReadable}. */
@@ -322,6 +332,7 @@ public final class Target {
       }
       health.recordProgress();
       freeBytes = probed.freeBytes();
+      uptimeMillis = probed.uptimeMillis();
       spaceLowSinceProbe = false;
       // Every write changes freeBytes, which is no change of health.
       setStatus(probed.withSpace(probed.spaceLevel(), 0));

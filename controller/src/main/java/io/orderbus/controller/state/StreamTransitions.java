@@ -5,6 +5,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.StreamChange.AdoptArchive;
 import io.orderbus.protocol.message.StreamChange.AdvanceBucketGeneration;
+import io.orderbus.protocol.message.StreamChange.AdvanceCopy;
 import io.orderbus.protocol.message.StreamChange.AdvanceRetentionClock;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.message.StreamChange.AssessLoss;
@@ -58,6 +59,8 @@ final class StreamTransitions {
       case ReplaceSegment replace ->
           replaceSegment(stream, replace)
               .map(chain -> updateLog(stream, chain, watermark, version));
+      case AdvanceCopy advance ->
+          advanceCopy(stream, advance).map(chain -> updateLog(stream, chain, watermark, version));
       case RecordGapIfUnchanged(long streamVersion, Gap gap) ->
           streamVersion == stream.version()
               ? Optional.of(stream.withAttribute(gap, version))
@@ -176,6 +179,34 @@ final class StreamTransitions {
       chain.add(index + 1, change.copy());
     } else {
       chain.set(index, change.copy());
+    }
+    return Optional.of(chain);
+  }
+
+  private static Optional<List<Segment>> advanceCopy(StreamMetadata stream, AdvanceCopy change) {
+    List<Segment> chain = new ArrayList<>(stream.chain());
+    int index = chain.stream().map(Segment::segmentId).toList().indexOf(change.replacedSegmentId());
+    if (index < 0 || index == chain.size() - 1) {
+      return Optional.empty();
+    }
+    Segment replaced = chain.get(index);
+    Segment copy = change.copy();
+    LogPosition end = change.end();
+    boolean isInChain = index > 0 && chain.get(index - 1).equals(copy);
+    boolean mayJoinChain =
+        hasValidId(stream, copy)
+            && copy.startIndex() >= replaced.startIndex()
+            && copy.startIndex() <= Math.max(replaced.startIndex(), stream.offloadedIndex() + 1);
+    if (!(isInChain || mayJoinChain)
+        || end.index() <= Math.max(replaced.startIndex(), copy.startIndex())
+        || end.index() > chain.get(index + 1).startIndex()) {
+      return Optional.empty();
+    }
+    // If no entry remains in it, pruneChain removes it.
+    chain.set(
+        index, new Segment(replaced.segmentId(), end.index(), end.offset(), replaced.ensemble()));
+    if (!isInChain) {
+      chain.add(index, copy);
     }
     return Optional.of(chain);
   }

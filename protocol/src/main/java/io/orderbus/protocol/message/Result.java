@@ -104,10 +104,12 @@ public sealed interface Result {
       SpaceLevel spaceLevel,
       long freeBytes,
       boolean readable,
-      int corruptionCount)
+      int corruptionCount,
+      long uptimeMillis)
       implements Result {
+    /** Omits the uptime, so that two statuses are equal unless the health has changed. */
     public TargetStatus withSpace(SpaceLevel newLevel, long newFreeBytes) {
-      return new TargetStatus(diskId, bootId, newLevel, newFreeBytes, readable, corruptionCount);
+      return new TargetStatus(diskId, bootId, newLevel, newFreeBytes, readable, corruptionCount, 0);
     }
 
     /** Returns whether owners may send the target new records. */

@@ -39,6 +39,15 @@ public sealed interface StreamChange {
   record ReplaceSegment(long replacedSegmentId, Segment copy) implements StreamChange {}
 
   /**
+   * Moves the entries before {@code end} from the closed segment {@code replacedSegmentId} to
+   * {@code copy}, which joins the chain before it. Requires that the segment has such entries, and
+   * that the copy precedes it already, or could replace it as in {@link ReplaceSegment}.
+   */
+  @TypeId(6)
+  record AdvanceCopy(long replacedSegmentId, Segment copy, LogPosition end)
+      implements StreamChange {}
+
+  /**
    * Replaces the closed segments from the start of {@code copy} to {@code endIndex}, exclusive.
    * Requires that segments start at both, with another between them, and that the copy's id is as
    * for {@link ReplaceSegment}.

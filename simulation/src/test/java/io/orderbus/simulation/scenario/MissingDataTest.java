@@ -24,7 +24,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Copies of a backlog disappear from the targets while the object store is down. */
 final class MissingDataTest {
@@ -113,9 +112,6 @@ final class MissingDataTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "With several replaced disks, an owner's first audit comes after 10 s",
-      withExceptions = AssertionError.class)
   void repairsTwoReplacedDisksWhileOwnerChangesEveryThreeSeconds() {
     replaceDisks("b", "c");
     verifyRepair(/* ownerCount= */ 10, ofSeconds(3));
@@ -128,12 +124,32 @@ final class MissingDataTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A copy that takes longer than each ownership does not finish",
-      withExceptions = AssertionError.class)
   void repairsSlowReplacedDiskWhileOwnerChangesEveryThreeSeconds() {
     replaceDiskWithSlowOne();
     verifyRepair(/* ownerCount= */ 10, ofSeconds(3));
+
+    verifyRecordsWithoutTarget("a");
+  }
+
+  /** The rolled-back members keep the segment's first entries, so only its last are copied. */
+  @Test
+  void repairsSlowRolledBackDisksWhileOwnerChangesEveryThreeSeconds() {
+    Map<ServerHost, SimulatedDisk.Snapshot> olderDisks = new LinkedHashMap<>();
+    for (ServerHost target : List.of(venue.getTarget("b"), venue.getTarget("c"))) {
+      olderDisks.put(target, target.getDisk().takeSnapshot());
+    }
+    venue.commitBulkData(4);
+    olderDisks.forEach(
+        (target, snapshot) -> {
+          target.kill();
+          target.getDisk().restore(snapshot);
+          target.getDisk().setThroughput(1 << 20);
+          target.start();
+        });
+    venue.runFor(ofSeconds(2));
+    verifyRepair(/* ownerCount= */ 10, ofSeconds(3));
+
+    verifyRecordsWithoutTarget("a");
   }
 
   @Test
@@ -255,6 +271,16 @@ final class MissingDataTest {
     assertThat(venue.getMetadata().chain())
         .flatMap(Segment::ensemble)
         .noneMatch(cluster.getMetadata()::hasLostDisk);
+  }
+
+  private void verifyRecordsWithoutTarget(String zone) {
+    venue.getTarget(zone).replaceMachine();
+    targets.forEach(target -> target.getDisk().setThroughput(1L << 30));
+    venue.getTarget(zone).start();
+    venue.runFor(ofSeconds(1));
+    cluster.getServers(BROKER).forEach(LoadedCluster::restartHost);
+    venue.verifyWritesResume();
+    cluster.verifyHistories();
   }
 
   private boolean hasGap() {

@@ -132,5 +132,12 @@ public final class StoredStream {
         segment.discardTrimmedExtents(newMetadata.getRetainedStart().index());
       }
     }
+    for (Segment listed : newMetadata.chain()) {
+      StoredSegment segment = segments.get(listed.segmentId());
+      if (segment != null) {
+        // A repair moves the start of its source. The index before the start may be a header's.
+        segment.trim(listed.startIndex() - 1);
+      }
+    }
   }
 }

@@ -62,6 +62,16 @@ public final class ChainRepair {
   private long urgentAuditNanos;
   private long offloadedIndex;
   private @Nullable SegmentCopy copy;
+
+  /** Null unless the copy starts at the first needed entry of a segment that {@link #isOverdue}. */
+  private @Nullable CopyProgress progress;
+
+  /**
+   * Limits a copy of the last entries of such a segment, which is committed only as a whole. It
+   * doubles with each one, so that even a short ownership completes some.
+   */
+  private long maxTailCopyBytes;
+
   private long replacedSegmentId;
   private boolean auditUrgent;
 
@@ -89,13 +99,9 @@ public final class ChainRepair {
     this.proposer = proposer;
     this.clock = stream.broker().clock();
     this.auditNanos = clock.getTimeNanos();
-    StreamMetadata metadata = stream.getMetadata();
-    this.auditOverdue =
-        metadata.chain().stream()
-            .anyMatch(segment -> Segment.getEpoch(segment.segmentId()) < metadata.epoch() - 1);
-    Duration auditInterval = stream.broker().tuning().auditInterval();
-    this.urgentAuditBackoff =
-        new Backoff(auditInterval.dividedBy(URGENT_DELAY_DIVISOR), auditInterval);
+    this.auditOverdue = stream.getMetadata().chain().stream().anyMatch(this::isOverdue);
+    this.urgentAuditBackoff = createBackoff();
+    this.maxTailCopyBytes = stream.broker().tuning().fetchBytes();
   }
 
   public void update() {
@@ -109,24 +115,8 @@ public final class ChainRepair {
     planUrgentAudit(metadata.chain());
     if (copy == null) {
       updateAudits();
-    } else if (!isInChain(replacedSegmentId) || isInChain(copy.getSegment().segmentId())) {
-      rollNeeded = true;
-      cancelCopy();
-      auditChain(auditUrgent);
-    } else if (metadata.isObsolete(copy.getSegment().segmentId())) {
-      cancelCopy();
-    } else if (copy.isStalled() || copy.exceedsSpace()) {
-      if (!copy.isComplete()) {
-        // Full targets accept no roll.
-        copy.discardEntries();
-      }
-      // A later open segment makes the copy obsolete, on every target and for the controllers.
-      proposer.retireSegmentIds();
-      cancelCopy();
-    } else if (copy.isComplete()) {
-      proposer.propose(new ReplaceSegment(replacedSegmentId, copy.getSegment()));
     } else {
-      copy.resumeIfReady();
+      updateCopy(copy);
     }
   }
 
@@ -143,6 +133,49 @@ public final class ChainRepair {
     gapMonitor.cancel();
     compactor.cancel();
     cancelCopy();
+  }
+
+  /** Returns whether {@code segment} has outlasted a whole epoch, which may have been too short. */
+  private boolean isOverdue(Segment segment) {
+    return Segment.getEpoch(segment.segmentId()) < stream.getMetadata().epoch() - 1;
+  }
+
+  private Backoff createBackoff() {
+    Duration auditInterval = stream.broker().tuning().auditInterval();
+    return new Backoff(auditInterval.dividedBy(URGENT_DELAY_DIVISOR), auditInterval);
+  }
+
+  private void updateCopy(SegmentCopy running) {
+    long copyId = running.getSegment().segmentId();
+    if (progress != null) {
+      progress.update();
+    }
+    CopyProgress proposed = progress != null && progress.isProposed() ? progress : null;
+    if (!isInChain(replacedSegmentId) || (isInChain(copyId) && proposed == null)) {
+      rollNeeded = true;
+      cancelCopy();
+      auditChain(auditUrgent);
+    } else if (stream.getMetadata().isObsolete(copyId)) {
+      cancelCopy();
+    } else if (running.isStalled()
+        || running.exceedsSpace()
+        || (proposed != null && proposed.mustStop())) {
+      // Full targets accept no roll, so either the source or the copy must free the space.
+      if (proposed != null) {
+        proposed.proposeSyncedPart();
+      } else if (!running.isComplete()) {
+        running.discardEntries();
+      }
+      // A later open segment makes the copy obsolete, on every target and for the controllers.
+      proposer.retireSegmentIds();
+      cancelCopy();
+    } else if (!running.isComplete()) {
+      running.resumeIfReady();
+    } else if (proposed != null) {
+      proposed.proposeSyncedPart();
+    } else {
+      proposer.propose(new ReplaceSegment(replacedSegmentId, running.getSegment()));
+    }
   }
 
   private void planUrgentAudit(List<Segment> chain) {
@@ -185,7 +218,16 @@ public final class ChainRepair {
     return clock.hasElapsed(intervalNanos, auditNanos)
         || (auditOverdue
             && clock.hasElapsed(intervalNanos / URGENT_DELAY_DIVISOR, auditNanos)
-            && !hasSeveralLostDisks());
+            && !(hasSeveralLostDisks() && hasRecentDisk()));
+  }
+
+  /**
+   * Returns whether a target with a new disk has run for less than the audit interval, in which an
+   * operator may correct its directory. Only the target knows that across changes of owner.
+   */
+  private boolean hasRecentDisk() {
+    Duration auditInterval = stream.broker().tuning().auditInterval();
+    return streamLostDisks().anyMatch(member -> getTarget(member).hasStartedWithin(auditInterval));
   }
 
   /**
@@ -193,19 +235,20 @@ public final class ChainRepair {
    * ReplacedDisks}.
    */
   private boolean hasSeveralLostDisks() {
+    return streamLostDisks().map(Member::targetId).distinct().count() > 1;
+  }
+
+  private Stream<Member> streamLostDisks() {
     return stream.getMetadata().chain().stream()
-            .flatMap(segment -> segment.ensemble().stream())
-            .filter(stream.broker().metadata()::hasLostDisk)
-            .map(Member::targetId)
-            .distinct()
-            .count()
-        > 1;
+        .flatMap(segment -> segment.ensemble().stream())
+        .filter(stream.broker().metadata()::hasLostDisk);
   }
 
   private void cancelCopy() {
     if (copy != null) {
       copy.cancel();
       copy = null;
+      progress = null;
     }
   }
 
@@ -244,12 +287,18 @@ public final class ChainRepair {
     long startIndex =
         copies.lacksQuorum() ? Math.max(firstIndex, copies.getQuorumIndex() + 1) : firstIndex;
     double copiedShare = (lastIndex + 1.0 - startIndex) / (lastIndex + 1 - firstIndex);
-    List<Member> ensemble = selectEnsemble((long) (copiedShare * copies.getStoredBytes()));
+    long byteCount = (long) (copiedShare * copies.getStoredBytes());
+    List<Member> ensemble = selectEnsemble(byteCount);
     int copyCount = copies.getHolders().size();
     // A damaged member can be unreadable because of the files that the copy replaces.
     int newCopyCount = (copies.hasDamagedMember() ? ensemble : selectReadable(ensemble)).size();
     if (hasGap || newCopyCount <= copyCount) {
       return;
+    }
+    if (isOverdue(segment) && startIndex > firstIndex && byteCount > maxTailCopyBytes) {
+      startIndex =
+          lastIndex - (long) ((lastIndex - startIndex) * ((double) maxTailCopyBytes / byteCount));
+      maxTailCopyBytes *= 2;
     }
     LOG.warn(
         "Stream {} copies segment {}, which has at most {} good copies: startIndex={}, lastIndex={}",
@@ -260,6 +309,9 @@ public final class ChainRepair {
         lastIndex);
     replacedSegmentId = segment.segmentId();
     copy = new SegmentCopy(stream, proposer.allocateSegmentId(), ensemble, startIndex, lastIndex);
+    if (isOverdue(segment) && startIndex == firstIndex) {
+      progress = new CopyProgress(stream, proposer, copy, replacedSegmentId, createBackoff());
+    }
   }
 
   /** Returns the members for a copy of {@code byteCount}; none if it fits on no quorum. */

@@ -15,7 +15,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** Writes the entries of a closed segment to a new segment, on every member of its ensemble. */
 final class SegmentCopy {
@@ -28,6 +30,9 @@ final class SegmentCopy {
   private Segment segment;
 
   private long sentIndex;
+  private long sentEndOffset;
+  private @Nullable LogPosition syncedEnd;
+  private boolean paused;
   private long sentBytes;
   private long unsyncedBytes;
   private long progressNanos;
@@ -65,7 +70,8 @@ final class SegmentCopy {
 
   /** Sends the next entries, once the last are synced and spill keeps up on every member. */
   void resumeIfReady() {
-    if (unsyncedBytes > 0
+    if (!paused
+        && unsyncedBytes > 0
         && getSyncedIndex() == sentIndex
         && sentIndex < lastIndex
         && (unsyncedBytes < stream.broker().tuning().fetchBytes()
@@ -73,6 +79,26 @@ final class SegmentCopy {
       unsyncedBytes = 0;
       cursor.resumeLater();
     }
+  }
+
+  /** Returns the position after the last fetch that every member has synced. */
+  Optional<LogPosition> findSyncedEnd() {
+    return Optional.ofNullable(syncedEnd);
+  }
+
+  long getMinFreeBytes() {
+    return segment.ensemble().stream()
+        .mapToLong(member -> stream.broker().targets().getTarget(member.targetId()).getFreeBytes())
+        .min()
+        .orElseThrow();
+  }
+
+  /** A paused copy starts no further fetch, and the pause does not count as a stall. */
+  void setPaused(boolean isPaused) {
+    if (paused) {
+      progressNanos = stream.broker().clock().getTimeNanos();
+    }
+    paused = isPaused;
   }
 
   boolean isComplete() {
@@ -89,6 +115,9 @@ final class SegmentCopy {
 
   void handleSynced(Target target, long syncedIndex) {
     syncedIndexes.replace(target.getId(), syncedIndex);
+    if (getSyncedIndex() == sentIndex) {
+      syncedEnd = new LogPosition(sentIndex + 1, sentEndOffset);
+    }
     progressNanos = stream.broker().clock().getTimeNanos();
     resumeIfReady();
   }
@@ -128,6 +157,7 @@ final class SegmentCopy {
       stream.broker().targets().getTarget(member.targetId()).getLink().send(store);
     }
     sentIndex = entry.getIndex();
+    sentEndOffset = entry.getEndOffset();
     unsyncedBytes += entry.getLength();
     // Few bytes are sent and not yet synced, so that a copy yields to appends.
     return sentIndex < lastIndex && unsyncedBytes < stream.broker().tuning().fetchBytes();
