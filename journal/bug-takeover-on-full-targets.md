@@ -1,7 +1,7 @@
 # A takeover on full targets waits for an operator
 
 A model found it in the simulation, and [left it open](upload-handover.md). A tail that one target held did not fit on the other two, and the stream stayed unavailable
-after the object store returned. It is now fixed in part.
+after the object store returned.
 
 | Cause | Fix |
 |---|---|
@@ -10,10 +10,12 @@ after the object store returned. It is now fixed in part.
 | It copied entries that two running members had, and those members had no space for a second copy. One seed had hidden this. | It counts them as committed. The [model](../spec/README.md) has the rule. The simulation's check of synced zones now counts fence replies, as it does `Synced`. |
 | Each rejected attempt kept its space until the next epoch. | The owner discards it. |
 | No checkpoint followed a backlog that had nearly filled a member, so offload could free nothing. | The owner orders one whenever more bytes follow the last one than a member has free. |
+| After a restart of the targets, nothing proves that the tail is uncommitted, so it had to fit on two of them beside the entries after the last checkpoint. Offload could not free those: a watermark must be a checkpoint or a header. | The owner opens a partial segment (`PartialRoll`), whose header is such a watermark. One member gets the whole tail, and the others a prefix. It repeats that until the rest fits, so the tail may exceed their WAL. The model has the three rules. |
+| A discarded attempt kept its share of the reserve, and one that a full member ended without a rejection was not discarded. | Both are freed. |
 
-**Still open.** After a restart of the targets, nothing proves that the tail is uncommitted, so it must fit on two of them, beside the entries after the last checkpoint.
-Offload cannot free those: a watermark must be a checkpoint or a header, and neither can be committed before the tail. So a tail that needs most of a target, or many streams with recent backlogs, can still block a takeover.
-A full fix needs a watermark at an entry that is no checkpoint, which was not built.
-More space on one full target ends it, now for a tail of 2.5 MiB on a WAL of 3.75 MiB too.
+**Considered.** An upload of the uncommitted tail would leave a wrong object if a later takeover dropped that tail. A closed segment with one copy of it would turn the loss of that disk into a gap.
 
-**Test.** `RecoveryReserveTest`. Its `resumesWithTailOfMostOfTheWalBeforeCheckpoint` is expected to fail.
+**Cost.** A takeover of a partial segment waits for all its members, as that of the restarted ensemble did. One more comparison for each entry and member.
+One target must have space for a second copy of the tail, which its reserve provides. If a member is damaged, the tail must still fit on two targets, since one copy would hide that damage from the next takeover.
+
+**Test.** `RecoveryReserveTest`: `resumesWithTailOfMostOfTheWalBeforeCheckpoint`, `resumesWithTailThatExceedsTheSpaceOfTwoTargets` and `waitsForHolderOfTailInPartialSegment`.

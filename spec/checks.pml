@@ -24,3 +24,4 @@ hidden byte GOAL_NOT_REACHED;
 #define REACH_GOAL(goal, condition) GOAL_NOT_REACHED = (GOAL != goal || !(condition)); assert(GOAL_NOT_REACHED)
 
 #define MAX(a, b) ((a) > (b) -> (a) : (b))
+#define MIN(a, b) ((a) < (b) -> (a) : (b))

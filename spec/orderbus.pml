@@ -13,6 +13,7 @@
 #include "controller.pml"
 #include "target.pml"
 #include "takeover.pml"
+#include "partial.pml"
 #include "roll.pml"
 #include "goals.pml"
 #include "owner.pml"

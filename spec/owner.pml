@@ -42,7 +42,7 @@ inline advance_commit_index() {
  */
 inline confirm_new_segment() {
     d_step {
-        (SELF.phase == TAKEOVER_PROPOSED || SELF.phase == ROLL_PROPOSED) &&
+        (SELF.phase == TAKEOVER_PROPOSED || SELF.phase == ROLL_PROPOSED) && !NEW_SEGMENT.isPartial &&
             IS_IN_CHAIN(SELF.newSegment, controller.chainLength);
         do
         :: SELF.phase == TAKEOVER_PROPOSED && SELF.commitIndex < NEW_SEGMENT.sentIndex &&
@@ -63,6 +63,9 @@ proctype Owner(byte ownerId) {
     :: recover_tail()
     :: restart_takeover()
     :: propose_takeover()
+    :: propose_partial_segment()
+    :: confirm_partial_segment()
+    :: continue_takeover()
     :: confirm_new_segment()
     :: append_entry()
     :: advance_commit_index()

@@ -28,6 +28,9 @@
 #ifndef ENSEMBLE_CHANGES
 #define ENSEMBLE_CHANGES 0 /* 1: a new ensemble may exclude one target. With 4 targets it must. */
 #endif
+#ifndef PARTIAL_SEGMENTS
+#define PARTIAL_SEGMENTS 0 /* 1: a takeover may open a segment before two members have its whole tail. */
+#endif
 #ifndef SNAPSHOTS
 #define SNAPSHOTS 0 /* 1: targets fence epochs and delete segments on the basis of controller snapshots. */
 #endif
@@ -44,7 +47,7 @@ mtype = {
     ROLL_SYNCS_COMMITTED, ROLL_SYNCS_FLAGGED, NO_ABANDON_AFTER_PROPOSAL, NO_ROLL_AFTER_PROPOSAL,
     DELETE_NEEDS_SUPERSESSION, DELETE_USES_ONE_SNAPSHOT, SEGMENT_IDS_INCREASE, NO_FLAG_DURING_ROLL, COPY_CLEARS_FLAG,
     FOLLOWER_DROPS_ON_NEW_EPOCH, FOLLOWER_BUFFERS_ONLY_FLAGGED, TRUNCATION_NEEDS_ALL_BUT_ONE,
-    TAKEOVER_COMMIT_NEEDS_TWO,
+    TAKEOVER_COMMIT_NEEDS_TWO, PARTIAL_KEEPS_TWO_COPIES, PARTIAL_KEEPS_TAIL, PARTIAL_IS_NOT_AUTHORITATIVE,
     TRUNCATION_IGNORES_RESTARTED
 };
 

@@ -16,6 +16,7 @@ typedef Segment {
     byte startIndex;
     byte predecessor;                   /* The last chain segment that the chain commit expects. */
     bool isProposed;                    /* The chain commit was sent. */
+    bool isPartial;                     /* Its ensemble names no bootId. */
     byte sentIndex;                     /* Appends up to this index were sent to every member. */
     byte payload[MAX_INDEX + 1];        /* 1 + the number of the owner that created the entry; 0 if none. */
     bool isFlagged[MAX_INDEX + 1];      /* The append carries the zone-local commit flag. */
@@ -32,10 +33,11 @@ typedef FenceReplies {
     byte lowestEnd;                     /* Of the authoritative replies; 0 if there is none. */
     byte secondLowestEnd;               /* The same; 0 if there are fewer than two. */
     byte highestEnd;
+    byte secondHighestEnd;              /* 0 without PARTIAL_SEGMENTS. */
     byte highestSegment                 /* The segment that highestEnd describes. */
 };
 
-mtype:Phase = { FENCING, RECOVERING, TAKEOVER_PROPOSED, SERVING, COPYING, JOINT, ROLL_PROPOSED };
+mtype:Phase = { FENCING, RECOVERING, TAKEOVER_PROPOSED, PARTIAL, SERVING, COPYING, JOINT, ROLL_PROPOSED };
 
 typedef OwnerState {
     mtype:Phase phase;                  /* 0 before the epoch is granted. */
@@ -44,6 +46,7 @@ typedef OwnerState {
     byte newSegment;                    /* The segment that its takeover or roll writes; 0 if none. */
     byte commitIndex;
     byte lastFlaggedIndex;              /* The highest index that it sent with the zone-local commit flag. */
+    byte replicatedEnd;                 /* From here on, no entry of the tail has two copies; 0 if unknown. */
     FenceReplies replies
 };
 

@@ -6,6 +6,10 @@
 /* A member without the header counts as one with only the header, so that 0 can mean "no reply". */
 #define REPORTED_END(target) MAX(OPEN_SEGMENT.storedEnd[target], OPEN_SEGMENT.startIndex)
 
+#define NAMES_CURRENT_BOOT(target) \
+    (OPEN_SEGMENT.membership[target] == SAME_BOOT && \
+        !(OPEN_SEGMENT.isPartial && ENFORCES(PARTIAL_IS_NOT_AUTHORITATIVE)))
+
 inline record_authoritative_end(target) {
     if
     :: REPLIES.lowestEnd == 0 || REPORTED_END(target) < REPLIES.lowestEnd ->
@@ -26,13 +30,13 @@ inline fence_target(target) {
         REPLIES.hasReplied[target] = true;
         if
         :: OPEN_SEGMENT.membership[target] == NEW_DISK -> REPLIES.newDiskCount++
-        :: OPEN_SEGMENT.membership[target] == SAME_BOOT ||
+        :: NAMES_CURRENT_BOOT(target) ||
             (OPEN_SEGMENT.membership[target] == NEW_BOOT && !ENFORCES(RESTARTED_IS_NOT_AUTHORITATIVE)) ->
             REPLIES.authoritativeCount++
         :: else
         fi;
         if
-        :: OPEN_SEGMENT.membership[target] == SAME_BOOT ||
+        :: NAMES_CURRENT_BOOT(target) ||
             (OPEN_SEGMENT.membership[target] == NEW_BOOT && !ENFORCES(TRUNCATION_IGNORES_RESTARTED)) ->
             record_authoritative_end(target)
         :: else
@@ -44,6 +48,8 @@ inline fence_target(target) {
             segmentIndex =
                 (!ENFORCES(FENCE_NAMES_SEGMENT) && STORES(chainIndex, target, 0) -> chainIndex : segmentIndex)
         }
+        REPLIES.secondHighestEnd = (PARTIAL_SEGMENTS ->
+            MAX(REPLIES.secondHighestEnd, MIN(REPLIES.highestEnd, OPEN_SEGMENT.storedEnd[target])) : 0);
         if
         :: segments[segmentIndex].storedEnd[target] > REPLIES.highestEnd ->
             REPLIES.highestEnd = segments[segmentIndex].storedEnd[target];
@@ -111,6 +117,10 @@ inline recover_tail() {
         open_segment(SELF.commitIndex + 1, REPLIES.highestSegment, REPLIES.highestEnd - 1);
         skip;
         d_step {
+            SELF.replicatedEnd = (PARTIAL_SEGMENTS && REPLIES.newDiskCount == 0 &&
+                SUM_TARGETS(HAS_REPLIED, 0, 0) == MEMBER_COUNT(SELF.openSegment) ->
+                MAX(REPLIES.secondHighestEnd, 1) : 0);
+            REPLIES.secondHighestEnd = 0;
             for (targetIndex : 0 .. TARGET_COUNT - 1) { REPLIES.hasReplied[targetIndex] = false }
             REPLIES.authoritativeCount = 0;
             REPLIES.newDiskCount = 0;

@@ -93,10 +93,21 @@ final class RecoveryReserve {
     reservedBytes += tail.getReservedBytes();
   }
 
+  /** Releases the space for the entries of {@code segmentId}, which no takeover will rewrite. */
+  void discardSegment(int streamId, long segmentId) {
+    Tail tail = getTail(streamId);
+    if (tail.segmentId == segmentId) {
+      reservedBytes -= tail.getReservedBytes();
+      tail.releaseEntries(Long.MAX_VALUE);
+    }
+  }
+
   /** Releases the space for entries that are offloaded, obsolete or in a closed segment. */
   void applyMetadata(StreamMetadata stream) {
     Tail tail = getTail(stream.streamId());
-    tail.openSegmentEpoch = Segment.getEpoch(stream.getOpenSegmentId());
+    // The takeover that opened a partial segment continues in the same epoch.
+    boolean isPartial = stream.findOpenSegment().filter(Segment::isPartial).isPresent();
+    tail.openSegmentEpoch = Segment.getEpoch(stream.getOpenSegmentId()) - (isPartial ? 1 : 0);
     boolean isClosed =
         tail.segmentId < stream.getOpenSegmentId() || stream.isObsolete(tail.segmentId);
     reservedBytes -= tail.getReservedBytes();

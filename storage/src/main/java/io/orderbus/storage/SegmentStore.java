@@ -255,6 +255,7 @@ final class SegmentStore implements Closeable {
 
   void discardSegment(int streamId, long segmentId) {
     index.getOrCreateStream(streamId).discardSegment(segmentId);
+    reserve.discardSegment(streamId, segmentId);
     reclaimFiles();
   }
 

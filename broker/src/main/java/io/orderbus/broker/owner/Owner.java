@@ -278,9 +278,10 @@ public final class Owner implements StreamRole {
   }
 
   private void handleRecovered() {
-    if (!(state instanceof Recovering)) {
+    if (!(state instanceof Recovering(LogRecovery recovery))) {
       throw createViolation("the end of a recovery");
     }
+    chain.setReplicatedIndex(recovery.getReplicatedIndex());
     state = new OpeningSegment();
     update();
   }

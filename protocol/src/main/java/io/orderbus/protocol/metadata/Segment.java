@@ -46,6 +46,27 @@ public record Segment(long segmentId, long startIndex, long startOffset, List<Me
   }
 
   /**
+   * Returns whether a takeover opened this segment before two members had its whole tail. Its
+   * members name no run, so each counts as restarted: it is no evidence of what it lacks.
+   */
+  public boolean isPartial() {
+    return ensemble.get(0).bootId() == Member.NO_BOOT_ID;
+  }
+
+  public Segment toPartial() {
+    return new Segment(
+        segmentId,
+        startIndex,
+        startOffset,
+        ensemble.stream()
+            .map(
+                member ->
+                    new Member(
+                        member.targetId(), member.zone(), member.diskId(), Member.NO_BOOT_ID))
+            .toList());
+  }
+
+  /**
    * Returns the highest index that two members have synced.
    *
    * @param syncedIndexes maps a member's index in the ensemble to its synced index

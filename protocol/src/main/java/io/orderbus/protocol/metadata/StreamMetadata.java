@@ -200,9 +200,11 @@ public record StreamMetadata(
     return findOpenSegment().map(Segment::segmentId).orElse(Segment.NO_SEGMENT_ID);
   }
 
-  /** Returns whether the owner of {@code epoch} has committed a segment to the chain. */
+  /** Returns whether the owner of {@code epoch} has committed a segment with the whole tail. */
   public boolean isTakeoverComplete() {
-    return !chain.isEmpty() && Segment.getEpoch(getOpenSegmentId()) == epoch;
+    return !chain.isEmpty()
+        && Segment.getEpoch(getOpenSegmentId()) == epoch
+        && !chain.get(chain.size() - 1).isPartial();
   }
 
   /** Returns the zone in which the owner should be, or an empty string. */

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orderbus.archive.InMemoryObjectStore.Fault;
 import io.orderbus.client.RejectReason;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.RecordingProducer;
@@ -23,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Full file systems block neither a takeover nor the offload that frees them. */
 final class RecoveryReserveTest {
@@ -103,13 +103,45 @@ final class RecoveryReserveTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "No checkpoint follows the backlog, so offload cannot free the space that the tail needs")
   void resumesWithTailOfMostOfTheWalBeforeCheckpoint() {
     commitBacklog(/* freeFileCount= */ 10);
     sendTailAndFailOver(/* producerCount= */ 32, /* restartsTargets= */ true);
 
     verifyWritesResumeWithObjectStore();
+  }
+
+  /** The WAL has 3.75 MiB, and the larger tail 4 MiB. */
+  @ParameterizedTest
+  @ValueSource(ints = {40, 64})
+  void resumesWithTailThatExceedsTheSpaceOfTwoTargets(int producerCount) {
+    resumesWithTailThatOnlyOneTargetHolds(producerCount, /* restartsTargets= */ true);
+  }
+
+  /** After a rollback of another member, the entries with one copy could be acknowledged ones. */
+  @Test
+  void waitsForHolderOfTailInPartialSegment() {
+    commitBacklog(/* freeFileCount= */ 10);
+    sendTailAndFailOver(/* producerCount= */ 32, /* restartsTargets= */ true);
+    Segment partial = cluster.getMetadata(stream).chain().getLast();
+    assertThat(partial.isPartial()).isTrue();
+    ServerHost holder = cluster.getServer("target-a1");
+
+    holder.powerOff();
+    LoadedCluster.restartHost(cluster.getOwner(stream));
+    cluster.getObjectStore().setFault(Fault.NONE, 0);
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(cluster.getMetadata(stream).chain().getLast()).isEqualTo(partial);
+    assertThat(new Operator(cluster, "b").waitForProblem("stream_waits_for_targets").description())
+        .contains("target-a1");
+    holder.start();
+    long startNanos = cluster.getTimeNanos();
+    cluster.waitUntil("an acknowledgement", ofSeconds(20), () -> producer.hasAckSince(startNanos));
+    assertThat(stream.getWrites())
+        .filteredOn(write -> !producer.getWrites().contains(write))
+        .hasSize(32)
+        .allMatch(Write::isCommitted);
+    cluster.verifyHistories();
   }
 
   @ParameterizedTest

@@ -81,6 +81,15 @@ public final class ChainWriter {
   private boolean rollLackedSpace;
   private int consecutiveRollCount;
 
+  /** Exists only in a takeover, and never together with {@code next}. */
+  private @Nullable PartialRoll partialRoll;
+
+  private int partialRollCount;
+  private long replicatedIndex = Long.MAX_VALUE;
+
+  /** Whether the last roll was paced, so that only a lack of capacity explains its failure. */
+  private boolean rollWasPaced;
+
   /**
    * Whether a target knows a newer epoch. A roll would then only resend the tail to be rejected.
    */
@@ -97,6 +106,11 @@ public final class ChainWriter {
   /** Returns whether the chain has a segment of this owner. */
   public boolean isTakeoverComplete() {
     return current != null;
+  }
+
+  /** Records that no entry of the recovered tail after {@code index} has two copies. */
+  public void setReplicatedIndex(long index) {
+    replicatedIndex = index;
   }
 
   public Availability getAvailability() {
@@ -137,6 +151,8 @@ public final class ChainWriter {
     }
     if (next != null) {
       next.sendEntries(/* soleSegment= */ false);
+    } else if (partialRoll != null) {
+      partialRoll.getWriter().sendEntries(/* soleSegment= */ false);
     }
   }
 
@@ -154,6 +170,8 @@ public final class ChainWriter {
       advanceCommitIndex();
       if (next != null && phase == Phase.COPYING) {
         next.sendEntries(/* soleSegment= */ false);
+      } else if (partialRoll != null) {
+        sendEntries();
       }
     }
   }
@@ -182,9 +200,22 @@ public final class ChainWriter {
       }
     }
     List<Member> ensemble = getPreferredEnsemble();
+    if (partialRoll != null && partialRoll.update(ensemble)) {
+      if (stream.getMetadata().getOpenSegmentId() == partialRoll.getWriter().getSegmentId()) {
+        consecutiveRollCount = 0;
+        partialRollCount = 0;
+      }
+      closePartialRoll();
+    }
     if (next != null && shouldAbandonRoll(next, ensemble)) {
+      // A member that the tail fills can leave the preferred ensemble before it rejects an entry.
+      rollLackedSpace |= current == null && next.countFullMembers() > 0;
       if (rollLackedSpace) {
         next.discardEntries();
+      }
+      if (isPartialRollDue()) {
+        // Its size depends on the space that the members report after the discard.
+        rollStartNanos = clock.getTimeNanos();
       }
       next.close();
       next = null;
@@ -204,6 +235,14 @@ public final class ChainWriter {
   public void close() {
     stream.broker().scheduler().cancelTask(WorkClass.ROLL, rollTask);
     Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::close);
+    closePartialRoll();
+  }
+
+  private void closePartialRoll() {
+    if (partialRoll != null) {
+      partialRoll.getWriter().close();
+      partialRoll = null;
+    }
   }
 
   /**
@@ -222,6 +261,7 @@ public final class ChainWriter {
 
   private boolean isRollDue(List<Member> ensemble) {
     return next == null
+        && partialRoll == null
         && !deposed
         && !ensemble.isEmpty()
         && (current == null
@@ -241,6 +281,10 @@ public final class ChainWriter {
     return BackgroundScheduler.OPERATION_BYTES;
   }
 
+  private boolean isPartialRollDue() {
+    return current == null && rollLackedSpace && rollWasPaced;
+  }
+
   private boolean isRollUrgent() {
     return current == null || !current.hasQuorum();
   }
@@ -254,6 +298,16 @@ public final class ChainWriter {
   }
 
   private void startRoll(List<Member> ensemble) {
+    if (isPartialRollDue()) {
+      partialRoll =
+          PartialRoll.startIfUseful(stream, proposer, ensemble, replicatedIndex, partialRollCount);
+      if (partialRoll != null) {
+        partialRollCount++;
+        rollWasPaced = false;
+        return;
+      }
+    }
+    rollWasPaced = rollLackedSpace;
     consecutiveRollCount = rollLackedSpace ? consecutiveRollCount + 1 : 1;
     next = new SegmentWriter(stream, proposer.allocateSegmentId(), ensemble);
     if (rollLackedSpace) {
@@ -335,6 +389,9 @@ public final class ChainWriter {
   }
 
   private @Nullable MemberWriter findMember(Target target, long segmentId) {
+    if (partialRoll != null && partialRoll.getWriter().getSegmentId() == segmentId) {
+      return partialRoll.getWriter().findMember(target);
+    }
     if (current != null && current.getSegmentId() == segmentId) {
       return current.findMember(target);
     }

@@ -28,6 +28,7 @@ final class MemberWriter {
   private long nextIndex;
   private long syncedIndex;
   private long lastPacedIndex = -1;
+  private long maxIndex = Long.MAX_VALUE;
   private boolean failed;
 
   /** Whether the member has not answered since a reconnection, so a fence may have been missed. */
@@ -93,7 +94,7 @@ final class MemberWriter {
     }
     StreamLog log = stream.log();
     while (!failed
-        && nextIndex <= log.getLastIndex()
+        && nextIndex <= Math.min(log.getLastIndex(), maxIndex)
         && target.getLink().isWritable()
         && !isWindowFull()) {
       Entry entry = nextIndex == header.getIndex() ? header : log.findEntry(nextIndex);
@@ -119,6 +120,10 @@ final class MemberWriter {
 
   void paceEntries(long lastIndex) {
     lastPacedIndex = lastIndex;
+  }
+
+  void limitEntries(long lastIndex) {
+    maxIndex = lastIndex;
   }
 
   void discardEntries() {

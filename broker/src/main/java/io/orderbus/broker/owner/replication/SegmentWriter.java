@@ -105,6 +105,13 @@ final class SegmentWriter {
     Arrays.stream(members).forEach(member -> member.paceEntries(lastIndex));
   }
 
+  /** Sends the entries after {@code lastIndex} only to {@code unlimitedMember}. */
+  void limitEntries(long lastIndex, MemberWriter unlimitedMember) {
+    Arrays.stream(members)
+        .filter(member -> member != unlimitedMember)
+        .forEach(member -> member.limitEntries(lastIndex));
+  }
+
   /** Deletes what the members have stored. The segment must never have been proposed. */
   void discardEntries() {
     Arrays.stream(members).forEach(MemberWriter::discardEntries);

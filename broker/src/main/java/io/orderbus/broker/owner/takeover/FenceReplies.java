@@ -89,6 +89,16 @@ final class FenceReplies {
     return Math.max(quorumIndex, getMaximum(SegmentStatus::commitIndex));
   }
 
+  /** Returns an index after which no entry has two copies. Only intact replies of all prove one. */
+  long getReplicatedIndex() {
+    if (!ensemble.stream().allMatch(this::isIntact)) {
+      return Long.MAX_VALUE;
+    }
+    long[] indexes =
+        repliesByTargetId.values().stream().mapToLong(SegmentStatus::lastIndex).sorted().toArray();
+    return indexes[indexes.length - Segment.QUORUM];
+  }
+
   long getCheckpointIndex() {
     return getMaximum(SegmentStatus::checkpointIndex);
   }

@@ -11,6 +11,11 @@ public sealed interface LogRecovery extends Cancellable permits ArchiveRecovery,
   /** Starts or repeats the requests that are due. */
   void update();
 
+  /** Returns an index after which no entry of the recovered log has two copies. */
+  default long getReplicatedIndex() {
+    return Long.MAX_VALUE;
+  }
+
   /** Returns the targets whose copy of the open segment cannot be trusted. */
   default List<String> getDamagedTargetIds() {
     return List.of();

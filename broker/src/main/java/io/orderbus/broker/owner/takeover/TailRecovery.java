@@ -116,6 +116,11 @@ public final class TailRecovery implements LogRecovery {
   }
 
   @Override
+  public long getReplicatedIndex() {
+    return replies.getReplicatedIndex();
+  }
+
+  @Override
   public List<String> getDamagedTargetIds() {
     return replies.getDamagedTargetIds();
   }
