@@ -12,24 +12,36 @@ producers at twice the capacity, half of the accepted writes were unknown, and t
 60% of the write timeout at the measured rate. That rate needs three ticks with acknowledgements. With four, 2 of 8 seeds still failed
 writes. Without that condition and the growth, `SlowDisksTest` committed under a third of its writes.
 
-**Cost.** A small producer can get `BACKPRESSURE` on disks with a high latency. With all syncs at 300 to 800 ms, 2 of 10 seeds refused a
-quarter of the writes, which would have committed. A producer below its share can be refused while an overload sets in: 6 to 48
-appends of three such producers. At first that lasted in 4 of 8 seeds, so such a limit now ends after an interval in which it was not reached.
-The margin is small: the 90 producers' slowest write takes up to 1.4 s.
+**Cost.** That rule [refused producers below their share](bug-small-producer-refused.md), and has changed since.
 
 **Test.** `OverloadTest.failsNoAcceptedWriteFarAboveLimitOnUncommittedBytes` and `failsNoAcceptedWriteOfManySmallProducers`. Each
 load also passed with five further seeds.
 
-## A sudden change (open)
+## A moderate loss of capacity, or a surge
+
+**Cause.** `GroupSizeLimit` kept the disk's best throughput for 16 to 32 writes. Meanwhile each group was k times the last, up to 1 s, so
+the client got its first measurements when the backlog was already too large.
+
+**Fix.** A write of at least 25 ms that is half as large again as the last, at the same rate, sets the limit at once. A write at another
+rate ends that, which is how a rising sync latency differs. Acknowledgements are then regular, so a limit can start at a delay of 300 ms instead of 450.
+
+| Load in the simulation, five or six seeds | Unknown writes before | After |
+|---|---|---|
+| Loss of half the capacity | up to 1,120, in half the seeds | 0 |
+| 30 producers start at three times the capacity | up to 2,128, in four seeds | 0 |
+| 90 producers start at four times | 2,550 to 5,445 (four seeds) | about 700 |
+
+**Cost.** If three successive syncs of over 25 ms happen to lengthen in proportion, one group is cut to 256 KiB or more, and the rest waits one more sync.
+
+**Test.** `OverloadTest.failsNoAcceptedWriteWhenHalfOfTheCapacityIsLost`, `failsNoAcceptedWriteAtSurgeOfSmallProducers`, and `GroupSizeLimitTest`.
+
+## A severe change (open)
 
 If the load becomes k times the capacity, a write that is accepted at time t waits (k - 1) t. So refusals must start within
 1.5 s / (k - 1): 167 ms for the test's tenfold loss. But a tenfold slowdown of 200 ms is common on shared cores, and must refuse
 nothing (`AdmissionControlTest.refusesNothingWhileAcknowledgementsSlowDownBriefly`, from `ContentionIT`). The two are the same until
 the first ends, so no rule passes both, except by a size in bytes that fits one of the loads. And no rule covers every k.
 
-A step to four times the capacity is within that bound, but still fails its first wave of writes. Acknowledgements come in a few
-large groups at first, which look like the ends of stalls. After a loss of half the disks' throughput, about 600 writes are unknown,
-because `GroupSizeLimit` remembers the old throughput and the groups double up to 1 s. Forgetting it when two successive writes show a
-lower one left none unknown. That was not kept: by reading, a rising sync latency looks the same, and small groups would then cut the throughput.
+A loss of two thirds is within that bound, but left 200 to 300 writes unknown in four of five seeds: the recent rate, which protects such slowdowns, falls too late.
 
 **Test.** `OverloadTest.failsNoAcceptedWriteAtSuddenLossOfCapacity` is expected to fail.

@@ -31,7 +31,7 @@ final class BrokerStream implements ServedStream {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerStream.class);
 
   private final PeerPool peers;
-  private final StreamClients clients = new StreamClients();
+  private final StreamClients clients;
   private final StreamContext context;
   private final StreamMonitor monitor;
 
@@ -48,6 +48,7 @@ final class BrokerStream implements ServedStream {
     this.peers = peers;
     metadata = new StreamMetadata(streamId, "#" + streamId, 0, "", 0, List.of(), 0, 0, 0);
     EventLoop eventLoop = broker.eventLoop();
+    clients = new StreamClients(eventLoop, broker.counters().getFairShareMeter());
     StreamLog log = new StreamLog(streamId, broker.cache(), eventLoop.getAllocator(), clients);
     LogReader reader =
         new LogReader(

@@ -1,16 +1,22 @@
 package io.orderbus.broker.role;
 
 import io.orderbus.node.LatencyRecorder;
+import io.orderbus.transport.FairShareMeter;
 
 /** What the owners and producer sessions of all streams count. It outlives sessions and streams. */
 public final class BrokerCounters {
   private final LatencyRecorder ackLatency = new LatencyRecorder();
+  private final FairShareMeter fairShares = new FairShareMeter();
   private long throttleCount;
   private long confirmedBytes;
   private int clientCount;
 
   public LatencyRecorder getAckLatency() {
     return ackLatency;
+  }
+
+  public FairShareMeter getFairShareMeter() {
+    return fairShares;
   }
 
   /**

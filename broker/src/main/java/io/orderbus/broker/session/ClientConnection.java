@@ -42,6 +42,7 @@ public final class ClientConnection {
   private final IntFunction<Optional<ServedStream>> streams;
   private final MessageBatcher acks;
   private final AppendProgressReporter progress;
+  private final FairShareReporter fairShares;
   private final BatchReader batchReader = new BatchReader();
 
   /** By stream id, then by producer epoch: a lookup per batch must not allocate a key. */
@@ -66,6 +67,7 @@ public final class ClientConnection {
     this.streams = streams;
     this.acks = new MessageBatcher(eventLoop, MAX_ACKS_BYTES, this::sendAcks);
     this.progress = new AppendProgressReporter(connection, eventLoop);
+    this.fairShares = new FairShareReporter(connection);
   }
 
   public void handleMessage(Message message) {
@@ -175,6 +177,9 @@ public final class ClientConnection {
   }
 
   private void sendAcks(ByteBuf items) {
+    if (hasAckTime) {
+      fairShares.reportShare(ackTimeNanos);
+    }
     hasAckTime = false;
     connection.send(new Acks(items));
   }
@@ -220,6 +225,7 @@ public final class ClientConnection {
         .put(attach.producerEpoch(), session);
     sessionCount++;
     progress.start();
+    fairShares.start(stream.getContext().broker().counters().getFairShareMeter());
     session.update();
     stream.getRole().update();
   }

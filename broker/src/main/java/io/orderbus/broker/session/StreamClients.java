@@ -8,8 +8,11 @@ import io.orderbus.broker.role.StreamRole;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.statistics.StreamStatistics.Acknowledgements;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.FairShareMeter;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Passes one stream's commits and availability to its producer sessions and subscriptions. */
@@ -18,11 +21,23 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   private final LongObjectMap<List<ProducerSession>> sessionsByEpoch = new LongObjectHashMap<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
   private final TimestampBound uncachedBound = new TimestampBound();
+  private final EventLoop eventLoop;
+  private final FairShareMeter fairShares;
   private Availability availability = Availability.UNAVAILABLE;
   private boolean gapRecorded;
   private long ackedRecordCount;
   private long slowRecordCount;
   private long latencySumMicros;
+
+  /** The latency of the last late acknowledgement, or 0 if there is no recent one. */
+  private long lateLatencyNanos;
+
+  private long lateAckNanos;
+
+  public StreamClients(EventLoop eventLoop, FairShareMeter fairShares) {
+    this.eventLoop = eventLoop;
+    this.fairShares = fairShares;
+  }
 
   public boolean isEmpty() {
     return sessionsByEpoch.isEmpty() && subscriptions.isEmpty();
@@ -34,6 +49,24 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     for (int index = 0; index < sessions.size(); index++) {
       sessions.get(index).acknowledge(batch, baseOffset);
     }
+    if (lateLatencyNanos > 0) {
+      recordLateCommit(batch);
+    }
+  }
+
+  /** The producers of other brokers count too, since they share this stream's bottleneck. */
+  private void recordLateCommit(BatchReader batch) {
+    long nowNanos = eventLoop.getTimeNanos();
+    if (nowNanos - lateAckNanos >= FairShareMeter.WINDOW_NANOS) {
+      lateLatencyNanos = 0;
+      return;
+    }
+    fairShares.recordCommit(
+        batch.getStreamId(),
+        batch.getProducerEpoch(),
+        batch.getLength(),
+        lateLatencyNanos,
+        nowNanos);
   }
 
   @Override
@@ -116,6 +149,11 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     latencySumMicros += latencyMicros * recordCount;
     if (latencyMicros > Acknowledgements.SLOW_MICROS) {
       slowRecordCount += recordCount;
+    }
+    long latencyNanos = TimeUnit.MICROSECONDS.toNanos(latencyMicros);
+    if (latencyNanos >= FairShareMeter.LATE_LATENCY_NANOS) {
+      lateLatencyNanos = latencyNanos;
+      lateAckNanos = eventLoop.getTimeNanos();
     }
   }
 

@@ -10,6 +10,7 @@ import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.FairShareMeter;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
@@ -52,6 +53,8 @@ final class BrokerLink {
   private final MessageBatcher appends;
   private final Set<DeferredTask> blockedTasks = new LinkedHashSet<>();
   private UploadMonitor uploads = new UploadMonitor();
+  private ClientMessage.@Nullable FairShare fairShare;
+  private long fairShareNanos;
   private boolean everConnected;
   private long reconnectNanos;
   private boolean flapping;
@@ -135,6 +138,11 @@ final class BrokerLink {
     return uploads;
   }
 
+  /** Returns the share that the broker has reported, unless it has expired. */
+  ClientMessage.@Nullable FairShare findFairShare(long nowNanos) {
+    return nowNanos - fairShareNanos < FairShareMeter.WINDOW_NANOS ? fairShare : null;
+  }
+
   boolean isSilent() {
     return link.isSilent();
   }
@@ -216,6 +224,11 @@ final class BrokerLink {
     public void handleMessage(Message message) {
       if (message instanceof ClientMessage.AppendProgress progress) {
         uploads.handleProgress(progress, eventLoop.getTimeNanos());
+        return;
+      }
+      if (message instanceof ClientMessage.FairShare share) {
+        fairShare = share;
+        fairShareNanos = eventLoop.getTimeNanos();
         return;
       }
       if (message instanceof ClientMessage.Deliver) {

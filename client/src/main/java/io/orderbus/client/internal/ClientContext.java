@@ -5,6 +5,7 @@ import io.orderbus.client.internal.write.MemoryBudget;
 import io.orderbus.client.internal.write.WriteRing;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.FairShareMeter;
 import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Network;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +26,7 @@ final class ClientContext {
   private final EventLoop eventLoop;
   private final OperationRunner operations;
   private final SessionTable sessions = new SessionTable();
+  private final FairShareMeter fairShares = new FairShareMeter();
   private final BrokerPool brokers;
   private final RouteTable routes;
   private final DefaultSnapshotStore snapshots;
@@ -60,6 +62,11 @@ final class ClientContext {
 
   SessionTable getSessions() {
     return sessions;
+  }
+
+  /** Returns the meter for a bottleneck that no broker sees, such as this client's own link. */
+  FairShareMeter getFairShareMeter() {
+    return fairShares;
   }
 
   BrokerPool getBrokers() {

@@ -18,6 +18,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.FairShareMeter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -72,6 +73,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private final long writeTimeoutNanos;
   private final int sessionTimeoutMillis;
   private final AdmissionControl admission;
+  private final FairShareMeter fairShares;
   private final ProducerGate gate;
   private final ResultReporter reporter;
   private final WritePipeline pipeline;
@@ -109,6 +111,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     this.writeTimeoutNanos = context.getConfig().writeTimeout().toNanos();
     this.sessionTimeoutMillis = ProducerOpener.getSessionTimeoutMillis(options);
     this.admission = new AdmissionControl(writeTimeoutNanos, eventLoop.getTimeNanos());
+    this.fairShares = context.getFairShareMeter();
     this.gate =
         new ProducerGate(context.getConfig().producerQueueBytes(), context.getMemoryBudget());
     this.reporter =
@@ -265,9 +268,24 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private void updateAdmission(long nowNanos) {
     long ageNanos = Math.max(0, writeTimeoutNanos - pipeline.getRemainingNanos(nowNanos));
     admission.setHasReadyBroker(phase != Phase.ACTIVE || sender.hasReadyBroker());
+    updateFairShare(nowNanos);
     admission.update(nowNanos, gate.getBacklogBytes(), ageNanos, pipeline.getAckedWriteBytes());
     gate.setBacklogLimit(
         phase == Phase.FENCED ? AdmissionControl.NO_LIMIT : admission.getLimitBytes());
+  }
+
+  private void updateFairShare(long nowNanos) {
+    long byteCount = admission.countLateBytes(pipeline.getAckedWriteBytes());
+    if (byteCount > 0) {
+      fairShares.recordCommit(
+          route.getStreamId(),
+          pipeline.getProducerEpoch(),
+          byteCount,
+          admission.getAgeNanos(),
+          nowNanos);
+      ClientMessage.FairShare reported = sender.findFairShare(nowNanos);
+      admission.setFairShare(reported == null ? fairShares.findShare(nowNanos) : reported);
+    }
   }
 
   private void beginEpoch(ProducerPosition position) {

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions of a producer's current epoch. It transmits through the selected one, and only while
@@ -121,6 +122,12 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   boolean hasReadyBroker() {
     return selector.getSelected() != null;
+  }
+
+  /** Returns the share that the selected broker has reported recently. */
+  ClientMessage.@Nullable FairShare findFairShare(long nowNanos) {
+    BrokerLink broker = selector.getSelected();
+    return broker == null ? null : broker.findFairShare(nowNanos);
   }
 
   /** Returns whether the epoch has waited too long for the object store to become ready. */

@@ -241,6 +241,24 @@ public sealed interface ClientMessage extends Message {
   @TypeId(25)
   record AppendProgress(long appendBytes, int partialBytes) implements ClientMessage {}
 
+  /**
+   * Broker to client, from wire version 3: precedes {@link Acks}, at most every 50 ms, while the
+   * broker's acknowledgements are late. It covers all producers of the late streams, and applies
+   * for 1 s.
+   *
+   * @param bytesPerSecond the estimated share of each producer that needs more. One that appends
+   *     less does not cause the delay.
+   * @param producerCount the number of those that need more
+   */
+  @TypeId(24)
+  record FairShare(long bytesPerSecond, int producerCount) implements ClientMessage {
+    public FairShare {
+      if (producerCount < 1) {
+        throw new IllegalArgumentException("producerCount=%d is below 1".formatted(producerCount));
+      }
+    }
+  }
+
   /** Whether a broker can deliver a subscription. */
   enum SubscriptionState {
     UNAVAILABLE,

@@ -81,14 +81,68 @@ final class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The first limit of an overload also applies to a producer below its share",
-      withExceptions = AssertionError.class)
   void refusesNoSlowProducerAtTheStartOfAnOverload() {
     OverloadCluster load = startUnequalOverload();
     load.runForSeconds(10);
 
     assertThat(WriteStatistics.of(load.producers.subList(0, 3)).backpressureCount()).isZero();
+  }
+
+  /** Zone a has only slow producers, each at three quarters of an equal share. */
+  @Test
+  void refusesNoSlowProducerWhileOtherZonesCauseAnOverload() {
+    var load = new OverloadCluster(CONFIG, 1, 12);
+    load.setDiskThroughput(CAPACITY);
+    List<RecordingProducer> slowProducers =
+        load.producers.stream().filter(each -> each.getHost().getZone().equals("a")).toList();
+    for (RecordingProducer producer : load.producers) {
+      OverloadCluster.setRate(producer, CAPACITY / (slowProducers.contains(producer) ? 16 : 6));
+    }
+    load.runForSeconds(4);
+
+    assertNoAcceptedWriteFailed(load);
+    assertThat(WriteStatistics.of(slowProducers).backpressureCount()).isZero();
+  }
+
+  /** Each write waits for up to two syncs, but in no queue. */
+  @ParameterizedTest
+  @ValueSource(ints = {3, 30})
+  void refusesNoSmallProducerWhileAllSyncsAreSlow(int producerCount) {
+    var load = new OverloadCluster(CONFIG, 1, producerCount);
+    load.setTotalRate(producerCount * 50_000L);
+    for (int round = 0; round < 8; round++) {
+      load.setDiskLatency(load.cluster.getServers(Role.STORAGE), 1, 1);
+      load.runForSeconds(1);
+      load.setDiskLatency(load.cluster.getServers(Role.STORAGE), 300, 700);
+      load.runForSeconds(2);
+    }
+
+    assertNoAcceptedWriteFailed(load);
+    assertThat(WriteStatistics.of(load.producers).backpressureCount()).isZero();
+  }
+
+  @Test
+  void failsNoAcceptedWriteWhenHalfOfTheCapacityIsLost() {
+    var load = new OverloadCluster(CONFIG, 1, 3);
+    load.setTotalRate(CAPACITY);
+    load.runForSeconds(1);
+    load.setDiskThroughput(CAPACITY / 2);
+    load.runForSeconds(4);
+    load.cluster.verifyHistories();
+
+    assertNoAcceptedWriteFailed(load);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {5, 15})
+  void failsNoAcceptedWriteAtSurgeOfSmallProducers(int producersPerStream) {
+    var load = new OverloadCluster(CONFIG, 6, producersPerStream);
+    load.setDiskThroughput(CAPACITY);
+    load.setTotalRate(3 * CAPACITY);
+    load.runForSeconds(3);
+    load.cluster.verifyHistories();
+
+    assertNoAcceptedWriteFailed(load);
   }
 
   @Test

@@ -18,8 +18,14 @@ final class GroupSizeLimit {
   private long latencyNanos = Long.MAX_VALUE;
   private long previousLatencyNanos = Long.MAX_VALUE;
   private int writeCount;
+  private int lastByteCount;
+  private double lastBytesPerNano;
+
+  /** The throughput of a disk whose recent writes took time in proportion to their size, or 0. */
+  private double saturatedBytesPerNano;
 
   void recordWrite(int byteCount, long durationNanos) {
+    updateSaturation(byteCount, durationNanos);
     if (++writeCount == WINDOW_WRITE_COUNT) {
       writeCount = 0;
       previousBytesPerNano = bytesPerNano;
@@ -35,7 +41,31 @@ final class GroupSizeLimit {
     double writeNanos =
         Math.max(
             (double) TARGET_WRITE_NANOS, 2 * (double) Math.min(latencyNanos, previousLatencyNanos));
-    return groupBytes >= MIN_BYTES
-        && groupBytes >= Math.max(bytesPerNano, previousBytesPerNano) * writeNanos;
+    double limitBytes =
+        saturatedBytesPerNano > 0
+            ? saturatedBytesPerNano * TARGET_WRITE_NANOS
+            : Math.max(bytesPerNano, previousBytesPerNano) * writeNanos;
+    return groupBytes >= MIN_BYTES && groupBytes >= limitBytes;
+  }
+
+  /**
+   * The best values outlast a loss of throughput by up to 32 writes, each longer than the last. A
+   * larger write that is no faster shows the loss at once. Any write at another rate refutes it.
+   */
+  private void updateSaturation(int byteCount, long durationNanos) {
+    double rate = (double) byteCount / durationNanos;
+    if (durationNanos >= TARGET_WRITE_NANOS / 2
+        && byteCount >= 1.5 * lastByteCount
+        && isSimilarRate(rate, lastBytesPerNano)) {
+      saturatedBytesPerNano = rate;
+    } else if (!isSimilarRate(rate, saturatedBytesPerNano)) {
+      saturatedBytesPerNano = 0;
+    }
+    lastByteCount = byteCount;
+    lastBytesPerNano = rate;
+  }
+
+  private static boolean isSimilarRate(double first, double second) {
+    return Math.max(first, second) <= 1.25 * Math.min(first, second);
   }
 }

@@ -26,6 +26,27 @@ class GroupSizeLimitTest {
     assertThat(limit.isReachedBy(1_210_000)).isTrue();
   }
 
+  @Test
+  void followsALossOfThroughputAfterTwoWrites() {
+    recordWrites(1_000_000, 1);
+
+    limit.recordWrite(100_000, MILLISECONDS.toNanos(25));
+    assertThat(limit.isReachedBy(4_000_000)).isFalse();
+    limit.recordWrite(200_000, MILLISECONDS.toNanos(50));
+    assertThat(limit.isReachedBy(300_000)).isTrue();
+  }
+
+  @Test
+  void allowsLargeGroupsAgainWhenASmallerWriteIsNoShorter() {
+    recordWrites(1_000_000, 1);
+    limit.recordWrite(600_000, MILLISECONDS.toNanos(300));
+    limit.recordWrite(1_200_000, MILLISECONDS.toNanos(600));
+
+    limit.recordWrite(300_000, MILLISECONDS.toNanos(500));
+
+    assertThat(limit.isReachedBy(4_000_000)).isFalse();
+  }
+
   private void recordWrites(int byteCount, long durationMillis) {
     for (int count = 0; count < 32; count++) {
       limit.recordWrite(byteCount, MILLISECONDS.toNanos(durationMillis));

@@ -1,5 +1,9 @@
 package io.orderbus.client.internal.write;
 
+import io.orderbus.protocol.message.ClientMessage.FairShare;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
  * Limits a producer's <em>backlog</em>, the accepted bytes without an outcome, to what its stream
  * can commit within the write timeout. Runs once per tick. Prompt acknowledgements mean no limit.
@@ -9,7 +13,8 @@ package io.orderbus.client.internal.write;
  *       rate. That holds any failover which the writes can survive, but not a surge. A stall
  *       without a ready broker is known to be a failover, and has no limit until it is caught up.
  *   <li>If acknowledgements arrive and the backlog still grows, the stream is overloaded. The limit
- *       is then what drains in about a tenth of the write timeout.
+ *       is then what drains in about a tenth of the write timeout. No such limit starts for a
+ *       producer that appends less than its {@link FairShare}.
  * </ul>
  *
  * <p>Overload is measured from one tick with acknowledgements to another, over an interval as long
@@ -28,7 +33,20 @@ public final class AdmissionControl {
   private static final long MIN_OVERLOAD_BYTES = 128 << 10;
 
   private static final long MIN_SEVERE_OVERLOAD_BYTES = 8 << 10;
+
+  /** Nor is it one while the contending producers together hold less than this. */
+  private static final long MIN_TOTAL_OVERLOAD_BYTES = 1 << 20;
+
   private static final int MIN_SEVERE_ACK_COUNT = 3;
+
+  /**
+   * A write that waits through this many ticks with acknowledgements is in a queue. On disks with a
+   * high latency and no queue, it waits for only two syncs of each of three targets.
+   */
+  private static final int QUEUED_ACK_COUNT = 7;
+
+  /** So many within {@link #severeAgeNanos} show sooner that a sync is shorter than that. */
+  private static final int FREQUENT_ACK_COUNT = 5;
 
   /**
    * The limit exceeds the measured bytes by their geometric mean with this value, up to a cap. That
@@ -51,10 +69,16 @@ public final class AdmissionControl {
 
   private final long maxIntervalNanos;
 
+  /** The last ticks with acknowledgements, as a ring. */
+  private final long[] ackTimesNanos = new long[QUEUED_ACK_COUNT];
+
+  private int oldestAckIndex;
+
   /** The drain rate in bytes per nanosecond, as a moving average that omits stalls. */
   private double recentRate;
 
   private long overloadLimitBytes = NO_LIMIT;
+  private @Nullable FairShare fairShare;
   private long lastAckNanos;
   private long lastLateAckNanos;
   private long lastBacklogNanos;
@@ -96,8 +120,9 @@ public final class AdmissionControl {
     this.targetLatencyNanos = writeTimeoutNanos / 10;
     this.overloadLatencyNanos = writeTimeoutNanos / 4;
     this.minOverloadAgeNanos = writeTimeoutNanos * 14 / 100;
-    this.severeAgeNanos = writeTimeoutNanos * 3 / 10;
+    this.severeAgeNanos = writeTimeoutNanos * 2 / 10;
     this.maxIntervalNanos = writeTimeoutNanos * 4 / 10;
+    Arrays.fill(ackTimesNanos, nowNanos - writeTimeoutNanos);
     this.lastAckNanos = nowNanos;
     this.lastLateAckNanos = nowNanos;
     this.lastBacklogNanos = nowNanos;
@@ -113,6 +138,21 @@ public final class AdmissionControl {
     return latencyNanos;
   }
 
+  /** Returns the age of the oldest write at the last tick. */
+  public long getAgeNanos() {
+    return ageNanos;
+  }
+
+  /** Returns how much of {@code newAckedBytes} was acknowledged late since the last tick. */
+  public long countLateBytes(long newAckedBytes) {
+    return ageNanos < lateLatencyNanos ? 0 : newAckedBytes - ackedBytes;
+  }
+
+  /** Sets the share that applies to the next update with late acknowledgements. */
+  public void setFairShare(@Nullable FairShare share) {
+    fairShare = share;
+  }
+
   /**
    * Takes the producer's state at a tick.
    *
@@ -124,6 +164,8 @@ public final class AdmissionControl {
     if (newAckedBytes > ackedBytes) {
       long gapNanos = nowNanos - lastAckNanos;
       lastAckNanos = nowNanos;
+      ackTimesNanos[oldestAckIndex] = nowNanos;
+      oldestAckIndex = (oldestAckIndex + 1) % QUEUED_ACK_COUNT;
       updateRecentRate(newAckedBytes - ackedBytes, gapNanos);
       ackedBytes = newAckedBytes;
       updateInterval(nowNanos, gapNanos);
@@ -136,6 +178,7 @@ public final class AdmissionControl {
     } else if (nowNanos - lastBacklogNanos >= 2 * lateLatencyNanos) {
       // An idle producer gets no acknowledgement that would end its overload.
       overloadLimitBytes = NO_LIMIT;
+      fairShare = null;
       overloadSuspected = false;
     }
   }
@@ -165,9 +208,10 @@ public final class AdmissionControl {
   }
 
   private long getStallLimit() {
+    double rate = isBelowShare() ? Math.max(recentRate, getShareRate()) : recentRate;
     return failingOver
         ? NO_LIMIT
-        : Math.max(MIN_STALL_LIMIT_BYTES, (long) (recentRate * writeTimeoutNanos * 90 / 100));
+        : Math.max(MIN_STALL_LIMIT_BYTES, (long) (rate * writeTimeoutNanos * 90 / 100));
   }
 
   private void updateRecentRate(long byteCount, long gapNanos) {
@@ -179,6 +223,7 @@ public final class AdmissionControl {
   private void updateInterval(long nowNanos, long gapNanos) {
     if (ageNanos < lateLatencyNanos) {
       latencyNanos = 0;
+      fairShare = null;
       failingOver = false;
       overloadSuspected = false;
       // The first writes of a refilled backlog are prompt too, so a limit in use only grows.
@@ -213,7 +258,7 @@ public final class AdmissionControl {
    * each.
    */
   private void limitSevereOverload(long nowNanos) {
-    if (ageNanos < severeAgeNanos || lateAckCount < MIN_SEVERE_ACK_COUNT) {
+    if (ageNanos < severeAgeNanos || lateAckCount < MIN_SEVERE_ACK_COUNT || isBelowShare()) {
       return;
     }
     long elapsedNanos = nowNanos - lateStartNanos;
@@ -222,11 +267,38 @@ public final class AdmissionControl {
     double severeBytes = Math.max(rate, recentRate) * writeTimeoutNanos * 6 / 10;
     // Disks with a high latency hold a long backlog too, but it does not keep growing.
     boolean isQueueing = acceptedBytes - lateStartAcceptedBytes > newlyAckedBytes * 3 / 2;
+    boolean hasShortSyncs =
+        nowNanos - getAckTimeNanos(FREQUENT_ACK_COUNT) <= severeAgeNanos
+            || nowNanos - getAckTimeNanos(QUEUED_ACK_COUNT) <= ageNanos;
     if (isQueueing
-        && acceptedBytes - ackedBytes > Math.max(severeBytes, (double) MIN_SEVERE_OVERLOAD_BYTES)) {
+        && hasShortSyncs
+        && acceptedBytes - ackedBytes > Math.max(severeBytes, (double) getMinSevereBytes())) {
       overloadLimitBytes = computeLimitBytes(rate);
       hasSmallBacklogLimit = acceptedBytes - ackedBytes < MIN_OVERLOAD_BYTES;
     }
+  }
+
+  /** Returns the time of the first of the last {@code ackCount} ticks with acknowledgements. */
+  private long getAckTimeNanos(int ackCount) {
+    return ackTimesNanos[(oldestAckIndex + QUEUED_ACK_COUNT - ackCount) % QUEUED_ACK_COUNT];
+  }
+
+  private long getMinSevereBytes() {
+    int producerCount = fairShare == null ? 1 : fairShare.producerCount();
+    long byteCount = Math.min(MIN_TOTAL_OVERLOAD_BYTES / producerCount, MIN_OVERLOAD_BYTES);
+    return Math.max(byteCount, MIN_SEVERE_OVERLOAD_BYTES);
+  }
+
+  /** Returns whether the backlog was appended at less than the fair share. */
+  private boolean isBelowShare() {
+    // The first estimates are low, and a mild overload can wait for a better one.
+    double margin = ageNanos < writeTimeoutNanos * 6 / 10 ? 1.3 : 1;
+    return backlogBytes < margin * getShareRate() * ageNanos;
+  }
+
+  /** Returns the fair share in bytes per nanosecond, or 0 if it is not known. */
+  private double getShareRate() {
+    return fairShare == null ? 0 : fairShare.bytesPerSecond() / 1e9;
   }
 
   private long computeLimitBytes(double rate) {
@@ -249,6 +321,7 @@ public final class AdmissionControl {
       double sustainedRate = Math.max(rate, recentRate);
       isOverloaded =
           hasGrown
+              && !isBelowShare()
               && ageNanos >= minOverloadAgeNanos
               && backlogBytes > Math.max(sustainedRate * overloadLatencyNanos, MIN_OVERLOAD_BYTES);
       // One slow group commit lowers the rate of an interval, so a mild overload must show in two.

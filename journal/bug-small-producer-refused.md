@@ -1,0 +1,25 @@
+# A producer below its share was refused
+
+A model found it in the simulation, after the [limit on small backlogs](bug-overload-fails-accepted-writes.md). As an overload set in,
+three producers of 40 kB/s, with a share of 333 kB/s, had 9 to 51 appends refused; with 68925da, none. Producers of 250 kB/s lost up to half
+of their appends, with 68925da too. With all syncs at 300 to 800 ms and no overload, a quarter of the appends were refused in some seeds.
+
+**Cause.** A producer saw only its own growing backlog. That looks the same for one of 90 equal producers, which must be limited, and for
+a small one beside a large one. A step in the disks' latency looks like it too.
+
+**Fix.**
+
+- While acknowledgements are late, each broker measures what every producer of the late streams commits, and reports the max-min share
+  (`FairShareMeter`, `FairShare`). No overload limit starts below it. Without a report, the client measures its own producers.
+- The limit on a small backlog needs evidence of a queue: frequent acknowledgements, and 1 MiB in all contending backlogs together.
+
+**Tried and failed.** Five acknowledgements during the oldest write's wait, as that evidence: three slow targets produce up to six, and 6 of 20 seeds
+were refused. It also came too late until `GroupSizeLimit` followed a loss of throughput.
+
+**Cost.** A message of wire version 3, at most 20 times a second on a connection. A map update for each late batch.
+
+**Limits.** The share is an estimate: a producer at 87% of it was still refused in three of five seeds, and one at 70% in none. A broker
+does not see a stream for which it has no late producer.
+
+**Test.** `OverloadTest.refusesNoSlowProducerAtTheStartOfAnOverload`, `refusesNoSlowProducerWhileOtherZonesCauseAnOverload`,
+`refusesNoSmallProducerWhileAllSyncsAreSlow`, and `FairShareMeterTest`.
