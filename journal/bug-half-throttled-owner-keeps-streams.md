@@ -29,3 +29,9 @@ three more variants and a field.
 
 **A replaced test.** `keepsOwnerWhoseInboundLinksAreSaturated` limited only the owner's port, to a sixth of the load, and required that the owner stay. That is this bug: the test that required a handover had a quarter.
 `keepsOwnerWhenInboundLinksOfAllBrokersAreSaturated` has the same load, limit and assertion, with the limit on every broker. `replacesOwnerOnceIfOnlyItsInboundLinksAreSaturated` has the old fault.
+
+## Backpressure ended the congestion
+
+A model found that `ThrottledZoneTest.handsOverWhenUplinkCarriesHalfOfTheLoad` failed with 6 of 16 cluster seeds. The clients' overload limit
+emptied the owner's queue for up to a second. That ended the congestion, and with it the other broker's passed test, before the grace period was over.
+A congestion with a passed test now lasts as long as one with a backlog: 1.6 s after the last late ping. So a passing congestion of over about 2.2 s can change the owner.

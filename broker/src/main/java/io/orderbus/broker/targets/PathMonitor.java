@@ -190,7 +190,11 @@ public final class PathMonitor {
       congested = true;
       congestionNanos = clock.getTimeNanos();
     }
-    long durationNanos = isBacklogged ? timeouts.failedNanos() / 2 : timeouts.slowNanos();
+    // Backpressure empties the queue of a slow path for a second, which must not void a comparison.
+    long durationNanos =
+        isBacklogged || comparison.isOutperformed()
+            ? timeouts.failedNanos() / 2
+            : timeouts.slowNanos();
     congested &= !clock.hasElapsed(durationNanos, congestionNanos);
   }
 
