@@ -122,6 +122,7 @@ public final class ProducerTable {
         epochShifts,
         lastEvent,
         lastRecordMicros,
-        lastEventMicros);
+        lastEventMicros,
+        /* offloadedIndex= */ 0);
   }
 }

@@ -54,6 +54,7 @@ class PageDirectoryTest {
             new EpochShifts(Collections.nCopies(100, new EpochShifts.Shift(0, 0))),
             Checkpoint.NO_EVENT,
             0,
+            0,
             0);
 
     assertThat(Checkpoint.CODEC.encode(checkpoint).readableBytes())

@@ -14,6 +14,8 @@ import java.util.Map;
  *     in a log of an earlier format. Index 0 and offset -1 mean that there is none.
  * @param lastRecordMicros the timestamp of the last earlier record, or likewise an upper bound
  * @param lastEventMicros the same for {@code lastEvent}
+ * @param offloadedIndex the object store had all entries up to this one when the checkpoint was
+ *     ordered, or 0
  */
 public record Checkpoint(
     List<ProducerState> producers,
@@ -22,7 +24,8 @@ public record Checkpoint(
     EpochShifts epochShifts,
     LogPosition lastEvent,
     long lastRecordMicros,
-    long lastEventMicros) {
+    long lastEventMicros,
+    long offloadedIndex) {
   public static final LogPosition NO_EVENT = LogPosition.atIndex(0);
 
   /** Stands for the field in formats that lack it, until {@link #decodeEntry} replaces it. */
@@ -51,13 +54,20 @@ public record Checkpoint(
     private static Checkpoint decodeCheckpoint(ByteBuf input) {
       Version3 body = CODEC.decode(input);
       return new Checkpoint(
-          body.producers, body.pages, body.timestampResets, EpochShifts.NONE, UNKNOWN_EVENT, 0, 0);
+          body.producers,
+          body.pages,
+          body.timestampResets,
+          EpochShifts.NONE,
+          UNKNOWN_EVENT,
+          0,
+          0,
+          0);
     }
   }
 
   /** Creates the checkpoint of a table that has evicted no row, and shifted no epoch. */
   public Checkpoint(List<ProducerState> producers) {
-    this(producers, List.of(), TimestampResets.NONE, EpochShifts.NONE, NO_EVENT, 0, 0);
+    this(producers, List.of(), TimestampResets.NONE, EpochShifts.NONE, NO_EVENT, 0, 0, 0);
   }
 
   /** Decodes the body of {@code entry}, and bounds the fields that its format lacks. */
@@ -83,12 +93,20 @@ public record Checkpoint(
             ? NO_EVENT
             : new LogPosition(entry.getIndex(), maxOffset),
         entry.getTimestampMicros(),
-        entry.getTimestampMicros());
+        entry.getTimestampMicros(),
+        body.offloadedIndex);
   }
 
   public Checkpoint withTimestampResets(TimestampResets resets) {
     return new Checkpoint(
-        producers, pages, resets, epochShifts, lastEvent, lastRecordMicros, lastEventMicros);
+        producers,
+        pages,
+        resets,
+        epochShifts,
+        lastEvent,
+        lastRecordMicros,
+        lastEventMicros,
+        offloadedIndex);
   }
 
   public Checkpoint withLastEvent(LogPosition position) {
@@ -99,6 +117,19 @@ public record Checkpoint(
         epochShifts,
         position,
         lastRecordMicros,
-        lastEventMicros);
+        lastEventMicros,
+        offloadedIndex);
+  }
+
+  public Checkpoint withOffloadedIndex(long index) {
+    return new Checkpoint(
+        producers,
+        pages,
+        timestampResets,
+        epochShifts,
+        lastEvent,
+        lastRecordMicros,
+        lastEventMicros,
+        index);
   }
 }

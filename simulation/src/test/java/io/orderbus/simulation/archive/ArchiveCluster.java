@@ -28,6 +28,7 @@ import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.reflect.Proxy;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -113,6 +114,20 @@ final class ArchiveCluster {
               int lastStreamId = restorer.storePlans(plans, incarnation);
               writeInitialLog(created.getServer("controller-b"), incarnation, lastStreamId, plans);
             }));
+  }
+
+  /** Stops all servers, runs {@code backup}, and starts them with older metadata accepted. */
+  void startOnBackup(Runnable backup) throws IOException {
+    cluster.runFor(Duration.ofSeconds(2));
+    cluster.getServers().forEach(ServerHost::kill);
+    backup.run();
+    for (ServerHost target : cluster.getServers(Role.STORAGE)) {
+      target
+          .getDisk()
+          .replaceFile(
+              ServerHost.DATA_DIRECTORY.resolve("accept-older-metadata"), ByteBuffer.allocate(0));
+    }
+    cluster.getServers().forEach(ServerHost::start);
   }
 
   void createStream(String streamName) {

@@ -22,6 +22,7 @@ import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.function.LongSupplier;
 
 /**
  * Orders a stream: turns batches and producer changes into entries at the end of the log. All
@@ -53,6 +54,7 @@ public final class Sequencer {
   private final TickClock clock;
   private final BrokerTuning tuning;
   private final Runnable onAppended;
+  private final LongSupplier offloadedIndex;
   private final DeferredTask flushTask;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
@@ -91,6 +93,7 @@ public final class Sequencer {
     this.clock = stream.broker().clock();
     this.tuning = stream.broker().tuning();
     this.onAppended = onAppended;
+    this.offloadedIndex = () -> stream.getMetadata().offloadedIndex();
     this.flushTask = new DeferredTask(eventLoop, this::flush);
     this.nextEntry =
         eventLoop.getAllocator().buffer(Entry.HEADER_BYTES).writerIndex(Entry.HEADER_BYTES);
@@ -273,7 +276,11 @@ public final class Sequencer {
   private void appendCheckpoint() {
     if (log.getLastIndex() > checkpointIndex) {
       Checkpoint.CODEC.encode(
-          producers.toCheckpoint().withTimestampResets(timestampResets), nextEntry);
+          producers
+              .toCheckpoint()
+              .withTimestampResets(timestampResets)
+              .withOffloadedIndex(offloadedIndex.getAsLong()),
+          nextEntry);
       checkpointLength = nextEntry.readableBytes();
       appendEntry(EntryType.CHECKPOINT);
       checkpointIndex = log.getLastIndex();

@@ -23,11 +23,13 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.StreamChange.AssessLoss;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamAttribute.MetadataLoss;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.function.Consumer;
@@ -39,7 +41,8 @@ import org.slf4j.LoggerFactory;
  * The owner's role after an operator has accepted a loss. It copies the entries that survive on the
  * targets to the object store, up to the first that neither has, and proposes an {@link Origin}
  * that ends there. The stream then continues like a restored one, so no index is reused, and an
- * upload of lost entries is ignored however late it arrives.
+ * upload of lost entries is ignored however late it arrives. After a loss of metadata, it passes
+ * the gaps that an {@link OffloadedGapSearch} finds to be lost objects.
  */
 public final class LossAssessment implements StreamRole {
   private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
@@ -55,6 +58,9 @@ public final class LossAssessment implements StreamRole {
     /** Waits for the last uploads. */
     UPLOADING,
     CONFIRMING,
+    CONFIRMED,
+    /** Waits for an {@link OffloadedGapSearch}. */
+    SEARCHING,
     /** {@link #end} is final, and the cluster's bucket has shown all objects before it. */
     FINISHED
   }
@@ -83,6 +89,9 @@ public final class LossAssessment implements StreamRole {
   /** The cluster's bucket has shown the objects before this position. */
   private LogPosition confirmedEnd;
 
+  /** Equals {@link #confirmedEnd}, or else is the end of the gap that starts there. */
+  private LogPosition confirmationStart;
+
   private Step step = Step.SURVEY;
   private Cancellable request = Cancellable.NONE;
 
@@ -95,6 +104,7 @@ public final class LossAssessment implements StreamRole {
     StreamMetadata metadata = stream.getMetadata();
     this.end = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
     this.confirmedEnd = end;
+    this.confirmationStart = end;
     this.adoption = metadata.needsArchiveAdoption() ? new ArchiveAdoption(stream, proposer) : null;
   }
 
@@ -105,6 +115,8 @@ public final class LossAssessment implements StreamRole {
       adoption.update();
     } else if (step == Step.UPLOADING && uploads.isEmpty()) {
       confirmObjects();
+    } else if (step == Step.CONFIRMED) {
+      searchGapEnd();
     } else if (step == Step.FINISHED) {
       proposer.propose(new AssessLoss(new Origin(stream.broker().config().clusterId(), end)));
     } else if (step == Step.SURVEY && survey.update()) {
@@ -179,25 +191,54 @@ public final class LossAssessment implements StreamRole {
         .bucket()
         .confirmObjects(
             stream.getStreamId(),
-            confirmedEnd,
+            confirmationStart,
             end,
             this::handleConfirmation,
             _ -> handleUnconfirmed());
   }
 
   private void handleConfirmation(LogPosition listedEnd) {
-    if (listedEnd.equals(end)) {
-      step = Step.FINISHED;
-      LOG.warn("Stream {} survives up to {}", stream.getMetadata().name(), end);
-    } else {
+    if (!listedEnd.equals(confirmationStart)) {
       confirmedEnd = listedEnd;
-      handleUnconfirmed();
     }
+    if (!listedEnd.equals(end)) {
+      handleUnconfirmed();
+    } else if (stream.getMetadata().findAttribute(MetadataLoss.class).isPresent()) {
+      step = Step.CONFIRMED;
+    } else {
+      finishAssessment();
+    }
+  }
+
+  private void searchGapEnd() {
+    step = Step.SEARCHING;
+    var search =
+        new OffloadedGapSearch(stream, end, laterKeys, MAX_UPLOAD_COUNT, this::handleGapEnd);
+    request = search;
+    search.start();
+  }
+
+  private void handleGapEnd(Optional<LogPosition> gapEnd) {
+    if (gapEnd.isEmpty()) {
+      finishAssessment();
+      return;
+    }
+    LOG.warn(
+        "Stream {} has no object from {} to {}", stream.getMetadata().name(), end, gapEnd.get());
+    end = gapEnd.get();
+    confirmationStart = end;
+    extendEnd();
+  }
+
+  private void finishAssessment() {
+    step = Step.FINISHED;
+    LOG.warn("Stream {} survives up to {}", stream.getMetadata().name(), end);
   }
 
   /** The listing or an upload may have reached another bucket, so both are repeated. */
   private void handleUnconfirmed() {
     end = confirmedEnd;
+    confirmationStart = end;
     step = Step.SURVEY;
   }
 

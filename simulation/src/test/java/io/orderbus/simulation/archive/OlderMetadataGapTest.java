@@ -1,0 +1,116 @@
+package io.orderbus.simulation.archive;
+
+import static io.orderbus.protocol.metadata.Role.BROKER;
+import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
+import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
+import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
+import static io.orderbus.simulation.random.ControllerRollback.backUpControllers;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.archive.ObjectKey;
+import io.orderbus.broker.role.BrokerTuning;
+import io.orderbus.client.Producer;
+import io.orderbus.simulation.cluster.ClusterConfig;
+import io.orderbus.simulation.scenario.Operator;
+import io.orderbus.storage.StorageConfig;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+
+/** An operator accepts older metadata, and the bucket has a gap after that metadata's watermark. */
+class OlderMetadataGapTest {
+  private static final BrokerTuning SMALL_OBJECTS =
+      new BrokerTuning(4 << 10, 4 << 10, ofSeconds(5), 1 << 20, 4096, 64 << 10, ofSeconds(10));
+
+  private final ArchiveCluster venue =
+      new ArchiveCluster(
+          ClusterConfig.DEFAULT
+              .withStorage(32 << 10, StorageConfig.NO_SPILL_LIMIT)
+              .withTuning(SMALL_OBJECTS));
+
+  @Test
+  void keepsOffloadedRecordsAfterLostObjects() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    venue.appendObjects(venue.openProducer("gateway"), 5);
+    removeObjects(key -> Set.of(20L, 40L).contains(key.end().offset()));
+
+    acceptBackup(backup, /* expectedEndOffset= */ 60);
+
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+    assertThat(venue.readRecords(40)).isEqualTo(listRecords("old", 40, 70));
+    new Operator(venue.cluster, "a").waitForProblem("history_unreadable");
+  }
+
+  /** The last checkpoint precedes the offload, so only the number of later objects shows it. */
+  @Test
+  void keepsAnOffloadedBacklogAfterALostObject() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    setObjectStorePartitioned(true);
+    Producer producer = venue.openProducer("gateway");
+    for (int count = 0; count < 40; count++) {
+      venue.waitForResult(producer.appendRecordAsync(new byte[4 << 10]));
+    }
+    venue.cluster.runFor(ofSeconds(7));
+    setObjectStorePartitioned(false);
+    venue.cluster.waitUntil("offload", TIMEOUT, () -> venue.getMetadata().offloadedOffset() == 50);
+    removeObjects(key -> key.start().offset() <= 15 && key.end().offset() > 15);
+
+    acceptBackup(backup, /* expectedEndOffset= */ 50);
+  }
+
+  @Test
+  void endsAtAnUploadThatNeverFinished() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+    venue.failRequests(
+        (method, key) ->
+            method.equals("put")
+                && ObjectKey.parse(key).filter(parsed -> parsed.end().offset() == 30).isPresent());
+    Producer producer = venue.openProducer("gateway");
+    venue.cluster.runFor(ofSeconds(7));
+    for (int round = 0; round < 2; round++) {
+      venue.appendRecords(producer, 10);
+      venue.cluster.runFor(ofSeconds(7));
+    }
+    assertThat(parseKeys()).anyMatch(key -> key.end().offset() == 40);
+
+    acceptBackup(backup, /* expectedEndOffset= */ 20);
+
+    assertThat(venue.readRecords(0)).isEqualTo(listRecords("old", 0, 20));
+  }
+
+  /** The backup names no segment with the later entries, so the targets cannot fill a gap. */
+  private Runnable backUpAndReplaceSegment() {
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+    Runnable backup = backUpControllers(venue.cluster);
+    venue.restartBrokers();
+    return backup;
+  }
+
+  private void setObjectStorePartitioned(boolean isPartitioned) {
+    venue.cluster.getServers(BROKER).forEach(host -> host.setObjectStorePartitioned(isPartitioned));
+  }
+
+  private List<ObjectKey> parseKeys() {
+    return venue.getObjects().keySet().stream()
+        .flatMap(key -> ObjectKey.parse(key).stream())
+        .toList();
+  }
+
+  private void removeObjects(Predicate<ObjectKey> filter) {
+    List<ObjectKey> keys = parseKeys().stream().filter(filter).toList();
+    assertThat(keys).isNotEmpty();
+    keys.forEach(key -> venue.getObjects().remove(key.toString()));
+  }
+
+  private void acceptBackup(Runnable backup, long expectedEndOffset) throws IOException {
+    venue.startOnBackup(backup);
+    venue.cluster.runFor(ofSeconds(15));
+    assertThat(venue.getMetadata().getGeneration()).isEqualTo(1);
+    assertThat(venue.waitForResult(venue.client.getEndOffsetAsync(STREAM)))
+        .isEqualTo(expectedEndOffset);
+  }
+}
