@@ -146,6 +146,7 @@ public final class ConsumeCommand implements Callable<Integer> {
             idleTimeout,
             disconnectTimeout,
             () -> AuthenticationProbe.findFailure(client, streamName),
+            () -> client.getEndOffset(streamName),
             System.nanoTime());
     long maxRecordCount = count == null ? Long.MAX_VALUE : count;
     while (printer.getRecordCount() < maxRecordCount && !hasReached(reader, endOffset)) {

@@ -6,6 +6,7 @@ import io.orderbus.server.process.ExitCode;
 import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ final class ReaderMonitor {
   private final @Nullable Duration idleTimeout;
   private final @Nullable Duration disconnectTimeout;
   private final Supplier<Optional<String>> authenticationProbe;
+  private final LongSupplier endOffsetQuery;
+
+  /** The stream's end after the idle timeout had passed, or -1 if that has not been queried. */
+  private long idleEndOffset = -1;
+
   private long previousOffset = -1;
   private long probeNanos;
   private long deliveryNanos;
@@ -30,11 +36,13 @@ final class ReaderMonitor {
       @Nullable Duration idleTimeout,
       @Nullable Duration disconnectTimeout,
       Supplier<Optional<String>> authenticationProbe,
+      LongSupplier endOffsetQuery,
       long nowNanos) {
     this.errors = errors;
     this.idleTimeout = idleTimeout;
     this.disconnectTimeout = disconnectTimeout;
     this.authenticationProbe = authenticationProbe;
+    this.endOffsetQuery = endOffsetQuery;
     this.probeNanos = nowNanos;
     this.deliveryNanos = nowNanos;
     this.connectedNanos = nowNanos;
@@ -53,6 +61,7 @@ final class ReaderMonitor {
                 && (polledCount > 0 || nextOffset != previousOffset));
     previousOffset = nextOffset;
     deliveryNanos = polledCount > 0 ? nowNanos : deliveryNanos;
+    idleEndOffset = polledCount > 0 ? -1 : idleEndOffset;
     connectedNanos = polledCount > 0 || isConnected ? nowNanos : connectedNanos;
     if (isConnected && isDisconnectReported) {
       isDisconnectReported = false;
@@ -77,11 +86,19 @@ final class ReaderMonitor {
           "no broker could deliver offset %d for %dms; the stream may have more records"
               .formatted(nextOffset, Duration.ofNanos(nowNanos - connectedNanos).toMillis()));
     }
-    if (isIdleTimeout && state == StreamReader.State.CAUGHT_UP) {
+    if (isIdleTimeout && state == StreamReader.State.CAUGHT_UP && isAtEnd(nextOffset)) {
       throw new CommandException(
           ExitCode.IDLE,
           "the stream is idle at offset %d: --idle-timeout has passed".formatted(nextOffset));
     }
+  }
+
+  /** The reader's state can be from before a pause of this process, so it proves no idle stream. */
+  private boolean isAtEnd(long nextOffset) {
+    if (idleEndOffset < 0) {
+      idleEndOffset = endOffsetQuery.getAsLong();
+    }
+    return nextOffset >= idleEndOffset;
   }
 
   private void checkAuthentication(long nextOffset) {

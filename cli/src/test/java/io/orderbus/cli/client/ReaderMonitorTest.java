@@ -17,10 +17,16 @@ class ReaderMonitorTest {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   private final StringWriter errors = new StringWriter();
+  private long endOffset = 7;
 
   private ReaderMonitor createMonitor(Duration idleTimeout, Duration disconnectTimeout) {
     return new ReaderMonitor(
-        new PrintWriter(errors, true), idleTimeout, disconnectTimeout, Optional::empty, 0);
+        new PrintWriter(errors, true),
+        idleTimeout,
+        disconnectTimeout,
+        Optional::empty,
+        () -> endOffset,
+        0);
   }
 
   private static void pollNothing(ReaderMonitor monitor, State state, int second) {
@@ -39,6 +45,23 @@ class ReaderMonitorTest {
   void tellsAnIdleStreamFromAnOutageAtTheIdleTimeout() {
     assertExit(createMonitor(TIMEOUT, null), State.CAUGHT_UP, 6, ExitCode.IDLE);
     assertExit(createMonitor(TIMEOUT, null), State.DISCONNECTED, 6, ExitCode.UNAVAILABLE);
+  }
+
+  @Test
+  void doesNotReportABusyStreamAsIdleAfterAPause() {
+    ReaderMonitor monitor = createMonitor(TIMEOUT, null);
+    endOffset = 9;
+
+    pollNothing(monitor, State.CAUGHT_UP, 6);
+    monitor.handlePoll(2, State.CAUGHT_UP, 9, Duration.ofSeconds(6).toNanos());
+    endOffset = 10;
+    monitor.handlePoll(0, State.CAUGHT_UP, 9, Duration.ofSeconds(12).toNanos());
+
+    // The records that a tag filter skips keep the stream's end ahead of the reader.
+    endOffset = 20;
+    assertThatThrownBy(
+            () -> monitor.handlePoll(0, State.CAUGHT_UP, 10, Duration.ofSeconds(12).toNanos()))
+        .hasMessageContaining("idle at offset 10");
   }
 
   @Test
