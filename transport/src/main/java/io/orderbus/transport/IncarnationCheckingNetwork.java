@@ -9,7 +9,9 @@ import io.orderbus.protocol.message.Message.AnnounceIncarnation;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.Role;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 
 /**
@@ -61,6 +63,11 @@ public final class IncarnationCheckingNetwork implements Network {
   @Override
   public Connection connect(Address address, ConnectionHandler handler) {
     return network.connect(address, new OutboundHandler(handler));
+  }
+
+  @Override
+  public void listAddresses(Address address, Consumer<List<Address>> callback) {
+    network.listAddresses(address, callback);
   }
 
   @Override

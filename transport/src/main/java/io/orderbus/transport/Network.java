@@ -1,7 +1,9 @@
 package io.orderbus.transport;
 
 import io.orderbus.protocol.Address;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /**
  * Opens and accepts connections for one {@link Identity}.
@@ -21,6 +23,13 @@ public interface Network {
    * blocks, also not to resolve the host name.
    */
   Connection connect(Address address, ConnectionHandler handler);
+
+  /**
+   * Passes on the IP addresses of {@code address}'s host that have the family of its first, in a
+   * later task of the loop. They are empty if the lookup has failed. A lookup can hang, and a
+   * network without host names never answers.
+   */
+  default void listAddresses(Address address, Consumer<List<Address>> callback) {}
 
   /**
    * Accepts connections, and gives each to {@code handler} after its handshake.

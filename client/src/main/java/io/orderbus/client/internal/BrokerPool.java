@@ -2,6 +2,7 @@ package io.orderbus.client.internal;
 
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Network;
 import java.util.HashMap;
@@ -20,12 +21,16 @@ final class BrokerPool {
   /** A broker that is unreachable, and that no route has named for this long, is forgotten. */
   private static final long EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  private static final long LOOKUP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private final EventLoop eventLoop;
   private final Network network;
   private final List<Address> bootstrap;
   private final SessionTable sessions;
   private final Map<Address, BrokerLink> links = new LinkedHashMap<>();
   private final Map<Address, Long> lastRoutedNanos = new HashMap<>();
+  private final Map<Address, Cancellable> lookupTimers = new HashMap<>();
+  private boolean isClosed;
 
   BrokerPool(EventLoop eventLoop, Network network, List<Address> bootstrap, SessionTable sessions) {
     this.eventLoop = eventLoop;
@@ -33,6 +38,7 @@ final class BrokerPool {
     this.bootstrap = bootstrap;
     this.sessions = sessions;
     bootstrap.forEach(this::getOrCreateLink);
+    bootstrap.forEach(this::linkAllAddresses);
   }
 
   /** Returns all links, those of the bootstrap addresses first. */
@@ -59,8 +65,27 @@ final class BrokerPool {
   }
 
   void close() {
+    isClosed = true;
+    lookupTimers.values().forEach(Cancellable::cancel);
     links.values().forEach(BrokerLink::close);
     links.clear();
+  }
+
+  /** The link to a name stays with one broker, which names no others while it is cut off. */
+  private void linkAllAddresses(Address name) {
+    network.listAddresses(
+        name,
+        addresses -> {
+          if (isClosed) {
+            return;
+          }
+          if (addresses.isEmpty()) {
+            lookupTimers.put(
+                name, eventLoop.schedule(LOOKUP_DELAY_NANOS, () -> linkAllAddresses(name)));
+          } else if (addresses.size() > 1) {
+            addresses.forEach(this::getOrCreateLink);
+          }
+        });
   }
 
   private BrokerLink getOrCreateLink(Address address) {

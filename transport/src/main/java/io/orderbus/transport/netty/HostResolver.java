@@ -37,7 +37,7 @@ final class HostResolver {
   private final ThreadPoolExecutor executor;
 
   /** The dials that wait for each running lookup. Only the event loop uses it. */
-  private final Map<Address, Queue<Consumer<InetSocketAddress>>> callbacksByAddress =
+  private final Map<Address, Queue<Consumer<List<InetSocketAddress>>>> callbacksByAddress =
       new HashMap<>();
 
   /** In the order of their latest failure. Only the event loop uses it. */
@@ -68,7 +68,25 @@ final class HostResolver {
    * task of the loop. A lookup can hang or be discarded, so the caller needs a timeout.
    */
   void resolve(Address address, Consumer<InetSocketAddress> callback) {
-    Queue<Consumer<InetSocketAddress>> callbacks =
+    startLookup(address, candidates -> callback.accept(selectAddress(candidates)));
+  }
+
+  /** See {@link io.orderbus.transport.Network#listAddresses}. */
+  void listAddresses(Address address, Consumer<List<Address>> callback) {
+    startLookup(
+        address,
+        candidates ->
+            callback.accept(
+                candidates.stream()
+                    .filter(candidate -> !candidate.isUnresolved())
+                    .map(InetSocketAddress::getAddress)
+                    .filter(host -> host.getClass() == candidates.get(0).getAddress().getClass())
+                    .map(host -> new Address(host.getHostAddress(), address.port()))
+                    .toList()));
+  }
+
+  private void startLookup(Address address, Consumer<List<InetSocketAddress>> callback) {
+    Queue<Consumer<List<InetSocketAddress>>> callbacks =
         callbacksByAddress.computeIfAbsent(address, unused -> new ArrayDeque<>());
     callbacks.add(callback);
     if (callbacks.size() > MAX_QUEUED_LOOKUPS) {
@@ -83,7 +101,7 @@ final class HostResolver {
           eventLoop.execute(
               () -> {
                 callbacksByAddress.remove(address);
-                callbacks.forEach(waiter -> waiter.accept(selectAddress(candidates)));
+                callbacks.forEach(waiter -> waiter.accept(candidates));
               });
         };
     if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {

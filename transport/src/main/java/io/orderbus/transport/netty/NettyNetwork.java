@@ -19,7 +19,9 @@ import io.orderbus.transport.tls.CredentialStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -68,6 +70,12 @@ final class NettyNetwork implements Network {
     NettyConnection connection = createConnection(handler, /* outbound= */ true);
     resolver.resolve(address, resolved -> connectSocket(connection, resolved));
     return connection;
+  }
+
+  @Override
+  public void listAddresses(Address address, Consumer<List<Address>> callback) {
+    eventLoop.checkThread();
+    resolver.listAddresses(address, callback);
   }
 
   @Override

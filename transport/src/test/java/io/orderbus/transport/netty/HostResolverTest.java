@@ -41,6 +41,27 @@ class HostResolverTest {
     }
   }
 
+  @Test
+  void listsTheAddressesOfTheFirstFamily() {
+    assertThat(
+            listAddresses(
+                new InetSocketAddress("127.0.0.2", 1),
+                new InetSocketAddress("::1", 1),
+                new InetSocketAddress("127.0.0.3", 1)))
+        .containsExactly(new Address("127.0.0.2", 1), new Address("127.0.0.3", 1));
+    assertThat(listAddresses(InetSocketAddress.createUnresolved("brokers", 1))).isEmpty();
+  }
+
+  private static List<Address> listAddresses(InetSocketAddress... candidates) {
+    try (TestRuntime runtime = new TestRuntime(SocketDriver.NIO, /* hasSocketThread= */ false)) {
+      var resolver =
+          new HostResolver("test-resolver", runtime.eventLoop, name -> List.of(candidates));
+      CompletableFuture<List<Address>> result = new CompletableFuture<>();
+      runtime.runOnLoop(() -> resolver.listAddresses(new Address("brokers", 1), result::complete));
+      return result.orTimeout(10, TimeUnit.SECONDS).join();
+    }
+  }
+
   private List<InetSocketAddress> lookUp(Address address) {
     if (address.host().startsWith("hung-")) {
       nameServerAnswers.join();

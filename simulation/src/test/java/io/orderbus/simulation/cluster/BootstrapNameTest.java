@@ -1,0 +1,72 @@
+package io.orderbus.simulation.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.client.AppendResult;
+import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.Producer;
+import io.orderbus.client.internal.ClientConfig;
+import io.orderbus.client.internal.DefaultClient;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.Network;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+/** A client's only bootstrap address is a name with the addresses of all brokers. */
+class BootstrapNameTest {
+  private static final Address NAME = new Address("brokers", 7100);
+
+  private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterConfig.DEFAULT);
+
+  @Test
+  void commitsWhileTheFirstAddressLeadsToABrokerThatIsCutOff() {
+    cluster.createStream("orders");
+    cluster.getNetwork().redirectAddress(NAME, cluster.getServer("broker-a1").getAddress());
+    cluster
+        .getNetworkFaults()
+        .cutBothWays(
+            host -> host.getZone().equals("a"),
+            host -> !host.getZone().equals("a") && host.getRole() != Role.CLIENT);
+    cluster.runFor(Duration.ofSeconds(6));
+
+    OrderbusClient client = createClient(cluster.startClient("b"));
+
+    waitForResult(client.getAdmin().createStreamAsync("quotes"));
+    Producer producer = waitForResult(client.openProducerAsync("quotes", "gateway"));
+    assertThat(waitForResult(producer.appendRecordAsync(new byte[1])))
+        .isEqualTo(new AppendResult.Committed(0));
+  }
+
+  private <T> T waitForResult(CompletableFuture<T> future) {
+    return cluster.waitForResult("a request", Duration.ofSeconds(5), future);
+  }
+
+  @SuppressWarnings("unchecked")
+  private OrderbusClient createClient(ClientHost host) {
+    List<Address> brokers =
+        cluster.getServers(Role.BROKER).stream().map(ServerHost::getAddress).toList();
+    Network network =
+        host.createNetwork(
+            DefaultClient.IDENTITY, Duration.ofNanos(DefaultClient.IDLE_TIMEOUT_NANOS));
+    var resolvingNetwork =
+        (Network)
+            Proxy.newProxyInstance(
+                Network.class.getClassLoader(),
+                new Class<?>[] {Network.class},
+                (_, method, arguments) -> {
+                  if (!method.getName().equals("listAddresses")) {
+                    return method.invoke(network, arguments);
+                  }
+                  var callback = (Consumer<List<Address>>) arguments[1];
+                  host.getEventLoop().execute(() -> callback.accept(brokers));
+                  return null;
+                });
+    return new DefaultClient(
+        ClientConfig.create(List.of(NAME), "b"), host.getEventLoop(), resolvingNetwork);
+  }
+}
