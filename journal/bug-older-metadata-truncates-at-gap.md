@@ -17,8 +17,11 @@ current. An older watermark is followed by everything that was offloaded since.
 | The targets' trim index as the proof | It is not durable. |
 | Use the checkpoint's watermark in `verify` too | After a burst it is older than the last objects, so `verify` would miss the loss of one of them. |
 
+**A crash with the same cause.** If the object at the retained start was gone too, the stream ended before its first retained checkpoint. `ArchiveRecovery` then recursed until each broker
+exited with a `StackOverflowError`. The stream now continues after that gap. If no later object has a checkpoint, its producers are unknown, so it waits for the object.
+
 **Remains.** An object that is lost, was offloaded after the stream's last checkpoint was ordered, and has fewer than 16 successors, is indistinguishable from an unfinished upload. The stream ends there.
 
 **Cost.** 8 bytes in each checkpoint.
 
-**Tests.** `OlderMetadataGapTest`: two cases fail without the fix, and the third guards the end at an unfinished upload.
+**Tests.** `OlderMetadataGapTest`: four cases fail without the fix, and one guards the end at an unfinished upload.

@@ -16,7 +16,9 @@ import io.orderbus.simulation.scenario.Operator;
 import io.orderbus.storage.StorageConfig;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
@@ -82,9 +84,46 @@ class OlderMetadataGapTest {
     assertThat(venue.readRecords(0)).isEqualTo(listRecords("old", 0, 20));
   }
 
+  @Test
+  void continuesAfterALostObjectAtTheRetainedStart() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    expireRecordsUpToOffset20();
+    venue.appendObjects(venue.openProducer("gateway"), 2);
+    removeObjects(key -> key.end().offset() <= 30);
+
+    acceptBackup(backup, /* expectedEndOffset= */ 40);
+  }
+
+  @Test
+  void waitsForTheOnlyCheckpointUntilItsObjectIsPutBack() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    expireRecordsUpToOffset20();
+    Map<String, byte[]> objects = new TreeMap<>(venue.getObjects());
+    objects.keySet().removeIf(key -> ObjectKey.parse(key).isEmpty());
+    removeObjects(_ -> true);
+
+    venue.startOnBackup(backup);
+    venue.cluster.runFor(ofSeconds(15));
+    assertThat(venue.getMetadata().isLossAccepted()).isTrue();
+    venue.createStream("quotes");
+    venue.getObjects().putAll(objects);
+
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+    assertThat(venue.readRecords(20)).isEqualTo(listRecords("old", 20, 30));
+  }
+
+  private void expireRecordsUpToOffset20() {
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+    venue.expireAllRecords();
+  }
+
   /** The backup names no segment with the later entries, so the targets cannot fill a gap. */
   private Runnable backUpAndReplaceSegment() {
     venue.appendObjects(venue.openProducer("gateway"), 1);
+    // The cluster's latest object identifies the bucket, so it belongs to a stream that loses none.
+    venue.createStream("trades");
+    venue.waitForResult(venue.client.openProducerAsync("trades", "matcher"));
+    venue.cluster.runFor(ofSeconds(7));
     Runnable backup = backUpControllers(venue.cluster);
     venue.restartBrokers();
     return backup;
@@ -101,7 +140,8 @@ class OlderMetadataGapTest {
   }
 
   private void removeObjects(Predicate<ObjectKey> filter) {
-    List<ObjectKey> keys = parseKeys().stream().filter(filter).toList();
+    List<ObjectKey> keys =
+        parseKeys().stream().filter(key -> key.streamId() == 1).filter(filter).toList();
     assertThat(keys).isNotEmpty();
     keys.forEach(key -> venue.getObjects().remove(key.toString()));
   }

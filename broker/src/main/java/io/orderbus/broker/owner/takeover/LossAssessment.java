@@ -32,6 +32,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -48,6 +49,7 @@ public final class LossAssessment implements StreamRole {
   private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
   private static final int FETCHES_PER_OBJECT = 4;
   private static final int MAX_UPLOAD_COUNT = 16;
+  private static final long LISTING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private enum Step {
     SURVEY,
@@ -220,7 +222,13 @@ public final class LossAssessment implements StreamRole {
 
   private void handleGapEnd(Optional<LogPosition> gapEnd) {
     if (gapEnd.isEmpty()) {
-      finishAssessment();
+      if (end.equals(LogPosition.FIRST) || !end.equals(stream.getMetadata().getRetainedStart())) {
+        finishAssessment();
+      } else {
+        // No checkpoint precedes that end, so the stream waits until its object is put back.
+        request =
+            stream.broker().eventLoop().schedule(LISTING_DELAY_NANOS, this::handleUnconfirmed);
+      }
       return;
     }
     LOG.warn(
