@@ -13,10 +13,9 @@ harmless until a file is reused, which writes the manifest itself.
 The write follows the commit, so at first a confirmed change that no target had written could still be rolled back unnoticed; a model found that by reading. Now a heartbeat
 names only a durable version, and `RecordedVersions` delays a command's success until two zones have it. A zone counts only once all its running targets do, because
 any one target of a zone can confirm restarted controllers. That costs a command two synced blocks and a message. With targets down or hung in two zones, a command to a stream
-is applied, but times out. Deletions are exempt from waiting for targets that are down, since `DeletionFenceTest` requires them to complete without a path from targets to controllers.
+is applied, but times out.
 
 **Tests.** `OlderMetadataTest.reportsABackupThatLacksOnlyAChangeOfRetention`, `reportsABackupThatLacksAChangeConfirmedAtThePowerLoss` and
 `confirmsACommandWhileOneTargetCannotRecordIt`.
 
-**Still open.** `OlderMetadataTest.keepsDeletionConfirmedWhileTargetsOfTwoZonesAreDownOrReportsBackup` and `keepsDrainConfirmedWhileTargetsOfTwoZonesAreDownOrReportsBackup` are expected to fail.
-Their targets are cut from the controllers: with stopped targets, a deletion is not confirmed, because its fence needs them.
+Targets that are down have [their own entry](bug-command-confirmed-without-down-targets.md).

@@ -37,6 +37,7 @@ import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.NodeReport;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
+import io.orderbus.protocol.message.ControllerMessage.RelayVersion;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.ControllerMessage.StreamReport;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
@@ -315,6 +316,11 @@ public final class BrokerNode implements Node {
           streams.getPeers().getUnreachableBrokerIds(),
           getUploadState(),
           pathMonitor.getStatus());
+    }
+
+    @Override
+    public void relayVersion(RelayVersion request, Consumer<ControllerMessage> sender) {
+      VersionRelay.relayVersion(context, request, sender);
     }
 
     @Override

@@ -8,7 +8,6 @@ import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
-import io.orderbus.protocol.message.Command.DeleteStream;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.Command.SetNodeMode;
@@ -16,6 +15,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.Incarnation;
+import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -133,7 +133,9 @@ final class AdminRequests {
 
   private String describeTimeoutCause(Request request) {
     if (request.success != null) {
-      return "has applied the command, but the storage targets of two zones have not recorded it";
+      return ("has applied the command, but the storage targets of two zones have not recorded it: it waits for %s."
+              + " Start or repair them, or remove one that will not return")
+          .formatted(String.join(", ", listAwaitedTargetIds(request)));
     }
     return consensus.findLeaderId().isEmpty() || rollbackDetector.mayChangeStreams()
         ? "reaches no leader with a quorum"
@@ -172,15 +174,20 @@ final class AdminRequests {
       }
     }
     Result success = request.success;
-    if (success != null
-        && recordedVersions.isRecorded(request.version, needsDownTargets(request.command))) {
+    if (success != null && listAwaitedTargetIds(request).isEmpty()) {
       completeRequest(request, success);
     }
   }
 
-  /** These exceptions can end an outage of targets, and their reversal deletes no record. */
-  private static boolean needsDownTargets(AdminCommand command) {
-    return !(command instanceof SetNodeMode || command instanceof DeleteStream);
+  /**
+   * A declared loss and a removal end the wait for a target that is down, so they cannot wait for
+   * one. Both last only while their node is down, so the status shows their reversal.
+   */
+  private List<String> listAwaitedTargetIds(Request request) {
+    boolean givesUpNode =
+        request.command instanceof SetNodeMode change
+            && (change.mode().isLost() || change.mode() == NodeMode.REMOVED);
+    return recordedVersions.listAwaitedTargetIds(request.version, !givesUpNode);
   }
 
   private boolean hasVersion(long version) {

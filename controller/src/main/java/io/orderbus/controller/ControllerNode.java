@@ -258,6 +258,11 @@ public final class ControllerNode implements Node {
     detector.handleTick(network.getTimeoutFactor());
     proposer.handleTick();
     adminRequests.retryRequests();
+    if (adminRequests.isWaitingForTargets()) {
+      recordedVersions
+          .createRelayRequests(state.getLastCommandVersion())
+          .forEach(publisher::broadcastMessage);
+    }
     gracefulStop.handleTick();
     slowLeaderCheck.handleTick();
     if (consensus.isLeader() && planner.needsUploadProbes()) {
@@ -339,6 +344,8 @@ public final class ControllerNode implements Node {
         }
       }
       case ReportCondition report -> inspector.handleCondition(connection, report.condition());
+      case ControllerMessage.VersionRelayed relayed ->
+          recordedVersions.handleRelayedVersion(relayed);
       case LoadReport report -> planner.handleLoadReport(report);
       case ProposeChange proposal when connection.getPeer().role() == Role.BROKER ->
           proposer.proposeChange(new UpdateStream(proposal));

@@ -3,26 +3,36 @@ package io.orderbus.controller;
 import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.controller.ownership.HealthReport.Observation;
 import io.orderbus.controller.state.ClusterState;
+import io.orderbus.protocol.message.Command.RecordVersion;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
+import io.orderbus.protocol.message.ControllerMessage.RelayVersion;
+import io.orderbus.protocol.message.ControllerMessage.VersionRelayed;
+import io.orderbus.protocol.message.Result.VersionRecorded;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.Segment;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * The metadata versions that the targets have stored durably. Only those let the {@link
  * RollbackDetector} expose old directories after all nodes have stopped.
  *
  * <p>That detector waits for any one target in each of two zones. So a zone has recorded a version
- * only once all its running targets have.
+ * only once all its targets have, also those that are down. Brokers relay the version to those.
  */
 final class RecordedVersions {
+  /** Matches no target's version, so that a relay only reads it. */
+  private static final long UNKNOWN_VERSION = -1;
+
   private final ClusterState state;
+  private final Map<String, VersionRecorded> relayedVersionsByTargetId = new HashMap<>();
 
   private List<HealthReport> reports = List.of();
 
@@ -34,33 +44,86 @@ final class RecordedVersions {
     reports = newReports;
   }
 
+  void handleRelayedVersion(VersionRelayed relayed) {
+    if (state.getMetadata().findNode(relayed.targetId()).isPresent()) {
+      relayedVersionsByTargetId.put(relayed.targetId(), relayed.result());
+    }
+  }
+
+  /** Returns a request for each target that is down, and may lack {@code version}. */
+  List<RelayVersion> createRelayRequests(long version) {
+    return streamTargets()
+        .filter(target -> target.status() == NodeStatus.DOWN && !target.mode().isLost())
+        .filter(target -> !hasRecorded(getRelayedVersion(target), version))
+        .map(
+            target ->
+                new RelayVersion(
+                    target.info().nodeId(), new RecordVersion(getRelayedVersion(target), version)))
+        .toList();
+  }
+
   /**
-   * Returns whether two zones have recorded {@code version}, or all zones if there are fewer.
+   * Returns the targets that {@code version} waits for: none once two zones have recorded it, or
+   * all zones if there are fewer.
    *
-   * @param needsDownTargets whether a zone whose targets are down, and not lost, counts as a zone
+   * @param needsDownTargets whether a target that is down counts, unless it is lost. A drained one
+   *     then counts only in a zone that has no other.
    */
-  boolean isRecorded(long version, boolean needsDownTargets) {
+  List<String> listAwaitedTargetIds(long version, boolean needsDownTargets) {
     Set<NodeInfo> recordingRuns =
         reports.stream()
             .flatMap(report -> report.observations().stream())
             .map(Observation::heartbeat)
-            .filter(heartbeat -> heartbeat.recordedVersion() >= version)
-            .filter(heartbeat -> state.hasVersion(heartbeat.recordedVersion()))
+            .filter(heartbeat -> hasRecorded(heartbeat.recordedVersion(), version))
             .map(Heartbeat::node)
             .collect(Collectors.toSet());
-    Set<String> zones = new HashSet<>();
-    Set<String> recordingZones = new HashSet<>();
-    Set<String> pendingZones = new HashSet<>();
-    for (NodeMetadata node : state.getMetadata().getNodes()) {
-      NodeInfo run = node.info();
-      if (run.role() == Role.STORAGE && node.status() != NodeStatus.DOWN) {
-        zones.add(run.zone());
-        (recordingRuns.contains(run) ? recordingZones : pendingZones).add(run.zone());
-      } else if (run.role() == Role.STORAGE && needsDownTargets && !node.mode().isLost()) {
-        zones.add(run.zone());
-      }
-    }
-    recordingZones.removeAll(pendingZones);
-    return recordingZones.size() >= Math.min(Segment.QUORUM, zones.size());
+    List<List<String>> awaitedIdsOfZones =
+        streamTargets()
+            .filter(
+                target ->
+                    target.status() != NodeStatus.DOWN
+                        || (needsDownTargets && !target.mode().isLost()))
+            .collect(Collectors.groupingBy(target -> target.info().zone()))
+            .values()
+            .stream()
+            .map(
+                zoneTargets ->
+                    omitRetiredTargets(zoneTargets).stream()
+                        .filter(target -> !recordingRuns.contains(target.info()))
+                        .filter(target -> !hasRecorded(getRelayedVersion(target), version))
+                        .map(target -> target.info().nodeId())
+                        .toList())
+            .toList();
+    return awaitedIdsOfZones.stream().filter(List::isEmpty).count() >= Segment.QUORUM
+        ? List.of()
+        : awaitedIdsOfZones.stream().flatMap(List::stream).sorted().toList();
+  }
+
+  /** A cluster is healthy while drained targets are stopped, so they must not delay commands. */
+  private static List<NodeMetadata> omitRetiredTargets(List<NodeMetadata> zoneTargets) {
+    List<NodeMetadata> remaining =
+        zoneTargets.stream()
+            .filter(target -> target.status() != NodeStatus.DOWN || !target.mode().isDrained())
+            .toList();
+    return remaining.isEmpty() ? zoneTargets : remaining;
+  }
+
+  private Stream<NodeMetadata> streamTargets() {
+    return state.getMetadata().getNodes().stream()
+        .filter(node -> node.info().role() == Role.STORAGE);
+  }
+
+  private boolean hasRecorded(long recordedVersion, long version) {
+    return recordedVersion >= version && state.hasVersion(recordedVersion);
+  }
+
+  /** A version of another history is unknown, since no relay may replace that evidence. */
+  private long getRelayedVersion(NodeMetadata target) {
+    VersionRecorded relayed = relayedVersionsByTargetId.get(target.info().nodeId());
+    return relayed != null
+            && relayed.diskId() == target.info().diskId()
+            && state.hasVersion(relayed.version())
+        ? relayed.version()
+        : UNKNOWN_VERSION;
   }
 }

@@ -12,6 +12,7 @@ import io.orderbus.protocol.message.ControllerMessage.CountRun;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.message.ControllerMessage.ProbeUpload;
+import io.orderbus.protocol.message.ControllerMessage.RelayVersion;
 import io.orderbus.protocol.message.ControllerMessage.ReportReachability;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.ErrorCode;
@@ -56,6 +57,9 @@ public final class ControllerClient {
 
     /** Handles a {@link ProbeUpload}. */
     default void probeUpload() {}
+
+    /** Passes the answer to {@code request} to {@code sender}, if there is one. */
+    default void relayVersion(RelayVersion request, Consumer<ControllerMessage> sender) {}
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ControllerClient.class);
@@ -265,6 +269,7 @@ public final class ControllerClient {
           }
         }
         case ProbeUpload _ -> listener.probeUpload();
+        case RelayVersion request -> listener.relayVersion(request, this::sendReport);
         case ClockReading reading -> clock.handleReading(controllerId, reading);
         case CountRun request ->
             links.get(linkIndex).send(runCounter.countRun(controllerId, request));

@@ -165,6 +165,11 @@ final class SegmentStore implements Closeable {
     return catalog.getStreamVersion();
   }
 
+  /** See {@link Catalog#compareAndRaiseStreamVersion}. */
+  void compareAndRaiseStreamVersion(long expectedVersion, long version) {
+    catalog.compareAndRaiseStreamVersion(expectedVersion, version);
+  }
+
   boolean acceptsOlderMetadata() {
     return directories.acceptsOlderMetadata();
   }

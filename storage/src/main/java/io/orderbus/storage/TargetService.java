@@ -7,6 +7,7 @@ import io.orderbus.protocol.message.Command.LocateEntry;
 import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.Command.ReadEntries;
+import io.orderbus.protocol.message.Command.RecordVersion;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.Message.Response;
@@ -100,6 +101,13 @@ final class TargetService implements ConnectionHandler {
               .locateEntry(locate, result -> connection.send(new Response(requestId, result)));
       case Request(long requestId, ListCopies list) ->
           connection.send(new Response(requestId, listCopies(list)));
+      case Request(long requestId, RecordVersion(long expectedVersion, long version)) -> {
+        store.compareAndRaiseStreamVersion(expectedVersion, version);
+        connection.send(
+            new Response(
+                requestId,
+                new Result.VersionRecorded(store.getDiskId(), store.getStreamVersion())));
+      }
       case Request request -> throw MalformedDataException.createUnexpected(request.command());
       default -> throw MalformedDataException.createUnexpected(message);
     }

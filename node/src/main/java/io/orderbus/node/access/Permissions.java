@@ -75,6 +75,7 @@ public final class Permissions {
       case Command.RecordSnapshotUpload _, Command.RecordSnapshot _, Command.RemoveSnapshot _ ->
           Sender.BROKER;
       case Command.ProbeTarget _, Command.PingTarget _ -> Sender.BROKER;
+      case Command.RecordVersion _ -> Sender.BROKER;
       case Command.LocateEntry _, Command.ListCopies _ -> Sender.BROKER;
       case Command.FenceSegment _, Command.ReadEntries _ -> Sender.BROKER;
     };
@@ -134,6 +135,8 @@ public final class Permissions {
       case ControllerMessage.ClockReading _ -> Sender.CONTROLLER;
       case ControllerMessage.RequestReport _, ControllerMessage.ProbeUpload _ -> Sender.CONTROLLER;
       case ControllerMessage.NodeReport _ -> Sender.BROKER_OR_TARGET;
+      case ControllerMessage.RelayVersion _ -> Sender.CONTROLLER;
+      case ControllerMessage.VersionRelayed _ -> Sender.BROKER;
       case ControllerMessage.StreamReport _ -> Sender.BROKER;
     };
   }

@@ -254,6 +254,13 @@ public sealed interface Command {
   @TypeId(120)
   record ListCopies(int streamId, long openSegmentId) implements TargetCommand {}
 
+  /**
+   * Makes the target store the metadata version {@code version}, if its stored one is {@code
+   * expectedVersion}. Answered at once. Result: {@link Result.VersionRecorded}.
+   */
+  @TypeId(160)
+  record RecordVersion(long expectedVersion, long version) implements TargetCommand {}
+
   /** Pins the stream's ownership to {@code brokerId}, or removes the pin if that is empty. */
   @TypeId(40)
   record MoveStream(long baseVersion, int streamId, String brokerId)

@@ -120,6 +120,19 @@ public sealed interface ControllerMessage extends Message {
   @TypeId(52)
   record ProposeChange(int streamId, int epoch, StreamChange change) implements ControllerMessage {}
 
+  /**
+   * Controller to node, repeatedly while a command waits for a target that is down. A broker that
+   * reaches the target sends it {@code command}, and answers with {@link VersionRelayed}.
+   */
+  @TypeId(160)
+  record RelayVersion(String targetId, Command.RecordVersion command)
+      implements ControllerMessage {}
+
+  /** Broker to controller: the target's answer to a {@link RelayVersion}. */
+  @TypeId(161)
+  record VersionRelayed(String targetId, Result.VersionRecorded result)
+      implements ControllerMessage {}
+
   /** Controller to controller. The controller module defines the payload. */
   @TypeId(53)
   record ControllerPayload(ByteBuf payload) implements ControllerMessage {}

@@ -90,6 +90,10 @@ public sealed interface Result {
   @TypeId(19)
   record EpochChecked(boolean belongsToProducer) implements Result {}
 
+  /** The last metadata version that a target has stored durably. */
+  @TypeId(160)
+  record VersionRecorded(long diskId, long version) implements Result {}
+
   /**
    * A target that can sync.
    *

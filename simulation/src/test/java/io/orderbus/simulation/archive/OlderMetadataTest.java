@@ -41,7 +41,6 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** All controllers start on a backup of their directories. */
 class OlderMetadataTest {
@@ -101,9 +100,6 @@ class OlderMetadataTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A deletion does not wait for targets that are down to record its version",
-      withExceptions = AssertionError.class)
   void keepsDeletionConfirmedWhileTargetsOfTwoZonesAreDownOrReportsBackup() {
     venue.createStream("retired");
     cluster.runFor(ofSeconds(2));
@@ -117,9 +113,6 @@ class OlderMetadataTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A command to a node does not wait for targets that are down to record its version",
-      withExceptions = AssertionError.class)
   void keepsDrainConfirmedWhileTargetsOfTwoZonesAreDownOrReportsBackup() {
     cluster.runFor(ofSeconds(2));
     Runnable backup = backUpControllers(cluster);
@@ -129,6 +122,84 @@ class OlderMetadataTest {
     if (cluster.getMetadata().findNode("broker-c1").orElseThrow().mode() != NodeMode.DRAINED) {
       waitForRollbackReport(operator, "older metadata");
     }
+  }
+
+  @Test
+  void appliesButDoesNotConfirmDrainWhileTargetsOfTwoZonesAreStopped() {
+    List<String> stoppedIds = List.of("target-b1", "target-c1");
+    stoppedIds.forEach(id -> cluster.getServer(id).kill());
+    cluster.runFor(ofSeconds(2));
+
+    operator.verifyRefused(
+        admin -> admin.drainNodeAsync("broker-c1"),
+        OrderbusException.Code.UNAVAILABLE,
+        "target-b1, target-c1");
+
+    assertThat(cluster.getMetadata().findNode("broker-c1").orElseThrow().mode())
+        .isEqualTo(NodeMode.DRAINED);
+    stoppedIds.forEach(id -> operator.execute(admin -> admin.declareTargetLostAsync(id)));
+    operator.execute(admin -> admin.undrainNodeAsync("broker-c1"));
+  }
+
+  /** The two stopped targets alone could later confirm controllers on a backup. */
+  @Test
+  void confirmsNoCommandWhileOneTargetIsStoppedInEachOfTwoZones() {
+    var large = new SimulatedCluster(1, ClusterConfig.DEFAULT.withNodesPerZone(1, 2));
+    var largeOperator = new Operator(large, "c");
+    largeOperator.execute(admin -> admin.createStreamAsync("retired"));
+    large.getServer("target-a1").kill();
+    large.getServer("target-b1").kill();
+    large.runFor(ofSeconds(2));
+
+    largeOperator.verifyRefused(
+        admin -> admin.deleteStreamAsync("retired"),
+        OrderbusException.Code.UNAVAILABLE,
+        "target-a1, target-b1");
+
+    largeOperator.execute(admin -> admin.removeNodeAsync("target-a1"));
+    largeOperator.execute(admin -> admin.createStreamAsync("later"));
+  }
+
+  @Test
+  void confirmsCommandsWhileDrainedTargetsAreStopped() {
+    var large = new SimulatedCluster(1, ClusterConfig.DEFAULT.withNodesPerZone(1, 2));
+    var largeOperator = new Operator(large, "c");
+    for (String targetId : List.of("target-a1", "target-b1", "target-c1")) {
+      largeOperator.execute(admin -> admin.drainNodeAsync(targetId));
+      large.getServer(targetId).kill();
+      large.runFor(ofSeconds(1));
+    }
+
+    largeOperator.execute(admin -> admin.createStreamAsync("later"));
+
+    assertThat(large.getMetadata().findStream("later")).isPresent();
+  }
+
+  @Test
+  void keepsVersionOfAnotherHistoryOnTargetThatOnlyBrokersReach() {
+    cluster.runFor(ofSeconds(2));
+    ServerHost outdated = cluster.getServer("target-c1");
+    outdated.kill();
+    Runnable backup = backUpControllers(cluster);
+    venue.createStream("lost");
+    stopServers();
+    backup.run();
+    Cancellable cut =
+        cluster
+            .getNetworkFaults()
+            .cutBothWays(
+                host -> host.getRole() == STORAGE && !host.equals(outdated),
+                host -> host.getRole() == CONTROLLER);
+    cluster.getServers().forEach(ServerHost::start);
+    cluster.runFor(ofSeconds(3));
+
+    operator.verifyRefused(
+        admin -> admin.drainNodeAsync("broker-c1"),
+        OrderbusException.Code.UNAVAILABLE,
+        "have not recorded");
+    cut.cancel();
+
+    waitForRollbackReport(operator, "target-a1");
   }
 
   @Test

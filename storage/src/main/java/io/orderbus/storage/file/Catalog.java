@@ -92,6 +92,14 @@ public final class Catalog implements AutoCloseable {
     streamVersion = Math.max(streamVersion, version);
   }
 
+  /** Stores {@code version}, unless the last one differs from {@code expectedVersion}. */
+  public void compareAndRaiseStreamVersion(long expectedVersion, long version) {
+    if (streamVersion == expectedVersion && version > streamVersion) {
+      streamVersion = version;
+      requestWrite();
+    }
+  }
+
   public List<WalRecord> getWalFiles() {
     return List.copyOf(walFiles.values());
   }
