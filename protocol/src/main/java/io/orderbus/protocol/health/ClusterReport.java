@@ -20,6 +20,16 @@ public record ClusterReport(
         .anyMatch(controller -> controller.state() == ControllerReport.State.LEADER);
   }
 
+  /**
+   * Returns whether the leader reports that it commits nothing. The metadata then misses the
+   * failures of nodes, and only the conditions show what runs.
+   */
+  public boolean areCommitsStalled() {
+    return conditions.stream()
+        .flatMap(condition -> condition.problems().stream())
+        .anyMatch(problem -> problem.kind() == Problem.Kind.METADATA_COMMITS_STALLED);
+  }
+
   public Optional<NodeCondition> findCondition(String nodeId) {
     return conditions.stream().filter(condition -> condition.nodeId().equals(nodeId)).findFirst();
   }

@@ -22,6 +22,8 @@ final class StreamChecks {
   private final ClusterMetadata metadata;
   private final Findings findings;
   private final Set<Integer> unavailableStreamIds = new HashSet<>();
+  private final Set<Integer> servedStreamIds = new HashSet<>();
+  private final boolean areCommitsStalled;
   private final Set<Replica> damagedReplicas = new HashSet<>();
 
   /** The streams whose owner has itself reported the targets that its takeover waits for. */
@@ -30,7 +32,9 @@ final class StreamChecks {
   StreamChecks(ClusterReport report, ClusterMetadata metadata, Findings findings) {
     this.metadata = metadata;
     this.findings = findings;
+    this.areCommitsStalled = report.areCommitsStalled();
     for (NodeCondition condition : report.conditions()) {
+      servedStreamIds.addAll(condition.servedStreamIds());
       condition.unavailableStreamIds().stream()
           .filter(
               streamId ->
@@ -137,6 +141,12 @@ final class StreamChecks {
           stream.name(),
           "owner %s reaches no targets in two zones.".formatted(stream.ownerId()),
           "Start the targets that are down, or restore the network to them.");
+    } else if (areCommitsStalled && !servedStreamIds.contains(stream.streamId())) {
+      findings.add(
+          Kind.STREAM_UNAVAILABLE,
+          stream.name(),
+          "stopped: no broker that reports can commit to it, and a failover needs the controllers.",
+          "Follow the action of metadata_commits_stalled.");
     } else if (metadata.hasLostSegment(stream)) {
       findings.add(
           Kind.STREAM_DATA_MISSING,

@@ -5,6 +5,7 @@ import io.orderbus.protocol.health.Diagnosis;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -25,10 +26,12 @@ final class ClusterView {
   private final Diagnosis diagnosis;
   private final Set<String> unavailableStreamNames;
   private final boolean lacksSpace;
+  private final boolean areCommitsStalled;
 
   ClusterView(ClusterReport report) {
     this.report = report;
     this.metadata = report.toMetadata();
+    this.areCommitsStalled = report.areCommitsStalled();
     this.diagnosis = Diagnosis.of(report);
     this.lacksSpace =
         diagnosis.problems().stream().anyMatch(problem -> problem.kind() == Problem.Kind.NO_SPACE);
@@ -55,6 +58,12 @@ final class ClusterView {
     return !lacksSpace && !unavailableStreamNames.contains(stream.name());
   }
 
+  boolean isUp(NodeMetadata node) {
+    return areCommitsStalled
+        ? report.findCondition(node.info().nodeId()).isPresent()
+        : node.status() != NodeStatus.DOWN;
+  }
+
   /** Returns the zones whose member of the open segment's ensemble can still store its entries. */
   List<String> getReplicaZones(StreamMetadata stream) {
     return stream.findOpenSegment().map(Segment::ensemble).orElse(List.of()).stream()
@@ -66,7 +75,7 @@ final class ClusterView {
   private boolean isRunning(Member member) {
     return metadata
         .findNode(member.targetId())
-        .filter(node -> node.status() != NodeStatus.DOWN && node.info().bootId() == member.bootId())
+        .filter(node -> isUp(node) && node.info().bootId() == member.bootId())
         .isPresent();
   }
 }

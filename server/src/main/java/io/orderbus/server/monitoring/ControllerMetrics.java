@@ -10,7 +10,6 @@ import io.orderbus.protocol.health.Verdict;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
-import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.EventLoop;
@@ -81,11 +80,7 @@ final class ControllerMetrics {
       if (node.mode() == NodeMode.ACTIVE) {
         NodeInfo info = node.info();
         addNode(
-            metrics,
-            labels.add("zone", info.zone()),
-            info.nodeId(),
-            info.role(),
-            node.status() != NodeStatus.DOWN);
+            metrics, labels.add("zone", info.zone()), info.nodeId(), info.role(), view.isUp(node));
       }
     }
   }

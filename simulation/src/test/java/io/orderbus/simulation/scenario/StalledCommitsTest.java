@@ -1,0 +1,42 @@
+package io.orderbus.simulation.scenario;
+
+import static io.orderbus.protocol.metadata.Role.BROKER;
+import static io.orderbus.protocol.metadata.Role.CONTROLLER;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.client.Admin;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import org.junit.jupiter.api.Test;
+
+/** The leader commits nothing, so its metadata misses the failure of an owner. */
+final class StalledCommitsTest {
+  private final LoadedCluster venue = new LoadedCluster();
+  private final SimulatedCluster cluster = venue.cluster;
+  private final Operator operator = new Operator(cluster, "a");
+
+  @Test
+  void reportsStreamAsUnavailableAfterRestartWithoutTargets() {
+    cluster.getServers().forEach(ServerHost::kill);
+    cluster.getServers(CONTROLLER).forEach(ServerHost::start);
+    cluster.getServers(BROKER).forEach(ServerHost::start);
+
+    operator.waitForProblem("metadata_commits_stalled");
+
+    assertThat(operator.waitForProblem("stream_unavailable").subjects()).containsExactly("orders");
+  }
+
+  @Test
+  void reportsStreamAsUnavailableOnlyOnceItsOwnerFailsWhileDisksHang() {
+    cluster.getServers(CONTROLLER).forEach(controller -> controller.getDisk().setHung(true));
+    operator.waitForProblem("metadata_commits_stalled");
+    assertThat(operator.execute(Admin::getClusterStatusAsync).problems())
+        .noneMatch(problem -> problem.kind().equals("stream_unavailable"));
+
+    venue.getOwner().kill();
+    venue.runFor(ofSeconds(1));
+
+    assertThat(operator.waitForProblem("stream_unavailable").subjects()).containsExactly("orders");
+  }
+}
