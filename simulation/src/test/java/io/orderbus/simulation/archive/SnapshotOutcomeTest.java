@@ -154,6 +154,7 @@ final class SnapshotOutcomeTest {
   @Test
   void confirmsARepeatedCommitOnlyOnceTargetsHaveRecordedIt() {
     var commit = uploadWithoutCommit(FIRST);
+    var targets = cluster.getServers(Role.STORAGE);
     AtomicBoolean isCut = new AtomicBoolean();
     List<Cancellable> cuts = new ArrayList<>();
     cluster
@@ -162,6 +163,8 @@ final class SnapshotOutcomeTest {
             (_, _, message) -> {
               if (message instanceof Message.Request(_, Command.RecordSnapshot _)
                   && !isCut.getAndSet(true)) {
+                // A cut alone does not prevent the record, since brokers relay the version.
+                targets.forEach(target -> target.getDisk().setHungThreads("manifest"::equals));
                 cuts.add(
                     cluster
                         .getNetworkFaults()
@@ -179,6 +182,7 @@ final class SnapshotOutcomeTest {
             failure -> assertThat(failure.code()).isEqualTo(ErrorCode.UNAVAILABLE));
 
     cuts.forEach(Cancellable::cancel);
+    targets.forEach(target -> target.getDisk().setHungThreads(_ -> false));
     cluster.runFor(ofSeconds(10));
     assertThat(sendCommand(commit)).isInstanceOf(Result.SnapshotCommitted.class);
   }
