@@ -165,6 +165,37 @@ class LoadBalanceTest {
     verifyNoMoveFor(70_000);
   }
 
+  /** Behind a throttled uplink, a heartbeat from before the congestion can arrive seconds late. */
+  @Test
+  void replacesCongestedBrokerInTimeDespiteOutdatedHeartbeats() {
+    FakeNode congested = brokers.getFirst();
+    var status = new PathStatus(false, /* congested= */ true, false, false, 0);
+    cluster.runMillis(2000);
+    congested.pathStatus = status;
+    cluster.runMillis(1500);
+
+    congested.pathStatus = PathStatus.IDLE;
+    cluster.runMillis(100);
+    congested.pathStatus = status;
+    cluster.runMillis(900);
+
+    assertThat(cluster.getMetadata().getStreams())
+        .noneMatch(stream -> stream.isOwnedBy(congested.info));
+  }
+
+  @Test
+  void keepsBrokerWhoseCongestionEndsWithinGracePeriod() {
+    FakeNode broker = brokers.getFirst();
+    cluster.runMillis(2000);
+
+    for (int count = 0; count < 3; count++) {
+      broker.pathStatus = new PathStatus(false, /* congested= */ true, false, false, 0);
+      verifyNoMoveFor(1800);
+      broker.pathStatus = PathStatus.IDLE;
+      verifyNoMoveFor(600);
+    }
+  }
+
   @Test
   void replacesCongestedBrokerOnlyIfAnotherSendsTwiceAsMuch() {
     FakeNode congested = brokers.getFirst();

@@ -37,8 +37,6 @@ import org.jspecify.annotations.Nullable;
  * index identifies an entry, and messages that an earlier {@link Follow} caused are harmless.
  */
 public final class Follower implements StreamRole {
-  private static final long COMMAND_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
-
   /** With the interval of pings, a slower link cannot show within 1 s that entries are missing. */
   private static final long MAX_LINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -48,6 +46,7 @@ public final class Follower implements StreamRole {
   private final BooleanSupplier isNeeded;
   private final int epoch;
   private final RelayPolicy relayPolicy;
+  private final ForwardedCommands commands;
   private final LagMonitor lagMonitor = new LagMonitor();
 
   /** Compares the log with {@link #syncedIndex}, which can exceed the stream's commit index. */
@@ -74,6 +73,7 @@ public final class Follower implements StreamRole {
     this.peers = peers;
     this.isNeeded = isNeeded;
     this.epoch = stream.getMetadata().epoch();
+    this.commands = new ForwardedCommands(stream.broker().eventLoop());
     this.relayPolicy =
         new RelayPolicy(
             stream, () -> watch == null ? 0 : watch.findRemoteLatencyNanos(), this::sendFollow);
@@ -104,7 +104,7 @@ public final class Follower implements StreamRole {
               "owner %s of stream %s is unreachable"
                   .formatted(metadata.ownerId(), metadata.name())));
     } else {
-      peer.getLink().call(command, COMMAND_TIMEOUT_NANOS, callback);
+      commands.forwardCommand(peer.getLink(), command, callback);
     }
   }
 
@@ -117,7 +117,7 @@ public final class Follower implements StreamRole {
             ? peers.findPeer(metadata.ownerId())
             : null;
     if (peer != owner) {
-      close();
+      stopFollowing();
       owner = peer;
       if (peer != null) {
         peer.addFollower(log.getStreamId(), this);
@@ -188,6 +188,11 @@ public final class Follower implements StreamRole {
 
   @Override
   public void close() {
+    commands.failCommands();
+    stopFollowing();
+  }
+
+  private void stopFollowing() {
     if (owner != null) {
       owner.removeFollower(log.getStreamId());
       owner = null;

@@ -10,11 +10,13 @@ import java.util.Map;
  * would cure, by comparing the brokers.
  */
 final class BrokerComparison {
+  /** A period in which a broker has been failing while another one outperformed it. */
+  private record FailurePeriod(long startNanos, long lastNanos, boolean interrupted) {}
+
   private final BrokerDuty duty;
   private final long gracePeriodNanos;
-
-  /** Since when each broker has been failing while another one outperforms it. */
-  private Map<String, Long> failureStartNanosById = Map.of();
+  private final long maxInterruptionNanos;
+  private Map<String, FailurePeriod> failuresById = Map.of();
 
   private boolean allFailing;
   private long nowNanos;
@@ -22,6 +24,7 @@ final class BrokerComparison {
   BrokerComparison(BrokerDuty duty, Duration failureTimeout) {
     this.duty = duty;
     this.gracePeriodNanos = duty.getGracePeriod(failureTimeout).toNanos();
+    this.maxInterruptionNanos = duty.getMaxInterruption(failureTimeout).toNanos();
   }
 
   BrokerDuty getDuty() {
@@ -32,20 +35,27 @@ final class BrokerComparison {
     List<NodeHealth> peers = health.getHealthyBrokers();
     nowNanos = timeNanos;
     allFailing = peers.stream().allMatch(duty::isFailing);
-    Map<String, Long> startNanosById = new HashMap<>();
+    Map<String, FailurePeriod> newFailuresById = new HashMap<>();
     // The grace period continues while a broker reconnects to its targets.
     for (NodeHealth broker : health.getUpBrokers()) {
+      FailurePeriod failure = failuresById.get(broker.getNodeId());
       // So it does while a congested path loses the broker's heartbeats.
       boolean isUnchanged =
-          broker.heartbeat().isEmpty() && failureStartNanosById.containsKey(broker.getNodeId());
+          broker.heartbeat().isEmpty() && failure != null && !failure.interrupted();
       if (isUnchanged
           || (isSuspect(broker)
               && (isFaulty(broker)
                   || peers.stream().anyMatch(peer -> duty.outperforms(peer, broker))))) {
-        startNanosById.put(broker.getNodeId(), getFailureStartNanos(broker));
+        long startNanos = failure == null ? nowNanos : failure.startNanos();
+        newFailuresById.put(
+            broker.getNodeId(), new FailurePeriod(startNanos, nowNanos, /* interrupted= */ false));
+      } else if (failure != null && nowNanos - failure.lastNanos() < maxInterruptionNanos) {
+        newFailuresById.put(
+            broker.getNodeId(),
+            new FailurePeriod(failure.startNanos(), failure.lastNanos(), /* interrupted= */ true));
       }
     }
-    failureStartNanosById = startNanosById;
+    failuresById = newFailuresById;
   }
 
   /** Returns whether {@code broker} is failing, and some other broker is not. */
@@ -57,10 +67,9 @@ final class BrokerComparison {
    * Returns whether {@code broker} still fails, after others outperformed it for the grace period.
    */
   boolean isFaulty(NodeHealth broker) {
-    return nowNanos - getFailureStartNanos(broker) > gracePeriodNanos;
-  }
-
-  private long getFailureStartNanos(NodeHealth broker) {
-    return failureStartNanosById.getOrDefault(broker.getNodeId(), nowNanos);
+    FailurePeriod failure = failuresById.get(broker.getNodeId());
+    return failure != null
+        && !failure.interrupted()
+        && nowNanos - failure.startNanos() > gracePeriodNanos;
   }
 }

@@ -49,6 +49,14 @@ enum BrokerDuty {
     };
   }
 
+  /**
+   * Returns how long a failure may pause without a restart of the grace period. Heartbeats have no
+   * order, and those from before a congestion can arrive long after it began.
+   */
+  Duration getMaxInterruption(Duration failureTimeout) {
+    return this == SEND ? failureTimeout.multipliedBy(2) : Duration.ZERO;
+  }
+
   boolean isFailing(NodeHealth broker) {
     return switch (this) {
       case RECEIVE -> broker.unreachable();

@@ -1,13 +1,16 @@
 package io.orderbus.simulation.overload;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -41,6 +44,27 @@ final class ThrottledBrokerTest {
     assertThat(WriteStatistics.of(producers, startNanos, endNanos).committedCount())
         .isGreaterThan(140);
     assertThat(load.getOwnerEpochs()).containsExactly(1);
+  }
+
+  /** The client asks no broker again while its earlier request is pending there. */
+  @ParameterizedTest
+  @ValueSource(ints = {500, 1000, 1500})
+  void failsForwardedCommandsWhenOwnerChanges(int queryDelayMillis) {
+    ClientHost client = cluster.startClient(owner.getZone().equals("b") ? "c" : "b");
+    cluster.waitForResult("the first query", ofSeconds(1), client.queryEndOffset(stream));
+    load.setTotalRate(/* bytesPerSecond= */ 600_000);
+    load.runForSeconds(2);
+    cluster
+        .getNetworkFaults()
+        .limitUplink(host -> host.getZone().equals(owner.getZone()), /* bytesPerSecond= */ 100_000);
+    cluster.runFor(ofMillis(queryDelayMillis));
+    CompletableFuture<Long> endOffset = client.queryEndOffset(stream);
+
+    cluster.waitUntil("the handover", ofSeconds(3), () -> !cluster.getOwner(stream).equals(owner));
+
+    assertThat(endOffset).isNotDone();
+    // The client may ask the old owner first, and the next broker 250 ms later.
+    cluster.waitForResult("the query", ofMillis(300), endOffset);
   }
 
   /** A send queue that drains within 100 ms delays no ping, and the entries wait in the log. */

@@ -1,0 +1,14 @@
+# A throttled owner was replaced late, and requests still waited for it
+
+Found by seed 3000317 of the random simulation, during the work on other stalls, and diagnosed by a model. The handover from a throttled zone took 4.2 s, and a query had no answer 1.6 s later.
+
+| Cause | Fix | Test |
+|---|---|---|
+| One evaluation of the leader saw the broker as not congested, while the controller of its own zone did not. The probable source is an old heartbeat from the throttled link. That restarted the grace period. | A pause of under 400 ms does not restart it. No handover happens during the pause. | `LoadBalanceTest.replacesCongestedBrokerInTimeDespiteOutdatedHeartbeats` |
+| Each follower had forwarded the query to the old owner, which was still connected. A client does not repeat a request to a broker that has it. | The end of an epoch fails the forwarded commands as `UNAVAILABLE`. | `ThrottledBrokerTest.failsForwardedCommandsWhenOwnerChanges` |
+
+**Cost.** A broker that is congested with pauses of under 400 ms counts as congested throughout. A command that is in flight during a move is repeated.
+
+**Not fixed.** In seed 1100841 at `875261d6`, and in one of 901 runs that all ended with a limit on bandwidth, a throttled zone delayed offload for seconds, and a spill limit of some 100 kB filled up.
+The writes were then refused as `NO_SPACE`. In the second, full targets had also put the throttled zone's target into the other brokers' quorums, so that all were congested.
+The random runs omit the faults of the object store with such a limit, but not this one.
