@@ -83,8 +83,10 @@ final class FaultInjector {
       case DUPLICATE_PROCESS ->
           new IdentityFaults(cluster, sampler, diskDamage).startDuplicate(host);
       case DELAY -> delayPackets(host);
-      case HOST_BANDWIDTH -> limitUplink(host::equals);
-      case ZONE_BANDWIDTH -> limitUplink(zone);
+      case HOST_BANDWIDTH -> network.limitUplink(host::equals, drawBandwidth());
+      case ZONE_BANDWIDTH -> network.limitUplink(zone, drawBandwidth());
+      case INBOUND_BANDWIDTH ->
+          network.limitListenPort(_ -> true, getBroker(host)::equals, drawBandwidth());
       case RESET -> {
         network.resetConnections(host::equals, drawRole());
         yield Cancellable.NONE;
@@ -252,10 +254,10 @@ final class FaultInjector {
         : network.addDelay(peers, host::equals, delay);
   }
 
-  private Cancellable limitUplink(Predicate<Host> senders) {
+  private int drawBandwidth() {
     int bytesPerSecond = sampler.drawLogUniform(20_000, 2_000_000);
-    LOG.info("Limiting an uplink to bytesPerSecond={}", bytesPerSecond);
-    return network.limitUplink(senders, bytesPerSecond);
+    LOG.info("Limiting a link to bytesPerSecond={}", bytesPerSecond);
+    return bytesPerSecond;
   }
 
   private Cancellable slowDisk(SimulatedDisk disk, long maxLatencyNanos) {

@@ -41,6 +41,8 @@ enum FaultKind {
   HOST_BANDWIDTH,
   /** So does all that the host's zone sends to the others. */
   ZONE_BANDWIDTH,
+  /** Each connection to a broker's listen port is slow. */
+  INBOUND_BANDWIDTH,
   RESET,
   SLOW_DISK,
   FAILING_DISK,
