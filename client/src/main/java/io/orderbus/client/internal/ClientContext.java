@@ -25,6 +25,7 @@ final class ClientContext {
   private final MemoryBudget memoryBudget;
   private final EventLoop eventLoop;
   private final OperationRunner operations;
+  private final OpenQueue opens;
   private final SessionTable sessions = new SessionTable();
   private final FairShareMeter fairShares = new FairShareMeter();
   private final BrokerPool brokers;
@@ -39,6 +40,7 @@ final class ClientContext {
     this.config = config;
     this.eventLoop = eventLoop;
     this.operations = new OperationRunner(eventLoop, config.requestTimeout().toNanos());
+    this.opens = new OpenQueue(eventLoop);
     Network peers =
         new IncarnationCheckingNetwork(network, eventLoop, Role.CLIENT, incarnation -> {});
     this.brokers = new BrokerPool(eventLoop, peers, config.bootstrap(), sessions);
@@ -58,6 +60,10 @@ final class ClientContext {
 
   OperationRunner getOperations() {
     return operations;
+  }
+
+  OpenQueue getOpens() {
+    return opens;
   }
 
   SessionTable getSessions() {

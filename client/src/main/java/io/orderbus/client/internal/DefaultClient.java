@@ -115,18 +115,29 @@ public final class DefaultClient implements OrderbusClient {
     Limits.checkName("producer name", producerName);
     Limits.checkName("stream name", streamName);
     Objects.requireNonNull(options, "options is null");
-    // The open would succeed with a cached route whose generation has ended, and each write fail.
     return operations.submit(
         operation ->
             context
-                .getRoutes()
-                .lookUpRoute(
+                .getOpens()
+                .addOpen(
                     streamName,
-                    /* allowsStale= */ false,
                     operation,
-                    route ->
-                        new ProducerOpener(context, operation, route, producerName, options)
-                            .start()));
+                    () -> startOpen(streamName, producerName, options, operation)));
+  }
+
+  private void startOpen(
+      String streamName,
+      String producerName,
+      ProducerOptions options,
+      Operation<Producer> operation) {
+    // The open would succeed with a cached route whose generation has ended, and each write fail.
+    context
+        .getRoutes()
+        .lookUpRoute(
+            streamName,
+            /* allowsStale= */ false,
+            operation,
+            route -> new ProducerOpener(context, operation, route, producerName, options).start());
   }
 
   @Override

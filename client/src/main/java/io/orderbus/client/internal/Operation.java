@@ -24,6 +24,7 @@ final class Operation<T> {
   private final CompletableFuture<T> future;
   private Cancellable request = Cancellable.NONE;
   private @Nullable Runnable deletionHandler;
+  private Runnable finishHandler = () -> {};
 
   Operation(
       EventLoop eventLoop,
@@ -78,6 +79,11 @@ final class Operation<T> {
   /** Makes the next {@link ErrorCode#STREAM_NOT_FOUND} run {@code handler} instead of failing. */
   void recoverFromDeletion(Runnable handler) {
     deletionHandler = handler;
+  }
+
+  /** Replaces the handler that runs once, when this operation completes or fails. */
+  void setFinishHandler(Runnable handler) {
+    finishHandler = handler;
   }
 
   /** Sends {@code command}, and fails this operation unless the result has {@code resultType}. */
@@ -137,6 +143,9 @@ final class Operation<T> {
   private void finish() {
     request.cancel();
     completionHandler.accept(this);
+    Runnable handler = finishHandler;
+    finishHandler = () -> {};
+    handler.run();
   }
 
   private static Code toCode(ErrorCode code) {
