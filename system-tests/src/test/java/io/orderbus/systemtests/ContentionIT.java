@@ -1,6 +1,6 @@
 package io.orderbus.systemtests;
 
-import static io.orderbus.systemtests.WorkloadResult.runWorkload;
+import static io.orderbus.systemtests.WorkloadResult.runWorkloadWithDefaultJvms;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.parallel.Isolated;
 class ContentionIT {
   @Test
   void commitsEveryOrderOfTwelveProducersWithoutAChangeOfOwner() throws IOException {
-    WorkloadResult run = runWorkload("contention");
+    WorkloadResult run = runWorkloadWithDefaultJvms("contention");
 
     assertThat(run.getOrderCount("rejected")).isZero();
     assertThat(run.getOwnerChangeCount()).isZero();

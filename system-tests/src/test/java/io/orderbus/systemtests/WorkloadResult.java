@@ -30,12 +30,22 @@ record WorkloadResult(Path directory, JsonNode report, TargetDiskUsage diskUsage
 
   /** Runs {@code NAME.yaml}, and keeps its files in {@code target/workloads/NAME}. */
   static WorkloadResult runWorkload(String name) throws IOException {
+    return runWorkload(name, ENVIRONMENT);
+  }
+
+  /** The same, but each JVM is sized for the whole machine, as in production. */
+  static WorkloadResult runWorkloadWithDefaultJvms(String name) throws IOException {
+    return runWorkload(name, Map.of());
+  }
+
+  private static WorkloadResult runWorkload(String name, Map<String, String> environment)
+      throws IOException {
     Path directory = MODULE_DIRECTORY.resolve("target/workloads/" + name);
     Path workDirectory = directory.resolve("work");
     Path reportFile = directory.resolve("report.json");
     Launcher.Execution execution =
         Launcher.startCommand(
-            ENVIRONMENT,
+            environment,
             "workload",
             "run",
             MODULE_DIRECTORY.resolve("src/test/resources/workloads/" + name + ".yaml").toString(),

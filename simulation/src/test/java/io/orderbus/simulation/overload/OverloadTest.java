@@ -122,6 +122,20 @@ final class OverloadTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "The overload limit is below what one sync keeps in flight, and so lowers the rate",
+      withExceptions = AssertionError.class)
+  void refusesNoLargeProducerWhileAllSyncsAreSlow() {
+    var load = new OverloadCluster(CONFIG, 1, 3);
+    load.setTotalRate(CAPACITY / 4);
+    load.runForSeconds(1);
+    load.setDiskLatency(load.cluster.getServers(Role.STORAGE), 300, 500);
+    load.runForSeconds(20);
+
+    assertThat(WriteStatistics.of(load.producers).backpressureCount()).isZero();
+  }
+
+  @Test
   void failsNoAcceptedWriteWhenHalfOfTheCapacityIsLost() {
     var load = new OverloadCluster(CONFIG, 1, 3);
     load.setTotalRate(CAPACITY);
