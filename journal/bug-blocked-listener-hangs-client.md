@@ -26,3 +26,8 @@ while the old bug needs a callback that blocks. So the change was undone.
 
 It would keep callbacks serial, and heartbeats and readers running. But a blocked listener would still delay all other results,
 and deadlock if it waits for one. Each result would wait for one change of thread, and each `handleTransmit` for two.
+
+## Not built: interrupting a blocked callback
+
+It keeps callbacks serial, but `CompletableFuture.join`, a monitor and a socket read ignore an interrupt, so it misses the reported case. It would also
+close the file channel of a callback that is only slow.
