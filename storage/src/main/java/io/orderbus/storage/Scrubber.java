@@ -152,7 +152,7 @@ final class Scrubber implements AutoCloseable {
   private long verifyFile(DataFile file) {
     FileAccess access = file.getCopyAccess();
     List<ExtentCheck> checks = file.getExtents().stream().map(ExtentCheck::new).toList();
-    long byteCount = file.getExtents().stream().mapToLong(Extent::getUntrimmedBytes).sum();
+    long byteCount = file.getUntrimmedBytes();
     long readBytes = Math.max(byteCount, access.windowBytes().applyAsInt(0));
     file.pin();
     thread.execute(

@@ -16,6 +16,7 @@ public abstract class DataFile {
   private final Path path;
   private final Set<Extent> extents = new LinkedHashSet<>();
   private final Set<Extent> trimmedExtents = new LinkedHashSet<>();
+  private int untrimmedBytes;
   private int pinCount;
   private boolean moving;
   private boolean indexed = true;
@@ -44,6 +45,11 @@ public abstract class DataFile {
   /** Returns a live view. */
   public Collection<Extent> getExtents() {
     return Collections.unmodifiableSet(extents);
+  }
+
+  /** Returns the sum of {@link Extent#getUntrimmedBytes}. */
+  public int getUntrimmedBytes() {
+    return untrimmedBytes;
   }
 
   public boolean hasExtents() {
@@ -93,6 +99,10 @@ public abstract class DataFile {
 
   void setIndexed(boolean indexed) {
     this.indexed = indexed;
+  }
+
+  void addUntrimmedBytes(int byteCount) {
+    untrimmedBytes += byteCount;
   }
 
   void addExtent(Extent extent) {

@@ -289,13 +289,6 @@ public final class SegmentIndex {
             .findChainSegment(segment.getSegmentId())
             .map(found -> found.startIndex() - headerCount)
             .orElse(0L);
-    long expectedIndex = Math.max(firstIndex, segment.getTrimIndex());
-    for (Extent extent : segment.getExtents()) {
-      if (extent.getFirstIndex() > expectedIndex) {
-        return true;
-      }
-      expectedIndex = Math.max(expectedIndex, extent.getLastIndex() + 1);
-    }
-    return false;
+    return segment.hasGap(firstIndex);
   }
 }

@@ -40,6 +40,11 @@ public final class StoredSegment {
   private long commitIndex = NO_INDEX;
   private long checkpointIndex = NO_INDEX;
   private long trimIndex;
+
+  // Sums over the untrimmed extents, of which an outage can leave millions on a target.
+  private long untrimmedBytes;
+  private long untrimmedEntryCount;
+
   private boolean deleted;
   private boolean writeFailed;
   private boolean corrupt;
@@ -158,6 +163,18 @@ public final class StoredSegment {
     return Collections.unmodifiableCollection(extentsByFirstIndex.values());
   }
 
+  /** Returns the sum of {@link Extent#getUntrimmedBytes}. */
+  public long getUntrimmedBytes() {
+    return untrimmedBytes;
+  }
+
+  /** Accounts for an entry of {@code byteCount} that was appended to the last extent. */
+  public void countAppendedEntry(DataFile file, int byteCount) {
+    untrimmedBytes += byteCount;
+    untrimmedEntryCount++;
+    file.addUntrimmedBytes(byteCount);
+  }
+
   /** Returns the extent with the highest indexes. */
   public @Nullable Extent getLastExtent() {
     return lastExtent;
@@ -199,11 +216,14 @@ public final class StoredSegment {
     }
     extentsByFirstIndex.put(extent.getFirstIndex(), extent);
     extent.getFile().addExtent(extent);
+    countExtent(extent, 1);
     updateLastExtent();
   }
 
   public void removeExtent(Extent extent) {
-    extentsByFirstIndex.remove(extent.getFirstIndex(), extent);
+    if (extentsByFirstIndex.remove(extent.getFirstIndex(), extent)) {
+      countExtent(extent, -1);
+    }
     extent.getFile().removeExtent(extent);
     markReadable(extent);
     updateLastExtent();
@@ -242,9 +262,11 @@ public final class StoredSegment {
 
   /** Trims the extents that lie entirely below {@code index}. */
   void trim(long index) {
-    trimIndex = Math.max(trimIndex, index);
+    if (index <= trimIndex) {
+      return;
+    }
     while (!extentsByFirstIndex.isEmpty()
-        && extentsByFirstIndex.firstEntry().getValue().isTrimmed()) {
+        && extentsByFirstIndex.firstEntry().getValue().getLastIndex() < index) {
       Extent extent = extentsByFirstIndex.firstEntry().getValue();
       removeExtent(extent);
       if (extent.getFile().retainsTrimmedExtents()) {
@@ -252,6 +274,26 @@ public final class StoredSegment {
         extent.getFile().addTrimmedExtent(extent);
       }
     }
+    Collection<Extent> partlyTrimmed = extentsByFirstIndex.headMap(index).values();
+    partlyTrimmed.forEach(extent -> countExtent(extent, -1));
+    trimIndex = index;
+    partlyTrimmed.forEach(extent -> countExtent(extent, 1));
+  }
+
+  /**
+   * Returns whether an entry from {@code firstIndex} to the last one is neither here nor trimmed.
+   */
+  boolean hasGap(long firstIndex) {
+    if (lastExtent == null) {
+      return false;
+    }
+    long startIndex = Math.max(firstIndex, trimIndex);
+    long entryCount = untrimmedEntryCount;
+    for (Extent extent : extentsByFirstIndex.headMap(startIndex).values()) {
+      entryCount -=
+          Math.min(extent.getLastIndex() + 1, startIndex) - extent.getFirstUntrimmedIndex();
+    }
+    return entryCount <= lastExtent.getLastIndex() - startIndex;
   }
 
   /** Makes the trimmed extents that lie entirely below {@code index} unreadable. */
@@ -280,6 +322,13 @@ public final class StoredSegment {
     return extents.tailMap(floorIndex == null ? 0 : floorIndex).values().stream()
         .filter(extent -> position.isWithin(extent.getLastIndex(), extent.getEndOffset()))
         .findFirst();
+  }
+
+  private void countExtent(Extent extent, int sign) {
+    int byteCount = sign * extent.getUntrimmedBytes();
+    untrimmedBytes += byteCount;
+    untrimmedEntryCount += sign * (extent.getLastIndex() - extent.getFirstUntrimmedIndex() + 1);
+    extent.getFile().addUntrimmedBytes(byteCount);
   }
 
   private void updateLastExtent() {

@@ -7,7 +7,6 @@ import io.orderbus.storage.file.Blocks;
 import io.orderbus.storage.file.FileWindow;
 import io.orderbus.storage.file.Manifest.SpillRecord;
 import io.orderbus.storage.index.DataFile;
-import io.orderbus.storage.index.Extent;
 import java.io.IOException;
 import java.util.List;
 
@@ -56,13 +55,12 @@ public final class SpillFormat {
 
   /** Returns the size of a spill file with the untrimmed entries of {@code source}. */
   static int estimateFileBytes(DataFile source) {
-    int total = FILE_OVERHEAD_BYTES;
-    for (Extent extent : source.getExtents()) {
-      int entryBytes = extent.getUntrimmedBytes();
-      total +=
-          entryBytes + SECTION_OVERHEAD_BYTES + entryBytes / SEEK_INTERVAL_BYTES * SEEK_POINT_BYTES;
-    }
-    return Blocks.roundUp(total);
+    int entryBytes = source.getUntrimmedBytes();
+    return Blocks.roundUp(
+        FILE_OVERHEAD_BYTES
+            + entryBytes
+            + source.getExtents().size() * SECTION_OVERHEAD_BYTES
+            + entryBytes / SEEK_INTERVAL_BYTES * SEEK_POINT_BYTES);
   }
 
   /**

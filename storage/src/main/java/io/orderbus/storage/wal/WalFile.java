@@ -73,6 +73,7 @@ final class WalFile extends DataFile {
     segment.markSynced(index, frame.getCommitIndex(), frame.getCheckpointIndex());
     if (segment.getLastExtent() instanceof WalExtent extent && extent.isContinuedBy(this, index)) {
       extent.addEntry(entry, position);
+      segment.countAppendedEntry(this, entry.getLength());
     } else {
       WalExtent extent = new WalExtent(this, segment, index);
       extent.addEntry(entry, position);
