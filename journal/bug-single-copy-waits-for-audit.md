@@ -11,3 +11,4 @@ copies nothing. The watermark postpones the periodic audit only while the chain 
 **Cost.** One request to each member of a closed segment that lasts 625 ms.
 
 **Test.** The three tests of `UnreadableCopyTest` whose names end with `AtOnce`.
+A full target does not delay that audit: `copiesSegmentOfRolledBackDiskAtOnceWhileOtherHolderIsFull` passed without a further change.

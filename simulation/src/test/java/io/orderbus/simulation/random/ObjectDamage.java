@@ -2,7 +2,6 @@ package io.orderbus.simulation.random;
 
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.ObjectKey;
-import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
@@ -15,7 +14,7 @@ import org.slf4j.LoggerFactory;
 record ObjectDamage(StreamHistory stream, long offset, Runnable repair) {
   private static final Logger LOG = LoggerFactory.getLogger(ObjectDamage.class);
 
-  /** Damages one object of a random stream, unless it has a retention or no offloaded record. */
+  /** Damages one object of a random stream, unless it retains no offloaded record. */
   static Optional<ObjectDamage> damageObject(SimulatedCluster cluster, Sampler sampler) {
     StreamHistory stream = sampler.drawElement(cluster.getStreams());
     StreamMetadata metadata = cluster.getMetadata(stream);
@@ -28,7 +27,7 @@ record ObjectDamage(StreamHistory stream, long offset, Runnable repair) {
             .filter(key -> key.start().offset() < key.end().offset())
             .filter(key -> key.end().index() <= metadata.offloadedIndex() + 1)
             .toList();
-    if (keys.isEmpty() || metadata.getRetention().maxAgeMillis() != Retention.FOREVER) {
+    if (keys.isEmpty()) {
       return Optional.empty();
     }
     ObjectKey key = sampler.drawElement(keys);

@@ -70,8 +70,8 @@ final class StatusCheck {
   }
 
   /**
-   * Requires that a read of the damaged object succeeds from another copy or is reported, and that
-   * the report ends after the repair. Call it after {@link #verifyHealthy}.
+   * Requires that a read of the damaged object succeeds from another copy, is reported or expires,
+   * and that the report ends after the repair. Call it after {@link #verifyHealthy}.
    */
   void verifyUnreadableHistory(ObjectDamage damage) {
     RecordingReader reader = client.openReader(damage.stream(), damage.offset());
@@ -80,7 +80,11 @@ final class StatusCheck {
         .getViolations()
         .check(
             cluster.runUntil(
-                () -> reader.getNextOffset() > damage.offset() || reportsUnreadableHistory(),
+                () ->
+                    reader.getNextOffset() > damage.offset()
+                        || reportsUnreadableHistory()
+                        || cluster.getMetadata(damage.stream()).getRetainedStart().offset()
+                            > damage.offset(),
                 MAX_READ_STALL),
             () ->
                 "the status reported no unreadable history for %d s in which the %s got no record"

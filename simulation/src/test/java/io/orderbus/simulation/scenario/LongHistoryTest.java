@@ -8,6 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore;
+import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.SyntheticHistory;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.StreamReader;
@@ -23,6 +24,7 @@ import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -51,6 +53,7 @@ final class LongHistoryTest {
   private final ClientHost client = cluster.startClient("b");
   private final SplittableRandom random = new SplittableRandom(1);
   private SyntheticHistory history;
+  private int requestCount;
 
   /** The request count at the first delivery since it was last cleared. Prefetching follows. */
   private Integer deliveryRequestCount;
@@ -116,11 +119,15 @@ final class LongHistoryTest {
         () -> cluster.getMetadata(stream).findAttribute(RecordedBucket.class).isPresent());
     int emptyStreamBytes = codec.encode(cluster.getMetadata(stream)).readableBytes();
     createHistory(FIVE_YEARS);
+    cluster.getServers(BROKER).forEach(this::countRequests);
     cluster.getServers(BROKER).forEach(LoadedCluster::restartHost);
     RecordingProducer producer =
         client.openProducer(stream, "gateway").startLoad(ofMillis(10), 1, RECORD_BYTES);
     cluster.runFor(ofSeconds(15));
 
+    assertThat(requestCount)
+        .as("all requests, with the checks of the bucket, at 3 a second for each broker")
+        .isBetween(1, 3 * 15 * 3);
     assertThat(history.getObjectCount()).isGreaterThan(400_000_000);
     assertThat(producer.hasAckSince(0)).isTrue();
     assertThat(store.getListCount()).as("listings without a cold reader").isZero();
@@ -136,6 +143,19 @@ final class LongHistoryTest {
                 .encode(cluster.getMetadata(stream).withoutAttribute(BucketGeneration.class, 1))
                 .readableBytes())
         .isEqualTo(emptyStreamBytes);
+  }
+
+  private void countRequests(ServerHost broker) {
+    broker.setObjectStoreRouter(
+        target ->
+            (ObjectStore)
+                Proxy.newProxyInstance(
+                    ObjectStore.class.getClassLoader(),
+                    new Class<?>[] {ObjectStore.class},
+                    (_, method, arguments) -> {
+                      requestCount += arguments == null ? 0 : 1;
+                      return method.invoke(target, arguments);
+                    }));
   }
 
   private void createHistory(int dayCount) {

@@ -87,6 +87,22 @@ final class UnreadableCopyTest {
   }
 
   @Test
+  void copiesSegmentOfRolledBackDiskAtOnceWhileOtherHolderIsFull() {
+    SimulatedDisk.Snapshot snapshot = targetA.getDisk().takeSnapshot();
+    commitWithoutTargetC(/* mebibytes= */ 1);
+    targetB.getDisk().setCapacityBytes(targetB.getDisk().getUsedBytes());
+    venue.commitBulkData(4);
+    new Operator(venue.cluster, "b").waitForProblem("target_full");
+    targetA.kill();
+    targetA.getDisk().restore(snapshot);
+    targetA.start();
+
+    venue.runFor(URGENT_REPAIR_TIME);
+
+    verifyTargetCHasAllRecords();
+  }
+
+  @Test
   void copiesSegmentOfCorruptDiskAtOnce() {
     commitWithoutTargetC(/* mebibytes= */ 1);
     targetA.kill();
