@@ -7,11 +7,12 @@ A model tester filled the spill while 576 gateways kept appending. After about 2
 **Fix.** A producer keeps its epoch after `NO_SPACE` if it has no transmitted write. One that halts still replaces it, because `tryResume` is documented to return the position at an open.
 Any command can use up the space, so sessions now also end at `EXHAUSTED`. No epoch opens at that level, which bounds their number, and the owner orders only one checkpoint there.
 
-**Cost.** Ends at different times take two WAL blocks each.
+Ends at different times take two WAL blocks each, and only about one WAL file was left for them: 4,096 such times by default, and 512 with the smallest WAL. Beyond that, the targets rejected entries.
+So an owner now tells its members the number of sessions (`ReserveSessions`), and each adds 8 KiB for a session to its reserve (`SessionReserve`).
 
-**Still open.** About one WAL file is left for them: by calculation, 4,096 such times by default, and 512 with the smallest WAL. Beyond that, the targets reject entries, and streams are
-unavailable until offload frees space; in the simulation they then resumed within 2.5 s. A reserve for each session was not built: 10,000 sessions would need more than the smallest WAL.
-A last share of spill for these ends was considered and not built: the level would have to stay `EXHAUSTED` while it is used, and it only raises the number.
-`endsMoreSessionsThanOneWalFileHoldsAfterTheSpaceIsUsedUp` is expected to fail.
+**Cost.** Records are refused 8 KiB earlier for each session. One message to each member in a tick in which the number has changed.
 
-**Test.** `SessionTimeoutTest.keepsEpochWhileWritesAreRejectedForLackOfSpace` and `endsOnlyTheSilentProducerAfterCommandsHaveUsedUpTheSpace`.
+**Still open.** Sessions reserve at most a quarter of a target's WAL and spill, since 10,000 of them would otherwise keep the smallest target from taking any record. By calculation, that covers 65,536 sessions with the default WAL
+and no spill space, and 2,048 with the smallest. `endsMoreSessionsThanAQuarterOfTheTargetHolds` is expected to fail. Compaction within the WAL would remove the limit, but its recovery relies on each segment's frames being in log order.
+
+**Test.** `SessionTimeoutTest.keepsEpochWhileWritesAreRejectedForLackOfSpace`, `endsOnlyTheSilentProducerAfterCommandsHaveUsedUpTheSpace` and `endsMoreSessionsThanOneWalFileHoldsAfterTheSpaceIsUsedUp`.

@@ -6,7 +6,9 @@ A model tester found it on real processes. A member replied `END_UNKNOWN`, and t
 
 **Fix.** The owner reports `stream_waits_for_targets` with those members.
 
-**Not changed.** The controllers still replace the waiting owner, with a growing delay, since a heartbeat does not say why a stream is unavailable.
-That loses nothing, but the status shows `stream_unavailable` until the new owner has a reply. An assessment after `accept-loss` that waits for such a member also shows `stream_unavailable`.
+The controllers also replaced the waiting owner, with a growing delay, since a heartbeat did not say why a stream is unavailable. It now lists the streams whose owner reaches all members and waits
+only for their failed reads, of a block at a start or of an entry of the tail. Such an owner stays while it remains a candidate.
 
-**Test.** `ReadErrorTest.waitsForTailThatWasUnreadableAtStart`.
+**Not changed.** An assessment after `accept-loss` that waits for such a member shows `stream_unavailable`, and its owner is still replaced.
+
+**Test.** `ReadErrorTest.waitsForTailThatWasUnreadableAtStart` and `completesTakeoverOnceReadsOfOnlyGoodCopyRecover`.

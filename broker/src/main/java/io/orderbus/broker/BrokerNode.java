@@ -313,6 +313,7 @@ public final class BrokerNode implements Node {
           draining,
           context.targets().getReachableTargetIds(),
           streams.getUnavailableStreamIds(),
+          streams.getBlockedStreamIds(),
           streams.getPeers().getUnreachableBrokerIds(),
           getUploadState(),
           pathMonitor.getStatus());

@@ -182,6 +182,10 @@ final class StreamRegistry {
     return owners.stream().filter(owner -> !owner.canCommit()).map(Owner::getStreamId).toList();
   }
 
+  List<Integer> getBlockedStreamIds() {
+    return owners.stream().filter(Owner::isBlockedByReadErrors).map(Owner::getStreamId).toList();
+  }
+
   List<NodeCondition.Replica> getDamagedReplicas() {
     return owners.stream()
         .flatMap(

@@ -70,6 +70,7 @@ final class FakeNode implements ControllerClient.Listener {
         draining,
         targetIds,
         unavailableStreamIds,
+        /* blockedStreamIds= */ List.of(),
         /* unreachableBrokerIds= */ List.of(),
         UploadState.IDLE,
         pathStatus);

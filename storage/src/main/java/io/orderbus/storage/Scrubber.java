@@ -21,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -74,6 +75,7 @@ final class Scrubber implements AutoCloseable {
   private final EventLoop eventLoop;
   private final BackgroundScheduler scheduler;
   private final SegmentIndex index;
+  private final Supplier<List<DataFile>> files;
   private final Runnable onFileUnused;
   private final IoThread thread;
   private final FileWindow window;
@@ -88,10 +90,12 @@ final class Scrubber implements AutoCloseable {
       EventLoop eventLoop,
       BackgroundScheduler scheduler,
       SegmentIndex index,
+      Supplier<List<DataFile>> files,
       Runnable onFileUnused) {
     this.eventLoop = eventLoop;
     this.scheduler = scheduler;
     this.index = index;
+    this.files = files;
     this.onFileUnused = onFileUnused;
     this.thread = disk.startThread("scrub", eventLoop);
     this.window = new FileWindow(disk);
@@ -124,12 +128,7 @@ final class Scrubber implements AutoCloseable {
 
   private void listFiles() {
     remainingFiles.clear();
-    index
-        .streamSegments()
-        .flatMap(segment -> segment.getExtents().stream())
-        .map(Extent::getFile)
-        .distinct()
-        .forEach(remainingFiles::add);
+    files.get().stream().filter(DataFile::hasExtents).forEach(remainingFiles::add);
   }
 
   private void scheduleNextFile(long delayNanos) {

@@ -6,6 +6,7 @@ import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.ReserveSessions;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -54,6 +55,7 @@ final class SegmentStore implements Closeable {
   private final WalWriter writer;
   private final Spiller spiller;
   private final RecoveryReserve reserve = new RecoveryReserve();
+  private final SessionReserve sessionReserve = new SessionReserve();
 
   /** Added to {@link #reserve} for frame headers, block padding and repeated takeovers. */
   private final long reserveMarginBytes;
@@ -113,7 +115,10 @@ final class SegmentStore implements Closeable {
                 this::reclaimFiles));
     locator = register(new EntryLocator(disk, eventLoop, index, this::reclaimFiles));
     register(new UnindexedRangeReader(disk, eventLoop, index, targetId, this::reclaimFiles));
-    var scrubber = register(new Scrubber(disk, eventLoop, scheduler, index, this::reclaimFiles));
+    var scrubber =
+        register(
+            new Scrubber(
+                disk, eventLoop, scheduler, index, this::listDataFiles, this::reclaimFiles));
     walProbe = register(new ReadProbe(disk, eventLoop, this::listWalFiles, scrubber::requestPass));
     spillProbe = register(new ReadProbe(disk, eventLoop, spill::getFiles, scrubber::requestPass));
     reclaimFiles();
@@ -258,6 +263,10 @@ final class SegmentStore implements Closeable {
     catalog.getDamageTable().recordBootId(bootId);
   }
 
+  void reserveSessions(ReserveSessions request) {
+    sessionReserve.applyRequest(request);
+  }
+
   void discardSegment(int streamId, long segmentId) {
     index.getOrCreateStream(streamId).discardSegment(segmentId);
     reserve.discardSegment(streamId, segmentId);
@@ -286,6 +295,7 @@ final class SegmentStore implements Closeable {
     versionRecorder.recordUpdate(update);
     List<StreamMetadata> streams = update.streams();
     streams.forEach(reserve::applyMetadata);
+    streams.forEach(stream -> sessionReserve.applyMetadata(stream, targetId));
     streams.forEach(index::applyMetadata);
     index.deleteLostStreams();
     reclaimFiles();
@@ -306,11 +316,19 @@ final class SegmentStore implements Closeable {
   }
 
   private long getReservedBytes() {
-    return reserve.getReservedBytes() + reserveMarginBytes + writer.getQueuedBytes();
+    long capacityBytes = pool.getCapacityBytes() + spill.getUsedBytes() + getUsableSpillBytes();
+    return reserve.getReservedBytes()
+        + sessionReserve.getReservedBytes(capacityBytes)
+        + reserveMarginBytes
+        + writer.getQueuedBytes();
   }
 
   private List<DataFile> listWalFiles() {
     return Stream.concat(pool.getSealedFiles().stream(), writer.findActiveFile().stream()).toList();
+  }
+
+  private List<DataFile> listDataFiles() {
+    return Stream.concat(spill.getFiles().stream(), listWalFiles().stream()).toList();
   }
 
   private void reclaimFiles() {

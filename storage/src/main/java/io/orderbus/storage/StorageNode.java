@@ -231,6 +231,7 @@ public final class StorageNode implements Node, AutoCloseable {
           List.of(),
           List.of(),
           List.of(),
+          List.of(),
           UploadState.IDLE,
           PathStatus.IDLE);
     }

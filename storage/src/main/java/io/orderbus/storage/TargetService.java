@@ -20,6 +20,7 @@ import io.orderbus.protocol.message.Result.TargetStatus;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.DiscardSegment;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.ReserveSessions;
 import io.orderbus.protocol.message.TargetMessage.ResumeSegment;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
@@ -27,7 +28,6 @@ import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.message.TargetMessage.WatchStream;
 import io.orderbus.protocol.metadata.Segment;
-import io.orderbus.storage.index.Extent;
 import io.orderbus.storage.index.StoredSegment;
 import io.orderbus.storage.index.StoredStream;
 import io.orderbus.storage.wal.WalWriter;
@@ -78,6 +78,7 @@ final class TargetService implements ConnectionHandler {
           createResponder(connection, requestId, this::getTargetStatus).handleCompletion(true);
       case DiscardSegment(int streamId, long segmentId) ->
           store.discardSegment(streamId, segmentId);
+      case ReserveSessions request -> store.reserveSessions(request);
       case WatchStream(int streamId, WatchLevel level) ->
           store.getIndex().getOrCreateStream(streamId).setWatchLevel(connection, level);
       case Request(long requestId, ProbeTarget _) ->
@@ -256,7 +257,7 @@ final class TargetService implements ConnectionHandler {
         segment.getSyncedIndex(),
         segment.getCommitIndex(),
         segment.getCheckpointIndex(),
-        segment.getExtents().stream().mapToLong(Extent::getUntrimmedBytes).sum(),
+        segment.getUntrimmedBytes(),
         readability);
   }
 

@@ -102,6 +102,11 @@ public final class Owner implements StreamRole {
         : List.of();
   }
 
+  /** See {@link LogRecovery#isBlockedByReadErrors}. */
+  public boolean isBlockedByReadErrors() {
+    return state instanceof Recovering(LogRecovery recovery) && recovery.isBlockedByReadErrors();
+  }
+
   /** Reports the running targets that the takeover waits for, which the metadata cannot show. */
   public void reportUnreadableTargets(Consumer<ReportedProblem> sink) {
     if (state instanceof Recovering(LogRecovery recovery)
@@ -181,7 +186,7 @@ public final class Owner implements StreamRole {
 
   /** Call it once for each {@link SessionTimeouts#TICK_NANOS}. */
   public void advanceSessionTimers() {
-    if (state instanceof Serving serving && serving.timeouts.hasSessions()) {
+    if (state instanceof Serving serving && serving.timeouts.getSessionCount() > 0) {
       serving.timeouts.handleTick(
           inboundMonitor.checkFailoverExpected(feeds.keySet()) || !hasResponsiveQuorum());
     }
@@ -314,6 +319,7 @@ public final class Owner implements StreamRole {
       // A takeover whose tail exceeds a member's free space needs offload to free the rest.
       serving.sequencer.limitBytesSinceCheckpoint(chain.getMinFreeBytes());
     }
+    chain.reserveSessions(serving.timeouts.getSessionCount());
     orderCheckpointIfDue(serving.sequencer);
     serving.repair.update();
     if (canOrderControlEntries()) {

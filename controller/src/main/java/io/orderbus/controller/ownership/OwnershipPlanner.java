@@ -197,6 +197,13 @@ public final class OwnershipPlanner {
     return new HashSet<>(owner.heartbeat().map(Heartbeat::unavailableStreamIds).orElse(List.of()));
   }
 
+  private static boolean isBlockedByTargets(StreamMetadata stream, NodeHealth owner) {
+    return owner
+        .heartbeat()
+        .filter(heartbeat -> heartbeat.blockedStreamIds().contains(stream.streamId()))
+        .isPresent();
+  }
+
   /** Replaces {@code owner} after its grace period. Returns whether another broker could. */
   private boolean handleUnavailableStream(
       AssignmentRound round, StreamMetadata stream, NodeHealth owner) {
@@ -204,7 +211,7 @@ public final class OwnershipPlanner {
         outagesByStreamId.computeIfAbsent(stream.streamId(), _ -> new StreamOutage());
     List<NodeHealth> candidates = new ArrayList<>(round.getCandidates(stream));
     boolean ownerIsCandidate = candidates.remove(owner);
-    if (candidates.isEmpty()) {
+    if (candidates.isEmpty() || (ownerIsCandidate && isBlockedByTargets(stream, owner))) {
       outage.stopTimer();
       return false;
     }

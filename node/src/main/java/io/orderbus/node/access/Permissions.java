@@ -104,7 +104,7 @@ public final class Permissions {
     return switch (message) {
       // A target relays it to followers.
       case TargetMessage.StoreEntry _ -> Sender.BROKER_OR_TARGET;
-      case TargetMessage.DiscardSegment _ -> Sender.BROKER;
+      case TargetMessage.DiscardSegment _, TargetMessage.ReserveSessions _ -> Sender.BROKER;
       case TargetMessage.Synced _ -> Sender.TARGET;
       case TargetMessage.StoreRejected _, TargetMessage.SpaceLow _ -> Sender.TARGET;
       case TargetMessage.WatchStream _, TargetMessage.ResumeSegment _ -> Sender.BROKER;

@@ -28,6 +28,8 @@ public sealed interface ControllerMessage extends Message {
    *     last {@link ReportReachability}.
    * @param unavailableStreamIds the streams that this broker owns as of {@code metadataVersion} and
    *     cannot commit to: the takeover is incomplete, or the quorum is lost
+   * @param blockedStreamIds those of them whose takeover waits only for failed reads of targets, so
+   *     that another owner would wait too
    * @param unreachableBrokerIds the running brokers to which this broker cannot forward appends
    */
   @TypeId(50)
@@ -39,6 +41,7 @@ public sealed interface ControllerMessage extends Message {
       boolean draining,
       List<String> reachableTargetIds,
       List<Integer> unavailableStreamIds,
+      List<Integer> blockedStreamIds,
       List<String> unreachableBrokerIds,
       UploadState uploadState,
       PathStatus pathStatus)
@@ -58,6 +61,7 @@ public sealed interface ControllerMessage extends Message {
           draining,
           reachableTargetIds,
           unavailableStreamIds,
+          /* blockedStreamIds= */ List.of(),
           /* unreachableBrokerIds= */ List.of(),
           UploadState.IDLE,
           PathStatus.IDLE);
@@ -72,6 +76,7 @@ public sealed interface ControllerMessage extends Message {
           draining,
           targetIds,
           unavailableStreamIds,
+          blockedStreamIds,
           unreachableBrokerIds,
           uploadState,
           pathStatus);

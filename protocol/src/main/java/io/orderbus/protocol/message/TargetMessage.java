@@ -71,6 +71,13 @@ public sealed interface TargetMessage extends Message {
   @TypeId(49)
   record DiscardSegment(int streamId, long segmentId) implements TargetMessage {}
 
+  /**
+   * Owner to target, on each change and after a reconnection: reserves space for the entries that
+   * end {@code sessionCount} producer sessions. It replaces the count of an earlier segment.
+   */
+  @TypeId(140)
+  record ReserveSessions(int streamId, long segmentId, int sessionCount) implements TargetMessage {}
+
   /** The messages of a stream that a follower gets from a target. */
   enum WatchLevel {
     NONE,

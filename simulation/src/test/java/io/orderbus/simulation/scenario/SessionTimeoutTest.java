@@ -117,10 +117,20 @@ final class SessionTimeoutTest {
 
   /** Each end at another time takes two blocks, and a WAL file of this cluster has 16. */
   @Test
-  @ExpectedToFail("The targets' reserve does not grow with the number of sessions")
   void endsMoreSessionsThanOneWalFileHoldsAfterTheSpaceIsUsedUp() {
+    verifySessionsEndOnExhaustedTargets(/* sessionCount= */ 20);
+  }
+
+  /** The WAL and spill have 1 MiB, of which sessions can reserve 32 times two blocks. */
+  @Test
+  @ExpectedToFail("Sessions reserve at most a quarter of a target")
+  void endsMoreSessionsThanAQuarterOfTheTargetHolds() {
+    verifySessionsEndOnExhaustedTargets(/* sessionCount= */ 70);
+  }
+
+  private void verifySessionsEndOnExhaustedTargets(int sessionCount) {
     openProducers();
-    for (int index = 1; index <= 20; index++) {
+    for (int index = 1; index <= sessionCount; index++) {
       ProducerOptions options =
           ProducerOptions.DEFAULT.withSessionTimeout(TIMEOUT.plusMillis(100L * index));
       silentHost.openProducer(stream, "silent-" + index, /* usesCursor= */ false, options);
@@ -128,9 +138,9 @@ final class SessionTimeoutTest {
     exhaustTargets();
 
     silentHost.powerOff();
-    cluster.runFor(ofSeconds(4));
+    cluster.runFor(ofSeconds(2).plusMillis(100L * sessionCount));
 
-    assertThat(getEventTypes("silent-20")).containsExactly(OPENED, SESSION_TIMEOUT);
+    assertThat(getEventTypes("silent-" + sessionCount)).containsExactly(OPENED, SESSION_TIMEOUT);
   }
 
   private void exhaustTargets() {

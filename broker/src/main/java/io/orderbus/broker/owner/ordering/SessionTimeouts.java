@@ -82,8 +82,8 @@ public final class SessionTimeouts {
     }
   }
 
-  public boolean hasSessions() {
-    return !sessionsByEpoch.isEmpty();
+  public int getSessionCount() {
+    return sessionsByEpoch.size();
   }
 
   /** Advances the timers unless {@code isOutage}, and ends the epochs that are due. */

@@ -85,6 +85,7 @@ public final class ChainWriter {
   private @Nullable PartialRoll partialRoll;
 
   private int partialRollCount;
+  private boolean hadSessions;
   private long replicatedIndex = Long.MAX_VALUE;
 
   /** Whether the last roll was paced, so that only a lack of capacity explains its failure. */
@@ -142,6 +143,17 @@ public final class ChainWriter {
   /** Returns the least free space among the working members that are not full yet. */
   public long getMinFreeBytes() {
     return current == null ? Long.MAX_VALUE : current.getMinFreeBytes();
+  }
+
+  /** Makes the members keep space for the ends of {@code sessionCount} sessions. */
+  public void reserveSessions(int sessionCount) {
+    if (current != null) {
+      hadSessions |= sessionCount > 0;
+      // A count of 0 is needed only to replace an earlier one.
+      if (hadSessions) {
+        current.reserveSessions(sessionCount);
+      }
+    }
   }
 
   /** Sends the log's new entries to the targets. */

@@ -9,6 +9,7 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.TargetMessage.DiscardSegment;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
+import io.orderbus.protocol.message.TargetMessage.ReserveSessions;
 import io.orderbus.protocol.message.TargetMessage.ResumeSegment;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.metadata.Member;
@@ -16,6 +17,8 @@ import io.orderbus.protocol.metadata.Segment;
 
 /** Sends one segment's entries to one member of its ensemble, and tracks what that has synced. */
 final class MemberWriter {
+  private static final int UNKNOWN_COUNT = -1;
+
   private final StreamContext stream;
   private final Segment segment;
   private final Member member;
@@ -29,6 +32,7 @@ final class MemberWriter {
   private long syncedIndex;
   private long lastPacedIndex = -1;
   private long maxIndex = Long.MAX_VALUE;
+  private int reservedSessionCount = UNKNOWN_COUNT;
   private boolean failed;
 
   /** Whether the member has not answered since a reconnection, so a fence may have been missed. */
@@ -90,6 +94,7 @@ final class MemberWriter {
       connectionCount = target.getConnectionCount();
       nextIndex = syncedIndex + 1;
       resuming = true;
+      reservedSessionCount = UNKNOWN_COUNT;
       target.getLink().send(new ResumeSegment(stream.getStreamId(), segment.segmentId()));
     }
     StreamLog log = stream.log();
@@ -124,6 +129,15 @@ final class MemberWriter {
 
   void limitEntries(long lastIndex) {
     maxIndex = lastIndex;
+  }
+
+  void reserveSessions(int sessionCount) {
+    if (sessionCount != reservedSessionCount) {
+      reservedSessionCount = sessionCount;
+      target
+          .getLink()
+          .send(new ReserveSessions(stream.getStreamId(), segment.segmentId(), sessionCount));
+    }
   }
 
   void discardEntries() {

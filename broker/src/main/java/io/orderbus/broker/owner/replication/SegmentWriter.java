@@ -117,6 +117,12 @@ final class SegmentWriter {
     Arrays.stream(members).forEach(MemberWriter::discardEntries);
   }
 
+  void reserveSessions(int sessionCount) {
+    for (MemberWriter member : members) {
+      member.reserveSessions(sessionCount);
+    }
+  }
+
   void checkProgress() {
     Arrays.stream(members).forEach(MemberWriter::checkProgress);
   }

@@ -1,5 +1,6 @@
 package io.orderbus.broker.owner.takeover;
 
+import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.metadata.FenceEvidence;
 import io.orderbus.protocol.metadata.Member;
@@ -50,6 +51,21 @@ final class FenceReplies {
     return ensemble.stream()
         .filter(member -> findReply(member).filter(reply -> reply.lastIndex() >= index).isPresent())
         .toList();
+  }
+
+  /** Returns the holders of {@code index}, if all members have replied and no holder can read. */
+  List<String> getUnreadableHolderIds(long index) {
+    List<String> holderIds =
+        getHolders(index).stream()
+            .filter(member -> !damagedTargetIds.contains(member.targetId()))
+            .map(Member::targetId)
+            .toList();
+    boolean isUnreadable =
+        holderIds.stream()
+            .map(repliesByTargetId::get)
+            .allMatch(
+                reply -> reply != null && reply.readability() == Readability.ENTRY_UNREADABLE);
+    return isUnreadable && getMissingMembers().isEmpty() ? holderIds : List.of();
   }
 
   /** Returns whether every committed entry is in some reply, and no further entry can commit. */

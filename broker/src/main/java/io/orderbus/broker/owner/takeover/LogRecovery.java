@@ -21,6 +21,11 @@ public sealed interface LogRecovery extends Cancellable permits ArchiveRecovery,
     return List.of();
   }
 
+  /** Returns whether it waits only for failed reads of targets, as any other broker would. */
+  default boolean isBlockedByReadErrors() {
+    return false;
+  }
+
   /** Returns the awaited targets that run, and cannot read the end of the open segment. */
   default List<String> getUnreadableTargetIds() {
     return List.of();

@@ -34,6 +34,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -65,6 +66,13 @@ public final class TailRecovery implements LogRecovery {
 
   /** The members whose latest reply was {@code END_UNKNOWN}. */
   private final Set<String> unreadableTargetIds = new TreeSet<>();
+
+  /**
+   * The members that have {@code unreadableIndex}, if all of them report that they cannot read it.
+   */
+  private List<String> unreadableHolderIds = List.of();
+
+  private long unreadableIndex;
 
   // The reads of the next entries, which all have the same position.
   private final Map<String, Cancellable> pendingReads = new TreeMap<>();
@@ -127,9 +135,22 @@ public final class TailRecovery implements LogRecovery {
 
   @Override
   public List<String> getUnreadableTargetIds() {
-    return unreadableTargetIds.stream()
-        .filter(targetId -> fencing && !stream.broker().metadata().isLost(targetId))
+    return Stream.concat(
+            unreadableTargetIds.stream().filter(_ -> fencing), unreadableHolderIds.stream())
+        .filter(targetId -> !stream.broker().metadata().isLost(targetId))
+        .distinct()
         .toList();
+  }
+
+  @Override
+  public boolean isBlockedByReadErrors() {
+    return !getUnreadableTargetIds().isEmpty()
+        && segment.ensemble().stream()
+            .map(Member::targetId)
+            .allMatch(
+                targetId ->
+                    targets.getTarget(targetId).isReachable()
+                        || stream.broker().metadata().isLost(targetId));
   }
 
   @Override
@@ -264,6 +285,8 @@ public final class TailRecovery implements LogRecovery {
           SegmentReader.read(source, request, result -> handleRead(source, result)));
     } else if (pendingReads.isEmpty()) {
       LOG.warn("No target returned {}; fencing again", request);
+      unreadableIndex = index;
+      unreadableHolderIds = replies.getUnreadableHolderIds(index);
       cancel();
       log.discardUncommitted();
       replies.clear();
@@ -285,7 +308,11 @@ public final class TailRecovery implements LogRecovery {
   private void handleRead(Target source, Result result) {
     pendingReads.remove(source.getId());
     if (result instanceof EntriesRead(ByteBuf entries)) {
+      // Each attempt reads again from the commit index, so only a new entry shows a recovery.
       appendEntries(entries);
+      if (log.getLastIndex() >= unreadableIndex) {
+        unreadableHolderIds = List.of();
+      }
       readTail();
       return;
     }
