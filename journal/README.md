@@ -165,6 +165,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A burst of opens blocked the client's thread](bug-open-burst-blocks-client.md)
 - [A partly cold replay of acknowledgements stalled its producer](bug-partly-cold-replay.md)
 - [A follower that dropped every batch kept its producers](bug-throttling-follower-keeps-producers.md)
+- [Each new epoch returned to a throttled follower](bug-new-epoch-returns-to-throttled-broker.md)
+- [A producer below its share was refused](bug-small-producer-refused.md)
 
 ### Readers
 
@@ -291,9 +293,9 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [`node drain` of a lost target never ended](bug-drain-of-lost-target.md)
 - [A duplicate process witnessed a controller's clean stop](bug-duplicate-is-zone-witness.md)
 - [A target stayed down after its duplicate had ended](bug-duplicate-keeps-target-down.md)
-- [An owner whose link carries half of the load keeps its streams](bug-half-throttled-owner-keeps-streams.md)
+- [An owner whose link carried a part of the load kept its streams](bug-half-throttled-owner-keeps-streams.md)
 - [`accept-older-metadata` lost records whose segment was merged after the backup](bug-older-metadata-loses-merged-segment.md)
-- [A proposed roll to two members stalls when one of them fails](bug-proposed-pair-stalls.md)
+- [A proposed roll to two members stalled when one of them failed](bug-proposed-pair-stalls.md)
 - [A broker that never registered is not reported](bug-unregistered-broker-not-reported.md)
 - [One unreadable copy stalled `accept-loss`](bug-accept-loss-repeats-failed-read.md)
 - [An applied command was reported as refused](bug-applied-command-reported-refused.md)
@@ -302,6 +304,13 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Severe CPU starvation changes the owner](bug-starved-brokers-change-owner.md)
 - [`stream list` showed `open` for a stream without a running owner](bug-stopped-owner-listed-as-open.md)
 - [On a slow store with timeouts, watermarks advance less often than in 68925da](bug-slow-store-confirmation.md)
+- [A new client stayed with a cut-off broker behind its only bootstrap name](bug-bootstrap-name-keeps-cut-off-broker.md)
+- [Older directories undid a command that was confirmed while targets were down](bug-command-confirmed-without-down-targets.md)
+- [Full send queues hid a throttled owner](bug-full-send-queue-hides-congestion.md)
+- [`accept-older-metadata` discarded offloaded records after a missing object](bug-older-metadata-truncates-at-gap.md)
+- [After a pause, `consume --idle-timeout` called a busy stream idle](bug-paused-consume-reports-idle.md)
+- [A leader that committed nothing reported every stream as available](bug-stalled-leader-reports-available.md)
+- [A throttled owner was replaced late, and requests still waited for it](bug-throttled-owner-replaced-late.md)
 
 ### Commands, configuration and examples
 

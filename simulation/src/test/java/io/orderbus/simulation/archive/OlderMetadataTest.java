@@ -417,7 +417,7 @@ class OlderMetadataTest {
     store.getObjects().keySet().stream()
         .filter(key -> StreamDescriptor.parseStreamId(key).isPresent())
         .forEach(store.getArchivedKeys()::add);
-    startOnBackup(backup);
+    venue.startOnBackup(backup);
     cluster.runFor(ofSeconds(3));
 
     for (int count = 0; count < 100; count++) {
@@ -538,21 +538,9 @@ class OlderMetadataTest {
   }
 
   private void acceptBackup(Runnable backup) throws IOException {
-    startOnBackup(backup);
+    venue.startOnBackup(backup);
     cluster.runFor(ofSeconds(3));
     operator.waitUntilHealthy();
-  }
-
-  private void startOnBackup(Runnable backup) throws IOException {
-    stopServers();
-    backup.run();
-    for (ServerHost target : cluster.getServers(STORAGE)) {
-      target
-          .getDisk()
-          .replaceFile(
-              ServerHost.DATA_DIRECTORY.resolve("accept-older-metadata"), ByteBuffer.allocate(0));
-    }
-    cluster.getServers().forEach(ServerHost::start);
   }
 
   private void appendObjects(int objectCount) {
