@@ -1,6 +1,7 @@
 package io.orderbus.archive;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.archive.ConfirmedPut.Stage;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
@@ -127,6 +128,16 @@ public final class Archive {
     return cleaner.createDescriptorPut(stream).start(onStored);
   }
 
+  /** Like {@link #storeDescriptor}, but repeats the put until the cluster's bucket has it. */
+  public Cancellable storeConfirmedDescriptor(StreamDescriptor stream, Runnable onConfirmed) {
+    return cleaner.createConfirmedDescriptorPut(stream, Stage.PUT).start(onConfirmed);
+  }
+
+  /** The same, for a descriptor whose put has been acknowledged. */
+  public Cancellable confirmDescriptor(StreamDescriptor stream, Runnable onConfirmed) {
+    return cleaner.createConfirmedDescriptorPut(stream, Stage.GENERATION).start(onConfirmed);
+  }
+
   /** Marks a stream as deleted in the bucket, and deletes nothing. */
   public Cancellable storeTombstone(int streamId, Runnable onStored) {
     return cleaner.createTombstonePut(streamId).start(onStored);
@@ -135,6 +146,11 @@ public final class Archive {
   /** Marks a stream as deleted in the bucket, and then deletes its objects. */
   public Cancellable deleteStream(int streamId, Runnable onFinished) {
     return cleaner.deleteStream(streamId, onFinished);
+  }
+
+  /** Repeats a {@link #deleteStream} that has finished, for the uploads that arrived later. */
+  public Cancellable sweepDeletedStream(int streamId, Runnable onFinished) {
+    return cleaner.sweepStream(streamId, cleaner.createTombstonePut(streamId), onFinished);
   }
 
   /**

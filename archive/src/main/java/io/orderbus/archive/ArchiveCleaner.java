@@ -2,6 +2,7 @@ package io.orderbus.archive;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.orderbus.archive.ConfirmedPut.Stage;
 import io.orderbus.archive.ObjectSweep.Selection;
 import io.orderbus.archive.StepSequence.Step;
 import io.orderbus.protocol.log.LogPosition;
@@ -12,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -63,11 +63,14 @@ final class ArchiveCleaner {
 
   private Cancellable applyToOwnObjects(StreamDescriptor stream, Runnable onFinished) {
     int streamId = stream.streamId();
-    Step storeDescriptor = createDescriptorPut(stream);
     LogPosition start = stream.start();
+    Step storeDescriptor = createDescriptorPut(stream);
+    if (start.equals(LogPosition.FIRST) && stream.origins().isEmpty()) {
+      return storeDescriptor.start(onFinished);
+    }
     if (start.equals(LogPosition.FIRST)
         || !stream.listRetainedRanges().getFirst().clusterId().equals(clusterId)) {
-      return storeDescriptor.start(onFinished);
+      return createConfirmedDescriptorPut(stream, Stage.PUT).start(onFinished);
     }
     // The checkpoint at the start usually ends an object of expired records, so it gets its own.
     ObjectKey checkpointKey =
@@ -77,6 +80,11 @@ final class ArchiveCleaner {
     SweepProgress progress = progressByStreamId.computeIfAbsent(streamId, _ -> new SweepProgress());
     Optional<StreamDescriptor> swept = progress.findSweepStart(stream, loop.getTimeNanos());
     AtomicBoolean isCopied = new AtomicBoolean();
+    // The generation of the checkpoint's copy follows the put of the descriptor too.
+    Step confirmDescriptor =
+        onConfirmed ->
+            createConfirmedDescriptorPut(stream, isCopied.get() ? Stage.PROOF : Stage.GENERATION)
+                .start(onConfirmed);
     Selection expiredObjects =
         new Selection(
             prefix,
@@ -94,6 +102,7 @@ final class ArchiveCleaner {
         List.of(
             storeDescriptor,
             onCopied -> copyEntry(checkpointKey, isCopied, onCopied),
+            confirmDescriptor,
             createSweep(streamId, expiredObjects),
             createDescriptorSweep(streamId, swept, stream.formatKey())),
         () -> {
@@ -106,6 +115,10 @@ final class ArchiveCleaner {
     return createPut(stream.streamId(), stream.formatKey(), stream::encode);
   }
 
+  Step createConfirmedDescriptorPut(StreamDescriptor stream, Stage firstStage) {
+    return createConfirmedPut(stream.streamId(), stream.formatKey(), stream::encode, firstStage);
+  }
+
   Step createTombstonePut(int streamId) {
     return createPut(
         streamId,
@@ -114,12 +127,20 @@ final class ArchiveCleaner {
   }
 
   Cancellable deleteStream(int streamId, Runnable onFinished) {
+    String key = StreamDescriptor.formatTombstoneKey(clusterId, streamId);
+    return sweepStream(
+        streamId,
+        createConfirmedPut(streamId, key, StreamDescriptor::encodeTombstone, Stage.PUT),
+        onFinished);
+  }
+
+  Cancellable sweepStream(int streamId, Step storeTombstone, Runnable onFinished) {
     progressByStreamId.remove(streamId);
     String prefix = ObjectKey.formatPrefix(clusterId, streamId);
     String tombstoneKey = StreamDescriptor.formatTombstoneKey(clusterId, streamId);
     return new StepSequence(
         List.of(
-            createTombstonePut(streamId),
+            storeTombstone,
             createSweep(
                 streamId, Selection.ofDirectory(prefix, key -> ObjectKey.parse(key).isPresent())),
             archive.getSnapshots().createDeletedStreamSweep(streamId),
@@ -146,49 +167,21 @@ final class ArchiveCleaner {
                   onRead.run();
                 },
                 _ -> onFinished.run());
-    return new StepSequence(List.of(read, createConfirmedPut(key, entry)), onFinished);
+    Step put =
+        createConfirmedPut(
+            key.streamId(), key.toString(), () -> ArchivedObject.encode(key, entry), Stage.PUT);
+    return new StepSequence(List.of(read, put), onFinished);
   }
 
-  /** Repeats the put until the cluster's bucket lists the object. */
-  private Step createConfirmedPut(ObjectKey key, ByteBuf entries) {
+  /** Repeats the put until the cluster's bucket has the object. */
+  private Step createConfirmedPut(
+      int streamId, String key, Supplier<ByteBuf> encoder, Stage firstStage) {
     return onFinished ->
         retries.retryCommand(
             "upload",
-            key.streamId(),
-            (onConfirmed, onFailure) ->
-                store.put(
-                    key.toString(),
-                    () -> ArchivedObject.encode(key, entries),
-                    () ->
-                        confirmObject(
-                            key,
-                            ObjectKey.formatEndPrefix(clusterId, key.streamId(), key.end()),
-                            onConfirmed,
-                            onFailure),
-                    onFailure),
+            streamId,
+            new ConfirmedPut(store, streamId, key, encoder, firstStage)::startAttempt,
             onFinished);
-  }
-
-  private void confirmObject(
-      ObjectKey key,
-      String startAfter,
-      Runnable onConfirmed,
-      Consumer<RuntimeException> onFailure) {
-    String text = key.toString();
-    store.listConfirmed(
-        key.streamId(),
-        ObjectKey.formatPrefix(clusterId, key.streamId()),
-        startAfter,
-        page -> {
-          if (page.objects().stream().anyMatch(object -> object.key().equals(text))) {
-            onConfirmed.run();
-          } else if (page.isTruncated() && page.objects().getLast().key().compareTo(text) < 0) {
-            confirmObject(key, page.objects().getLast().key(), onConfirmed, onFailure);
-          } else {
-            onFailure.accept(new ObjectStore.NoSuchObjectException(text));
-          }
-        },
-        onFailure);
   }
 
   private Step createPut(int streamId, String key, Supplier<ByteBuf> encoder) {

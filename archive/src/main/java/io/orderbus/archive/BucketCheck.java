@@ -236,7 +236,6 @@ final class BucketCheck {
     if (isAdopted()) {
       completeMarkers(formatAdoptionKey());
     } else if (generationKey.isPresent()) {
-      deleteOldBackups();
       completeMarkers(generationKey.get());
     } else if (!identity.generation().equals(BucketGeneration.NONE)) {
       restoreGeneration();
@@ -253,24 +252,18 @@ final class BucketCheck {
 
   private void restoreGeneration() {
     String key = markers.formatGenerationKey(identity.generation());
-    String backupKey = markers.formatBackupKey(identity.generation());
-    if (markerKeys.contains(backupKey)) {
-      store.copy(backupKey, key, () -> completeMarkers(key), listener::handleFailure);
-    } else {
-      listener.handleRefused(
-          "it lacks the cluster's current marker, " + key, /* isReadable= */ hasClaim());
-    }
-  }
-
-  /** A backup that remains is harmless, and the next check deletes it again. */
-  private void deleteOldBackups() {
-    for (String key : markerKeys) {
-      markers
-          .parseGenerationKey(key)
-          .filter(backup -> key.equals(markers.formatBackupKey(backup)))
-          .filter(backup -> backup.number() < identity.generation().number())
-          .ifPresent(_ -> store.delete(key, () -> {}, _ -> {}));
-    }
+    store.copy(
+        markers.formatBackupKey(identity.generation()),
+        key,
+        () -> completeMarkers(key),
+        failure -> {
+          if (failure instanceof ObjectStore.NoSuchObjectException) {
+            listener.handleRefused(
+                "it lacks the cluster's current marker, " + key, /* isReadable= */ hasClaim());
+          } else {
+            listener.handleFailure(failure);
+          }
+        });
   }
 
   private void storeVote() {

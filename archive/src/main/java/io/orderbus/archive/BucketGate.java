@@ -3,6 +3,7 @@ package io.orderbus.archive;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
+import io.orderbus.archive.ProvenListing.Conclusion;
 import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.LogPosition;
@@ -114,6 +115,7 @@ public final class BucketGate implements ObjectStore {
     this.generations =
         new GenerationChain(
             this::getGenerationMarkers,
+            this,
             this::formatAdoptionKey,
             loop,
             metadata,
@@ -190,38 +192,27 @@ public final class BucketGate implements ObjectStore {
       LogPosition end,
       Consumer<LogPosition> onConfirmed,
       Consumer<RuntimeException> onFailure) {
-    confirmGrowingRange(
-        streamId, start, () -> end, (_, listedEnd) -> onConfirmed.accept(listedEnd), onFailure);
+    new OffloadConfirmation(
+            this,
+            loop,
+            clusterId,
+            streamId,
+            start,
+            (_, listedEnd) -> onConfirmed.accept(listedEnd),
+            onFailure)
+        .confirmObjects(end);
   }
 
   /**
-   * Like {@link #confirmObjects}, but includes the uploads that end while the proof is prepared.
+   * Like {@link #confirmObjects}, but for a growing range, and until it is cancelled.
    *
-   * @param storedEnd returns the end of the acknowledged uploads, which must not decrease
-   * @param onConfirmed gets the value of {@code storedEnd} that was checked, and the confirmed end
+   * @param onConfirmed gets an end that was checked, and the confirmed end. If they differ, the
+   *     bucket lacks an object, and the confirmation has ended.
    */
-  public void confirmGrowingRange(
-      int streamId,
-      LogPosition start,
-      Supplier<LogPosition> storedEnd,
-      BiConsumer<LogPosition, LogPosition> onConfirmed,
-      Consumer<RuntimeException> onFailure) {
-    var confirmation =
-        new OffloadConfirmation(
-            this, clusterId, streamId, start, storedEnd, onConfirmed, onFailure);
-    freshness.requireFreshMetadata(
-        isFresh -> {
-          if (isFresh) {
-            confirmation.listObjects();
-            awaitCheck(
-                new Request(
-                    /* isRead= */ false,
-                    confirmation::handleAccepted,
-                    confirmation::handleFailure));
-          } else {
-            onFailure.accept(new IllegalStateException("no controller confirms the metadata"));
-          }
-        });
+  public OffloadConfirmation createConfirmation(
+      int streamId, LogPosition start, BiConsumer<LogPosition, LogPosition> onConfirmed) {
+    return new OffloadConfirmation(
+        this, loop, clusterId, streamId, start, onConfirmed, /* onFailure= */ null);
   }
 
   /**
@@ -287,16 +278,8 @@ public final class BucketGate implements ObjectStore {
       String startAfter,
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
-    Consumer<RuntimeException> onUnproven = logUnproven(directory, onFailure);
     submitRead(
-        () ->
-            prepareListing(
-                directory,
-                startAfter,
-                listing ->
-                    listing.listObjects(
-                        onPage, next -> listProven(directory, next, onPage, onFailure), onUnproven),
-                onUnproven),
+        () -> listWithProof(directory, startAfter, Conclusion.ABSENCE, onPage, onFailure),
         onFailure);
   }
 
@@ -307,60 +290,84 @@ public final class BucketGate implements ObjectStore {
       String startAfter,
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
-    Consumer<RuntimeException> onUnproven = logUnproven(directory, onFailure);
-    prepareConfirmedListing(
-        streamId,
-        directory,
-        startAfter,
-        listing -> listing.listObjects(onPage, onUnproven),
-        onUnproven);
-  }
-
-  /** Passes on a listing whose proof is a generation that was created after this call. */
-  void prepareConfirmedListing(
-      int streamId,
-      String directory,
-      String startAfter,
-      Consumer<ProvenListing> onPrepared,
-      Consumer<RuntimeException> onFailure) {
     advanceGeneration(
-        streamId, () -> prepareListing(directory, startAfter, onPrepared, onFailure), onFailure);
+        streamId, () -> listPresent(directory, startAfter, onPage, onFailure), onFailure);
   }
 
-  void advanceGeneration(int streamId, Runnable onAdvanced, Consumer<RuntimeException> onFailure) {
-    Runnable start = () -> generations.advanceGeneration(streamId, onAdvanced, onFailure);
-    if (acceptedIdentity.isPresent()) {
-      start.run();
-    } else {
-      awaitCheck(new Request(/* isRead= */ false, start, onFailure));
-    }
+  @Override
+  public void advanceGeneration(
+      int streamId, Runnable onAdvanced, Consumer<RuntimeException> onFailure) {
+    var onUnproven = logUnproven("the objects of streamId=" + streamId, onFailure);
+    requireFreshMetadata(
+        () ->
+            submitProof(
+                () -> generations.advanceGeneration(streamId, onAdvanced, onUnproven), onFailure),
+        onFailure);
   }
 
-  private void prepareListing(
+  @Override
+  public void proveObject(String key, Runnable onProven, Consumer<RuntimeException> onFailure) {
+    submitProof(
+        () ->
+            new ObjectProof(createProofMarker(), key, onProven, logUnproven(key, onFailure))
+                .proveObject(),
+        onFailure);
+  }
+
+  /** Lists only objects that the server with the current generation has. */
+  void listPresent(
       String directory,
       String startAfter,
-      Consumer<ProvenListing> onPrepared,
+      Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
-    BucketGeneration generation = metadata.getBucketGeneration();
-    var listing =
-        new ProvenListing(
-            store,
-            directory,
-            startAfter,
-            generation.number(),
-            requestId + (listingCount++ % LISTING_KEY_COUNT));
-    getGenerationMarkers()
-        .copyMarker(
-            generation,
-            this::formatAdoptionKey,
-            _ -> listing.getCopyKey(),
-            _ -> onPrepared.accept(listing),
-            onFailure);
+    submitProof(
+        () -> listWithProof(directory, startAfter, Conclusion.PRESENCE, onPage, onFailure),
+        onFailure);
   }
 
-  Consumer<RuntimeException> logUnproven(String directory, Consumer<RuntimeException> onFailure) {
+  void checkWithFreshMetadata(Runnable onAccepted, Consumer<RuntimeException> onFailure) {
+    requireFreshMetadata(() -> confirmBucket(onAccepted, onFailure), onFailure);
+  }
+
+  private void requireFreshMetadata(Runnable onFresh, Consumer<RuntimeException> onFailure) {
+    freshness.requireFreshMetadata(
+        isFresh -> {
+          if (isFresh) {
+            onFresh.run();
+          } else {
+            onFailure.accept(new IllegalStateException("no controller confirms the metadata"));
+          }
+        });
+  }
+
+  private void listWithProof(
+      String directory,
+      String startAfter,
+      Conclusion conclusion,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    var onUnproven = logUnproven("the objects in " + directory, onFailure);
+    new ProvenListing(createProofMarker(), directory, conclusion, onPage, onUnproven)
+        .listObjects(startAfter);
+  }
+
+  private ProofMarker createProofMarker() {
+    BucketGeneration generation = metadata.getBucketGeneration();
+    return new ProofMarker(
+        store,
+        generation.number(),
+        requestId + (listingCount % LISTING_KEY_COUNT),
+        getMarkers().formatObjectProofPrefix(generation.number(), requestId + listingCount++),
+        (key, onCopied, onFailure) ->
+            getGenerationMarkers()
+                .copyMarker(
+                    generation, this::formatAdoptionKey, _ -> key, _ -> onCopied.run(), onFailure));
+  }
+
+  private Consumer<RuntimeException> logUnproven(
+      String subject, Consumer<RuntimeException> onFailure) {
     return failure -> {
-      log.logWarning("Cannot confirm the objects in %s: %s".formatted(directory, failure));
+      log.logWarning("Cannot confirm %s: %s".formatted(subject, failure));
       onFailure.accept(failure);
     };
   }
@@ -379,6 +386,15 @@ public final class BucketGate implements ObjectStore {
       start.run();
     } else {
       awaitCheck(new Request(/* isRead= */ true, start, onFailure));
+    }
+  }
+
+  /** A proof changes only a server that has the marker, so its check can have any age. */
+  private void submitProof(Runnable start, Consumer<RuntimeException> onFailure) {
+    if (acceptedIdentity.isPresent()) {
+      start.run();
+    } else {
+      awaitCheck(new Request(/* isRead= */ false, start, onFailure));
     }
   }
 

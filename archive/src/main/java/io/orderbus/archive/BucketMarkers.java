@@ -26,9 +26,8 @@ public record BucketMarkers(String clusterId, long incarnation) {
   private static final String LOCATION_INFIX = ".location-";
   private static final String ADOPTION_INFIX = ".adoption-";
   private static final String VOTE_INFIX = ".vote-";
-  private static final String BACKUP_INFIX = ".generation-";
   private static final Pattern GENERATION_SYNTAX =
-      Pattern.compile(".+(?:/|" + BACKUP_INFIX + ")(0[0-9]{18})-([0-9a-f]{16})");
+      Pattern.compile(".+/(0[0-9]{18})-([0-9a-f]{16})");
   private static final Pattern TOKEN_SYNTAX = Pattern.compile("([0-9a-f]{16})-([0-9]{1,18})-.+");
 
   /** Returns the cluster ids in a listing of {@link #CLUSTER_PREFIX}. */
@@ -177,14 +176,26 @@ public record BucketMarkers(String clusterId, long incarnation) {
             + HexFormat.of().toHexDigits(generation.nonce());
   }
 
+  /** Returns a prefix among the markers, so that their sweep deletes what a proof leaves. */
+  String formatObjectProofPrefix(long generationNumber, long nonce) {
+    return formatGenerationPrefix(generationNumber)
+        + "proof-"
+        + HexFormat.of().toHexDigits(nonce)
+        + "-";
+  }
+
+  /** No check lists it, because a bucket that refuses deletions keeps every backup. */
+  String formatBackupPrefix() {
+    return ".generations/" + clusterId + "/" + Incarnation.format(incarnation) + "/";
+  }
+
   /** Returns the key of a copy of a generation's marker, for a rule that deletes the prefix. */
   String formatBackupKey(BucketGeneration generation) {
-    return formatClaimKey()
-        + BACKUP_INFIX
+    return formatBackupPrefix()
         + formatGenerationKey(generation).substring(formatGenerationPrefix().length());
   }
 
-  /** Returns the generation of a marker or its backup. */
+  /** Returns the generation of a marker. */
   Optional<BucketGeneration> parseGenerationKey(String key) {
     Matcher fields = GENERATION_SYNTAX.matcher(key);
     return fields.matches()

@@ -48,6 +48,10 @@ final class GenerationChain {
   private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final Supplier<GenerationMarkers> markers;
+
+  /** Deletes nothing from a bucket that the checks refuse. */
+  private final ObjectStore checkedStore;
+
   private final Supplier<String> adoptionKey;
   private final EventLoop loop;
   private final ClusterMetadata metadata;
@@ -57,16 +61,20 @@ final class GenerationChain {
   private boolean isRoundActive;
   private long roundStartNanos;
   private boolean isSweepActive;
-  private long sweptNumber;
+
+  /** The last key that a sweep has deleted, or empty. */
+  private Optional<String> sweptKey = Optional.empty();
 
   GenerationChain(
       Supplier<GenerationMarkers> markers,
+      ObjectStore checkedStore,
       Supplier<String> adoptionKey,
       EventLoop loop,
       ClusterMetadata metadata,
       BucketGate.MetadataRefresher refresher,
       Consumer<ProposeChange> proposer) {
     this.markers = markers;
+    this.checkedStore = checkedStore;
     this.adoptionKey = adoptionKey;
     this.loop = loop;
     this.metadata = metadata;
@@ -130,7 +138,7 @@ final class GenerationChain {
       handleConflict(batch);
       return;
     }
-    Optional<StreamMetadata> stream = findOwnedStream(batch);
+    Optional<StreamMetadata> stream = findRecordingStream(batch);
     if (stream.isEmpty() || pollCount == MAX_POLL_COUNT) {
       failRound(batch, new IllegalStateException("no controller commits " + change.next()));
       return;
@@ -157,11 +165,16 @@ final class GenerationChain {
         });
   }
 
-  /** Any broker can propose the change, but only for a stream that has an owner. */
-  private Optional<StreamMetadata> findOwnedStream(List<Request> batch) {
+  /** Any broker can propose the change, but only for a stream that has an owner or is deleted. */
+  private Optional<StreamMetadata> findRecordingStream(List<Request> batch) {
     return batch.stream()
-        .flatMap(request -> metadata.findStream(request.streamId).stream())
-        .filter(stream -> !stream.ownerId().isEmpty())
+        .flatMap(
+            request ->
+                metadata
+                    .findStream(request.streamId)
+                    .filter(stream -> !stream.ownerId().isEmpty())
+                    .or(() -> metadata.findDeletedStream(request.streamId))
+                    .stream())
         .findFirst();
   }
 
@@ -191,15 +204,15 @@ final class GenerationChain {
     isSweepActive = true;
     loop.schedule(
         SWEEP_INTERVAL_NANOS,
-        () ->
-            markers
-                .get()
-                .deleteMarkers(
-                    sweptNumber,
-                    endNumber,
-                    number -> {
-                      sweptNumber = number;
-                      isSweepActive = false;
-                    }));
+        () -> {
+          var bucket = new GenerationMarkers(checkedStore, markers.get().markers());
+          bucket.deleteMarkers(
+              sweptKey.orElse(bucket.markers().formatGenerationPrefix()),
+              endNumber,
+              key -> {
+                sweptKey = Optional.of(key);
+                isSweepActive = false;
+              });
+        });
   }
 }

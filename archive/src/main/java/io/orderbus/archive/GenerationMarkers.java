@@ -3,6 +3,7 @@ package io.orderbus.archive;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -68,34 +69,48 @@ record GenerationMarkers(ObjectStore store, BucketMarkers markers) {
   }
 
   /**
-   * Deletes one page of the markers from {@code startNumber} to {@code endNumber}, exclusive, and
-   * passes on the number from which markers may remain.
+   * Deletes one page of the keys after {@code startAfter} that belong to the generations before
+   * {@code endNumber}, and passes on the key after which some may remain.
    */
-  void deleteMarkers(long startNumber, long endNumber, LongConsumer onEnded) {
-    store.list(
+  void deleteMarkers(String startAfter, long endNumber, Consumer<String> onEnded) {
+    deletePage(
         markers.formatGenerationPrefix(),
-        markers.formatGenerationPrefix(startNumber),
-        OffloadConfirmation.MAX_KEY_COUNT,
-        page ->
-            deleteFrom(
-                0,
-                parseMarkers(page).stream().filter(marker -> marker.number() < endNumber).toList(),
-                startNumber,
-                onEnded),
-        _ -> onEnded.accept(startNumber));
+        startAfter,
+        markers.formatGenerationPrefix(endNumber),
+        onEnded);
   }
 
-  private void deleteFrom(
-      int index, List<BucketGeneration> obsolete, long startNumber, LongConsumer onEnded) {
-    if (index == obsolete.size()) {
-      onEnded.accept(startNumber);
-      return;
+  /** Deletes one page of the backups before that of {@code generation}. */
+  void deleteOldBackups(BucketGeneration generation) {
+    String prefix = markers.formatBackupPrefix();
+    deletePage(prefix, prefix, markers.formatBackupKey(generation), _ -> {});
+  }
+
+  /** Ends at the first failure, so a bucket that refuses deletions gets one at a time. */
+  private void deletePage(
+      String prefix, String startAfter, String endKey, Consumer<String> onEnded) {
+    store.list(
+        prefix,
+        startAfter,
+        OffloadConfirmation.MAX_KEY_COUNT,
+        page ->
+            deleteKeys(
+                page.objects().stream()
+                    .map(Summary::key)
+                    .filter(key -> key.compareTo(endKey) < 0)
+                    .iterator(),
+                startAfter,
+                onEnded),
+        _ -> onEnded.accept(startAfter));
+  }
+
+  private void deleteKeys(Iterator<String> keys, String lastKey, Consumer<String> onEnded) {
+    if (keys.hasNext()) {
+      String key = keys.next();
+      store.delete(key, () -> deleteKeys(keys, key, onEnded), _ -> onEnded.accept(lastKey));
+    } else {
+      onEnded.accept(lastKey);
     }
-    BucketGeneration marker = obsolete.get(index);
-    store.delete(
-        markers.formatGenerationKey(marker),
-        () -> deleteFrom(index + 1, obsolete, marker.number(), onEnded),
-        _ -> onEnded.accept(startNumber));
   }
 
   private void findMarkerAfter(

@@ -54,8 +54,15 @@ record HistoryProof(
       String startAfter,
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
-    var listing = new ProvenListing(store, directory, startAfter, /* generationNumber= */ 1, nonce);
-    store.copy(
-        markerKey, listing.getCopyKey(), () -> listing.listObjects(onPage, onFailure), onFailure);
+    var marker =
+        new ProofMarker(
+            store,
+            /* generationNumber= */ 1,
+            nonce,
+            // Each of the two listings needs a prefix of its own.
+            markers.formatObjectProofPrefix(1, nonce + directory.hashCode()),
+            (key, onCopied, onError) -> store.copy(markerKey, key, onCopied, onError));
+    new ProvenListing(marker, directory, ProvenListing.Conclusion.PRESENCE, onPage, onFailure)
+        .listObjects(startAfter);
   }
 }

@@ -106,7 +106,8 @@ final class MarkerRefresh {
       String backupKey = markers.formatBackupKey(generation);
       Consumer<RuntimeException> onFailure =
           failure -> log.logWarning("Cannot renew key=%s: %s".formatted(key, failure));
-      store.copy(key, backupKey, () -> store.copy(backupKey, key, () -> {}, onFailure), onFailure);
+      Runnable onRenewed = () -> new GenerationMarkers(store, markers).deleteOldBackups(generation);
+      store.copy(key, backupKey, () -> store.copy(backupKey, key, onRenewed, onFailure), onFailure);
     }
   }
 

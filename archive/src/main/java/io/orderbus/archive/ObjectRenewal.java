@@ -1,5 +1,6 @@
 package io.orderbus.archive;
 
+import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.protocol.log.LogPosition;
@@ -173,13 +174,7 @@ final class ObjectRenewal {
       KeyInterval interval = Objects.requireNonNull(remaining);
       Summary object = listedObjects.peek();
       if (object == null) {
-        FilteredListing.listObjects(
-            store,
-            prefix,
-            interval.startAfter(),
-            PAGE_KEY_COUNT,
-            page -> addPage(page, interval),
-            createFailureHandler(interval, () -> hasMorePages = false));
+        listPage(interval);
         return;
       }
       String key = object.key();
@@ -194,13 +189,32 @@ final class ObjectRenewal {
           object,
           onCopied,
           error -> {
-            // The scan of the history reports an object that is missing, corrupt or archived.
-            if (ObjectStore.isObjectFailure(error)) {
+            // The scan of the history reports an object that is corrupt or archived.
+            if (ObjectStore.isObjectFailure(error) && !(error instanceof NoSuchObjectException)) {
               onCopied.run();
             } else {
               onFailure.accept(error);
             }
           });
+    }
+
+    /** Another server behind the endpoint has few keys or none, so its page would end the pass. */
+    private void listPage(KeyInterval interval) {
+      Consumer<Page> onPage = page -> addPage(page, interval);
+      var onFailure = createFailureHandler(interval, () -> hasMorePages = false);
+      FilteredListing.listObjects(
+          store,
+          prefix,
+          interval.startAfter(),
+          PAGE_KEY_COUNT,
+          page -> {
+            if (page.isTruncated() || !prefix.startsWith(clusterId + "/")) {
+              onPage.accept(page);
+            } else {
+              store.listProven(prefix, interval.startAfter(), onPage, onFailure);
+            }
+          },
+          onFailure);
     }
 
     private void addPage(Page page, KeyInterval interval) {
@@ -216,14 +230,20 @@ final class ObjectRenewal {
     /** After the last attempt, the handler runs {@code skip} and defers {@code interval}. */
     private Consumer<RuntimeException> createFailureHandler(KeyInterval interval, Runnable skip) {
       return error -> {
-        retries.logFailure("renewal", streamId, error);
+        // Any server can answer so. If the object is really deleted, the next pass omits it.
+        boolean isMissing = error instanceof NoSuchObjectException;
+        if (!isMissing) {
+          retries.logFailure("renewal", streamId, error);
+        }
         if (++attemptCount < MAX_ATTEMPT_COUNT) {
           finishRequest();
           return;
         }
         hasPassFailed = true;
-        failure =
-            "cannot renew %s: %s".formatted(prefix, MonitoredObjectStore.formatFailure(error));
+        if (!isMissing) {
+          failure =
+              "cannot renew %s: %s".formatted(prefix, MonitoredObjectStore.formatFailure(error));
+        }
         nextPass = interval.merge(nextPass);
         finishStep(skip);
       };

@@ -69,9 +69,8 @@ public interface ObjectStore {
   }
 
   /**
-   * Like {@link #listProven}, but the metadata may then count the listed objects that were stored
-   * before this call: every server that passes a later proof has them too. The stream {@code
-   * streamId} records that, and must have an owner.
+   * Like {@link #listProven}, but after {@link #advanceGeneration}. So the metadata may count the
+   * listed objects that were stored before this call.
    */
   default void listConfirmed(
       int streamId,
@@ -80,6 +79,25 @@ public interface ObjectStore {
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
     listProven(directory, startAfter, onPage, onFailure);
+  }
+
+  /**
+   * Makes a later proof of an object that was stored before this call final: every server that
+   * passes a proof after that has the object too. {@code onAdvanced} may run within the call.
+   *
+   * @param streamId the stream that records this, which must have an owner or be deleted
+   */
+  default void advanceGeneration(
+      int streamId, Runnable onAdvanced, Consumer<RuntimeException> onFailure) {
+    onAdvanced.run();
+  }
+
+  /**
+   * Shows that the server which {@link #listProven} proves has the small object {@code key}. Fails
+   * with {@link NoSuchObjectException} if it may not. {@code onProven} may run within the call.
+   */
+  default void proveObject(String key, Runnable onProven, Consumer<RuntimeException> onFailure) {
+    onProven.run();
   }
 
   /**

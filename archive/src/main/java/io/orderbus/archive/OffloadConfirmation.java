@@ -2,87 +2,154 @@ package io.orderbus.archive;
 
 import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds how much of an uploaded range the cluster's bucket has, as {@link
- * ObjectStore#listConfirmed} does. The result also needs the {@link BucketCheck} that runs beside
- * it.
+ * Finds how many of a stream's uploads the cluster's bucket has. An upload needs three steps after
+ * its end: a {@link BucketCheck}, a generation, and then a proven listing. Each step keeps its own
+ * progress, so they overlap, and a failure repeats only the step that failed.
  */
-final class OffloadConfirmation {
+public final class OffloadConfirmation implements Cancellable {
   static final int MAX_KEY_COUNT = 1000;
 
-  private final BucketGate gate;
-  private final int streamId;
-  private final String prefix;
-  private final Supplier<LogPosition> storedEnd;
-  private final BiConsumer<LogPosition, LogPosition> onConfirmed;
-  private final Consumer<RuntimeException> onFailure;
-  private LogPosition confirmedEnd;
+  /** The time from a failure to its retry, and between the starts of two listings. */
+  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** The value of {@code storedEnd} at the first listing. Later pages keep it. */
-  private @Nullable LogPosition expectedEnd;
+  /** The progress of one step. The ends are those of uploads. */
+  private final class Step {
+    LogPosition requestedEnd = confirmedEnd;
+    LogPosition completedEnd = confirmedEnd;
+    long earliestStartNanos = loop.getTimeNanos();
 
-  /** The check, the last page, and possibly another generation. */
-  private int pendingCount = 2;
+    /** Returns whether the step must start for {@code end}, and records that it does. */
+    boolean tryStart(LogPosition end) {
+      if (isCancelled
+          || end.index() <= requestedEnd.index()
+          || loop.getTimeNanos() - earliestStartNanos < 0) {
+        return false;
+      }
+      requestedEnd = end;
+      return true;
+    }
 
-  private boolean hasFailed;
+    boolean isIdle() {
+      return requestedEnd.equals(completedEnd);
+    }
 
-  OffloadConfirmation(
-      BucketGate gate,
-      String clusterId,
-      int streamId,
-      LogPosition start,
-      Supplier<LogPosition> storedEnd,
-      BiConsumer<LogPosition, LogPosition> onConfirmed,
-      Consumer<RuntimeException> onFailure) {
-    this.gate = gate;
-    this.streamId = streamId;
-    this.prefix = ObjectKey.formatPrefix(clusterId, streamId);
-    this.confirmedEnd = start;
-    this.storedEnd = storedEnd;
-    this.onConfirmed = onConfirmed;
-    this.onFailure = onFailure;
-  }
+    void complete(LogPosition end) {
+      if (end.index() > completedEnd.index()) {
+        completedEnd = end;
+      }
+      if (end.index() > requestedEnd.index()) {
+        requestedEnd = end;
+      }
+      startSteps();
+    }
 
-  void listObjects() {
-    listObjectsAfter(ObjectKey.formatStartAfter(prefix, confirmedEnd));
-  }
-
-  void handleAccepted() {
-    completeStep();
-  }
-
-  void handleFailure(RuntimeException failure) {
-    if (!hasFailed) {
-      hasFailed = true;
-      onFailure.accept(failure);
+    void fail(RuntimeException failure) {
+      requestedEnd = completedEnd;
+      earliestStartNanos = loop.getTimeNanos() + INTERVAL_NANOS;
+      if (!isCancelled && onFailure != null) {
+        isCancelled = true;
+        onFailure.accept(failure);
+      }
     }
   }
 
-  private void listObjectsAfter(String startAfter) {
-    LogPosition earlierEnd = storedEnd.get();
-    Consumer<RuntimeException> onUnproven = gate.logUnproven(prefix, this::handleFailure);
-    gate.prepareConfirmedListing(
-        streamId,
-        prefix,
-        startAfter,
-        listing -> {
-          if (expectedEnd == null) {
-            expectedEnd = storedEnd.get();
-            if (!expectedEnd.equals(earlierEnd)) {
-              // A copy of the bucket that was made since the generation lacks the newer objects.
-              pendingCount++;
-              gate.advanceGeneration(streamId, this::completeStep, onUnproven);
-            }
-          }
-          LogPosition end = expectedEnd;
-          listing.listObjects(page -> handlePage(page, end), onUnproven);
-        },
-        onUnproven);
+  private final BucketGate gate;
+  private final EventLoop loop;
+  private final int streamId;
+  private final String prefix;
+  private final BiConsumer<LogPosition, LogPosition> onConfirmed;
+
+  /** If it is not null, the first failure ends the confirmation. */
+  private final @Nullable Consumer<RuntimeException> onFailure;
+
+  private final Step check;
+  private final Step generation;
+  private final Step listing;
+  private LogPosition storedEnd;
+
+  /** The end of the adjoining objects that proven listings have shown. */
+  private LogPosition listedEnd;
+
+  /** The last end that {@code onConfirmed} got. */
+  private LogPosition confirmedEnd;
+
+  private boolean isCancelled;
+
+  OffloadConfirmation(
+      BucketGate gate,
+      EventLoop loop,
+      String clusterId,
+      int streamId,
+      LogPosition start,
+      BiConsumer<LogPosition, LogPosition> onConfirmed,
+      @Nullable Consumer<RuntimeException> onFailure) {
+    this.gate = gate;
+    this.loop = loop;
+    this.streamId = streamId;
+    this.prefix = ObjectKey.formatPrefix(clusterId, streamId);
+    this.storedEnd = start;
+    this.listedEnd = start;
+    this.confirmedEnd = start;
+    this.onConfirmed = onConfirmed;
+    this.onFailure = onFailure;
+    this.check = new Step();
+    this.generation = new Step();
+    this.listing = new Step();
+  }
+
+  /**
+   * Confirms the objects up to {@code end}. Call it periodically, to repeat the failed steps.
+   *
+   * @param end that of the acknowledged uploads, which must not decrease
+   */
+  public void confirmObjects(LogPosition end) {
+    storedEnd = end;
+    startSteps();
+  }
+
+  @Override
+  public void cancel() {
+    isCancelled = true;
+  }
+
+  private void startSteps() {
+    reportResult();
+    LogPosition end = storedEnd;
+    if (generation.tryStart(end)) {
+      gate.advanceGeneration(streamId, () -> generation.complete(end), generation::fail);
+    }
+    if (check.tryStart(end)) {
+      gate.checkWithFreshMetadata(() -> check.complete(end), check::fail);
+    }
+    if (listing.isIdle() && !hasResult() && listing.tryStart(generation.completedEnd)) {
+      listing.earliestStartNanos = loop.getTimeNanos() + INTERVAL_NANOS;
+      listObjectsAfter(ObjectKey.formatStartAfter(prefix, listedEnd), generation.completedEnd);
+    }
+  }
+
+  private boolean hasResult() {
+    return listing.completedEnd.index() > confirmedEnd.index();
+  }
+
+  private void reportResult() {
+    LogPosition expectedEnd = listing.completedEnd;
+    if (!isCancelled && hasResult() && check.completedEnd.index() >= expectedEnd.index()) {
+      confirmedEnd = listedEnd;
+      isCancelled = !listedEnd.equals(expectedEnd);
+      onConfirmed.accept(expectedEnd, listedEnd);
+    }
+  }
+
+  private void listObjectsAfter(String startAfter, LogPosition end) {
+    gate.listPresent(prefix, startAfter, page -> handlePage(page, end), listing::fail);
   }
 
   private void handlePage(Page page, LogPosition end) {
@@ -91,24 +158,18 @@ final class OffloadConfirmation {
       ObjectKey.parse(object.key())
           .filter(
               key ->
-                  key.start().index() <= confirmedEnd.index()
-                      && confirmedEnd.index() < key.end().index()
+                  key.start().index() <= listedEnd.index()
+                      && listedEnd.index() < key.end().index()
                       && key.end().index() <= end.index())
-          .ifPresent(key -> confirmedEnd = key.end());
+          .ifPresent(key -> listedEnd = key.end());
     }
     if (page.isTruncated()
-        && !hasFailed
-        && !confirmedEnd.equals(end)
+        && !isCancelled
+        && !listedEnd.equals(end)
         && page.objects().getLast().key().compareTo(ObjectKey.formatStartAfter(prefix, end)) < 0) {
-      listObjectsAfter(page.objects().getLast().key());
+      listObjectsAfter(page.objects().getLast().key(), end);
     } else {
-      completeStep();
-    }
-  }
-
-  private void completeStep() {
-    if (--pendingCount == 0 && !hasFailed && expectedEnd != null) {
-      onConfirmed.accept(expectedEnd, confirmedEnd);
+      listing.complete(end);
     }
   }
 }

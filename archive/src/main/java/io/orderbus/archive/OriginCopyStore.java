@@ -103,6 +103,17 @@ final class OriginCopyStore implements ObjectStore {
   }
 
   @Override
+  public void advanceGeneration(
+      int streamId, Runnable onAdvanced, Consumer<RuntimeException> onFailure) {
+    store.advanceGeneration(streamId, onAdvanced, onFailure);
+  }
+
+  @Override
+  public void proveObject(String key, Runnable onProven, Consumer<RuntimeException> onFailure) {
+    store.proveObject(key, onProven, onFailure);
+  }
+
+  @Override
   public void copy(
       String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
     store.copy(sourceKey, key, onCopied, onFailure);

@@ -10,36 +10,57 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * One attempt to list a directory in a response that also shows a temporary copy of a marker. Any
- * put can reach another server behind the endpoint, so no key that was put identifies the bucket.
- * But a copy succeeds only in a server that has its source.
+ * One attempt to list a directory in a response that also shows a temporary copy of a {@link
+ * ProofMarker}. The copy follows the directory, where its readers do not meet it. Only if no page
+ * reaches that far, another copy goes into the directory, at the start of the page.
  */
 final class ProvenListing {
-  /** Ends the key of a temporary copy at the start of a page. */
+  /** What the caller concludes from the page. A page of one key can prove only one of them. */
+  enum Conclusion {
+    /** The cluster's server has the listed objects. */
+    PRESENCE,
+    /** The cluster's server has no other objects up to the end of the page. */
+    ABSENCE
+  }
+
+  /** Ends the key of a temporary copy. */
   static final String PAGE_CLAIM_SUFFIX = ".claim";
 
   private static final Pattern COPY_KEY_SYNTAX =
       Pattern.compile("(.*)\\.[0-9a-f]{32}" + Pattern.quote(PAGE_CLAIM_SUFFIX));
 
-  private final ObjectStore store;
+  /** Few objects follow a watermark, and the keys of other directories fill the rest of a page. */
+  private static final int FIRST_PAGE_KEY_COUNT = 32;
+
+  private final ProofMarker marker;
   private final String directory;
+  private final Conclusion conclusion;
+  private final Consumer<Page> onPage;
+  private final Consumer<RuntimeException> onFailure;
 
-  /** Skips most copies that earlier listings could not delete, and no other key. */
-  private final String startAfter;
+  /** Sorts before the copies of earlier generations, which a refused deletion leaves. */
+  private final String trailingKey;
 
-  private final String copyKey;
-
-  /** Creates a listing. {@code nonce} keeps concurrent listings from deleting its copy. */
   ProvenListing(
-      ObjectStore store, String directory, String startAfter, long generationNumber, long nonce) {
-    this.store = store;
+      ProofMarker marker,
+      String directory,
+      Conclusion conclusion,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    this.marker = marker;
     this.directory = directory;
-    this.startAfter =
-        startAfter
-            + "."
-            + HexFormat.of().toHexDigits(generationNumber)
-            + HexFormat.of().toHexDigits(nonce);
-    this.copyKey = this.startAfter + PAGE_CLAIM_SUFFIX;
+    this.conclusion = conclusion;
+    this.onPage = onPage;
+    this.onFailure = onFailure;
+    // '_' sorts after the slash.
+    this.trailingKey =
+        formatCopyKey(removeSuffix(directory, 1) + "_", ~marker.generationNumber(), marker.nonce());
+  }
+
+  /** Returns the key of a copy that sorts directly after {@code position}. */
+  static String formatCopyKey(String position, long order, long nonce) {
+    HexFormat hex = HexFormat.of();
+    return position + "." + hex.toHexDigits(order) + hex.toHexDigits(nonce) + PAGE_CLAIM_SUFFIX;
   }
 
   /** Returns the {@code startAfter} of the listing whose copy is {@code key}, if it is one. */
@@ -54,64 +75,143 @@ final class ProvenListing {
         .toList();
   }
 
-  String getCopyKey() {
-    return copyKey;
+  void listObjects(String startAfter) {
+    marker
+        .copier()
+        .copyTo(trailingKey, () -> listToTrailingCopy(startAfter, FIRST_PAGE_KEY_COUNT), onFailure);
   }
 
-  /** Call it once a marker is copied to {@link #getCopyKey}. */
-  void listObjects(Consumer<Page> onPage, Consumer<RuntimeException> onFailure) {
-    listObjects(onPage, _ -> onFailure.accept(createEmptyPageFailure()), onFailure);
+  private void listToTrailingCopy(String startAfter, int maxKeyCount) {
+    // SeaweedFS lists only a directory's content if the prefix has that directory's whole name.
+    String prefix = removeSuffix(directory, 2);
+    marker
+        .store()
+        .list(
+            prefix,
+            startAfter,
+            maxKeyCount,
+            page -> {
+              if (endsBeforeTrailingCopy(page)
+                  && page.objects().size() == maxKeyCount
+                  && maxKeyCount < OffloadConfirmation.MAX_KEY_COUNT) {
+                listToTrailingCopy(startAfter, OffloadConfirmation.MAX_KEY_COUNT);
+              } else {
+                marker.deleteCopy(trailingKey);
+                handleTrailingPage(startAfter, page);
+              }
+            },
+            failure -> {
+              marker.deleteCopy(trailingKey);
+              onFailure.accept(failure);
+            });
   }
 
-  /**
-   * The same, but if copies at a later position fill the page, {@code onOnlyCopies} gets the {@code
-   * startAfter} of the listing that skips them.
-   */
-  void listObjects(
-      Consumer<Page> onPage, Consumer<String> onOnlyCopies, Consumer<RuntimeException> onFailure) {
-    store.list(
-        directory,
-        startAfter,
-        OffloadConfirmation.MAX_KEY_COUNT,
-        page -> {
-          deleteCopy();
-          handlePage(page, onPage, onOnlyCopies, onFailure);
-        },
-        failure -> {
-          deleteCopy();
-          onFailure.accept(failure);
-        });
+  private boolean endsBeforeTrailingCopy(Page page) {
+    return page.isTruncated() && page.objects().getLast().key().compareTo(trailingKey) < 0;
   }
 
-  private void handlePage(
-      Page page,
-      Consumer<Page> onPage,
-      Consumer<String> onOnlyCopies,
-      Consumer<RuntimeException> onFailure) {
-    List<Summary> objects = removeCopies(page);
-    if (page.objects().stream().noneMatch(object -> object.key().equals(copyKey))) {
-      onFailure.accept(
-          new IllegalStateException(
-              "a listing lacks the stored key=%s, so it may be from another server"
-                  .formatted(copyKey)));
-    } else if (page.isTruncated() && objects.isEmpty()) {
-      Optional<String> next = parseStartAfter(page.objects().getLast().key());
-      if (next.isPresent() && !next.equals(parseStartAfter(copyKey))) {
-        onOnlyCopies.accept(next.get());
-      } else {
-        onFailure.accept(createEmptyPageFailure());
-      }
+  private void handleTrailingPage(String startAfter, Page page) {
+    List<Summary> objects =
+        removeCopies(page).stream().filter(object -> object.key().startsWith(directory)).toList();
+    if (hasKey(page, trailingKey)) {
+      onPage.accept(new Page(objects, /* isTruncated= */ false));
+    } else if (!endsBeforeTrailingCopy(page)) {
+      onFailure.accept(ProofMarker.createUnlistedFailure(trailingKey));
+    } else if (page.objects().size() > 1 || objects.isEmpty()) {
+      listFromLeadingCopy(startAfter);
+    } else if (conclusion == Conclusion.PRESENCE) {
+      proveSoleObject(page);
     } else {
-      onPage.accept(new Page(objects, page.isTruncated()));
+      proveNoEarlierObject(startAfter, page);
     }
   }
 
-  private RuntimeException createEmptyPageFailure() {
-    return new IllegalStateException("a truncated listing has no object after key=" + copyKey);
+  private void listFromLeadingCopy(String startAfter) {
+    String copyKey = formatCopyKey(startAfter, marker.generationNumber(), marker.nonce());
+    // This start skips most copies that earlier listings could not delete, and no other key.
+    listWithCopy(
+        copyKey,
+        removeSuffix(copyKey, PAGE_CLAIM_SUFFIX.length()),
+        page -> {
+          List<Summary> objects = removeCopies(page);
+          if (!page.isTruncated() || !objects.isEmpty()) {
+            onPage.accept(new Page(objects, page.isTruncated()));
+            return;
+          }
+          parseStartAfter(page.objects().getLast().key())
+              .filter(position -> !position.equals(startAfter))
+              .ifPresentOrElse(
+                  this::listFromLeadingCopy,
+                  () ->
+                      onFailure.accept(
+                          new IllegalStateException(
+                              "a truncated listing has no object after key=" + copyKey)));
+        });
   }
 
-  /** {@link FilteredListing} skips a copy that remains, so no failed deletion is retried. */
-  private void deleteCopy() {
-    store.delete(copyKey, () -> {}, _ -> {});
+  /** An object that only another server has ends the page, so that it is uploaded again. */
+  private void proveSoleObject(Page page) {
+    new ObjectProof(
+            marker,
+            page.objects().getFirst().key(),
+            () -> onPage.accept(page),
+            failure -> {
+              if (failure instanceof ObjectStore.NoSuchObjectException) {
+                onPage.accept(new Page(List.of(), /* isTruncated= */ false));
+              } else {
+                onFailure.accept(failure);
+              }
+            })
+        .proveObject();
+  }
+
+  /** Lists again, with a copy directly before the sole object of {@code page}. */
+  private void proveNoEarlierObject(String startAfter, Page page) {
+    String key = page.objects().getFirst().key();
+    // The keys of a directory have a fixed length and end in a digit, and '.' sorts before '0'.
+    char lastDigit = key.charAt(key.length() - 1);
+    String position = removeSuffix(key, 1) + (lastDigit == '0' ? "" : (char) (lastDigit - 1));
+    listWithCopy(
+        formatCopyKey(position, ~marker.generationNumber(), marker.nonce()),
+        startAfter,
+        proof -> {
+          List<Summary> objects = removeCopies(proof);
+          onPage.accept(objects.isEmpty() ? page : new Page(objects, proof.isTruncated()));
+        });
+  }
+
+  /** Passes on only a page of the directory that shows {@code copyKey}. */
+  private void listWithCopy(String copyKey, String startAfter, Consumer<Page> onProvenPage) {
+    Consumer<Page> checkPage =
+        page -> {
+          marker.deleteCopy(copyKey);
+          if (hasKey(page, copyKey)) {
+            onProvenPage.accept(page);
+          } else {
+            onFailure.accept(ProofMarker.createUnlistedFailure(copyKey));
+          }
+        };
+    Runnable list =
+        () ->
+            marker
+                .store()
+                .list(
+                    directory,
+                    startAfter,
+                    OffloadConfirmation.MAX_KEY_COUNT,
+                    checkPage,
+                    failure -> {
+                      marker.deleteCopy(copyKey);
+                      onFailure.accept(failure);
+                    });
+    marker.copier().copyTo(copyKey, list, onFailure);
+  }
+
+  private static boolean hasKey(Page page, String key) {
+    return page.objects().stream().anyMatch(object -> object.key().equals(key));
+  }
+
+  private static String removeSuffix(String text, int length) {
+    return text.substring(0, text.length() - length);
   }
 }

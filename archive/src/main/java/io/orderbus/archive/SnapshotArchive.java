@@ -1,6 +1,7 @@
 package io.orderbus.archive;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.archive.ConfirmedPut.Stage;
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.archive.ObjectSweep.Selection;
 import io.orderbus.archive.StepSequence.Step;
@@ -116,12 +117,28 @@ public final class SnapshotArchive {
     }
   }
 
+  /** Stores a manifest, and confirms that it is in the cluster's bucket. */
   public void storeManifest(
       int streamId, Snapshot snapshot, Runnable onStored, Consumer<RuntimeException> onFailure) {
+    String key = SnapshotObjects.formatManifestKey(clusterId, streamId, snapshot.getId());
+    Consumer<ObjectStore.Page> checkPage =
+        page -> {
+          if (page.objects().stream().anyMatch(object -> object.key().equals(key))) {
+            onStored.run();
+          } else {
+            onFailure.accept(new ObjectStore.NoSuchObjectException(key));
+          }
+        };
     store.put(
-        SnapshotObjects.formatManifestKey(clusterId, streamId, snapshot.getId()),
+        key,
         () -> SnapshotObjects.encodePendingManifest(snapshot),
-        onStored,
+        () ->
+            store.listConfirmed(
+                streamId,
+                SnapshotObjects.formatPrefix(clusterId, streamId),
+                SnapshotObjects.formatManifestKey(clusterId, streamId, snapshot.getId() - 1),
+                checkPage,
+                onFailure),
         onFailure);
   }
 
@@ -133,25 +150,9 @@ public final class SnapshotArchive {
       Runnable onStored,
       Consumer<RuntimeException> onFailure) {
     String key = marker.formatKey(clusterId, streamId, snapshot.getId());
-    Consumer<ObjectStore.Page> checkPage =
-        page -> {
-          if (page.objects().stream().anyMatch(object -> object.key().equals(key))) {
-            onStored.run();
-          } else {
-            onFailure.accept(new ObjectStore.NoSuchObjectException(key));
-          }
-        };
-    store.put(
-        key,
-        () -> SnapshotObjects.encodeManifest(snapshot),
-        () ->
-            store.listConfirmed(
-                streamId,
-                SnapshotObjects.formatPrefix(clusterId, streamId),
-                marker.formatKey(clusterId, streamId, snapshot.getId() - 1),
-                checkPage,
-                onFailure),
-        onFailure);
+    new ConfirmedPut(
+            store, streamId, key, () -> SnapshotObjects.encodeManifest(snapshot), Stage.PUT)
+        .startAttempt(onStored, onFailure);
   }
 
   /**

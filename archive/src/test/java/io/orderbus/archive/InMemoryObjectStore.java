@@ -64,7 +64,7 @@ public final class InMemoryObjectStore {
   private Consumer<String> putObserver = _ -> {};
   private double faultProbability;
   private Optional<GeneratedObjects> generatedObjects = Optional.empty();
-  private int maxEntryPageKeyCount = Integer.MAX_VALUE;
+  private int maxPageKeyCount = Integer.MAX_VALUE;
   private int faultCount;
   private int getCount;
   private int listCount;
@@ -109,9 +109,9 @@ public final class InMemoryObjectStore {
     this.faultProbability = probability;
   }
 
-  /** Limits the pages that list a stream's entries, whatever size a request names. */
-  public void setMaxEntryPageKeyCount(int keyCount) {
-    maxEntryPageKeyCount = keyCount;
+  /** Limits all pages, whatever size a request names. */
+  public void setMaxPageKeyCount(int keyCount) {
+    maxPageKeyCount = keyCount;
   }
 
   public void setGeneratedObjects(GeneratedObjects generated) {
@@ -213,10 +213,7 @@ public final class InMemoryObjectStore {
   }
 
   private ObjectStore.Page listObjects(String prefix, String startAfter, int requestedKeyCount) {
-    int maxKeyCount =
-        prefix.matches("[^/]+/[0-9]{10}/?")
-            ? Math.min(requestedKeyCount, maxEntryPageKeyCount)
-            : requestedKeyCount;
+    int maxKeyCount = Math.min(requestedKeyCount, maxPageKeyCount);
     List<ObjectStore.Summary> matches =
         Stream.concat(
                 generatedObjects
@@ -307,7 +304,7 @@ public final class InMemoryObjectStore {
           prefix.startsWith(".")
               || prefix.contains("/-generations/")
               || (prefix.matches("[^/]+/|.*-") && maxKeyCount <= 2);
-      if (startAfter.matches(".*\\.[0-9a-f]{32}")) {
+      if (prefix.matches(".*/[0-9]{9}") || startAfter.matches(".*\\.[0-9a-f]{32}")) {
         provenListCount++;
       } else if (!isClaimCheck && maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT) {
         fullPageListCount++;

@@ -139,8 +139,7 @@ class LeftoverCopyTest {
   /** All have the generation 0, which is that of {@link #startGate}, and a low nonce. */
   private void storeCopies(String startAfter, int copyCount) {
     for (int nonce = 0; nonce < copyCount; nonce++) {
-      var listing = new ProvenListing(store.connect(loop), PREFIX, startAfter, 0, nonce);
-      store.getObjects().put(listing.getCopyKey(), new byte[0]);
+      store.getObjects().put(ProvenListing.formatCopyKey(startAfter, 0, nonce), new byte[0]);
     }
   }
 }

@@ -117,7 +117,7 @@ final class DeletedStreamCleaner {
     sweeping = true;
     broker
         .archive()
-        .deleteStream(
+        .sweepDeletedStream(
             sweep.streamId,
             () -> {
               sweeping = false;

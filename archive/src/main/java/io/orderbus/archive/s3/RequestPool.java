@@ -16,6 +16,14 @@ import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
  * all time out again and again: buffers on the path can hide the progress of a whole upload.
  */
 final class RequestPool implements AutoCloseable {
+  /** What the requests of a pool send or receive. */
+  enum Payload {
+    /** The content of objects, so a slow request can mean that the link is full. */
+    OBJECTS,
+    /** Only keys, so a slow request means a slow server, and each success adds a thread. */
+    KEYS
+  }
+
   /** A request that waited this long fails unsent, so an outage leaves no backlog of stale ones. */
   private static final Duration QUEUE_TIMEOUT = Duration.ofSeconds(20);
 
@@ -26,12 +34,15 @@ final class RequestPool implements AutoCloseable {
   private static final int SLOW_ROUND_COUNT = 4;
 
   private final int maxThreadCount;
+  private final Payload payload;
   private final Executor callbackExecutor;
   private final ThreadPoolExecutor threads;
   private final AtomicInteger activeCount = new AtomicInteger();
   private int slowSuccessCount;
 
-  RequestPool(String threadNamePrefix, int maxThreadCount, Executor callbackExecutor) {
+  RequestPool(
+      String threadNamePrefix, int maxThreadCount, Payload payload, Executor callbackExecutor) {
+    this.payload = payload;
     this.maxThreadCount = maxThreadCount;
     this.callbackExecutor = callbackExecutor;
     // Virtual threads, because starting a platform thread would stall the calling event loop.
@@ -92,7 +103,8 @@ final class RequestPool implements AutoCloseable {
 
   /** {@code exclusiveNanos} is what a request takes alone, if the link is the bottleneck. */
   private synchronized void addThread(long exclusiveNanos) {
-    if (exclusiveNanos * (threads.getCorePoolSize() + 1) > TARGET_LATENCY.toNanos()
+    if (payload == Payload.OBJECTS
+        && exclusiveNanos * (threads.getCorePoolSize() + 1) > TARGET_LATENCY.toNanos()
         && ++slowSuccessCount < SLOW_ROUND_COUNT * threads.getCorePoolSize()) {
       return;
     }

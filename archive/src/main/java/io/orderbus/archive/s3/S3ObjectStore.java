@@ -8,6 +8,8 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.archive.ArchivedObject;
 import io.orderbus.archive.BucketMarkers;
 import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.StreamDescriptor;
+import io.orderbus.archive.s3.RequestPool.Payload;
 import io.orderbus.transport.EventLoop;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
@@ -117,11 +119,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     this.bucket = config.bucket();
     this.location = config.formatLocation();
     this.kmsKeyId = config.kmsKeyId();
-    this.uploads = new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, callbackExecutor);
-    this.copies = new RequestPool("s3-copy-", COPY_THREAD_COUNT, callbackExecutor);
-    this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, callbackExecutor);
-    this.listings = new RequestPool("s3-list-", LISTING_THREAD_COUNT, callbackExecutor);
-    this.deletions = new RequestPool("s3-delete-", DELETION_THREAD_COUNT, callbackExecutor);
+    this.uploads =
+        new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, Payload.OBJECTS, callbackExecutor);
+    this.copies = new RequestPool("s3-copy-", COPY_THREAD_COUNT, Payload.KEYS, callbackExecutor);
+    this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, Payload.OBJECTS, callbackExecutor);
+    this.listings =
+        new RequestPool("s3-list-", LISTING_THREAD_COUNT, Payload.KEYS, callbackExecutor);
+    this.deletions =
+        new RequestPool("s3-delete-", DELETION_THREAD_COUNT, Payload.KEYS, callbackExecutor);
     this.client = createClient(config);
   }
 
@@ -217,7 +222,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private String copyObject(String sourceKey, String key) {
     probeEncryption();
-    long maxBytes = BucketMarkers.isMarker(sourceKey) ? 0 : ArchivedObject.MAX_OBJECT_BYTES;
+    boolean isSmall =
+        BucketMarkers.isMarker(sourceKey) || StreamDescriptor.parseStreamId(sourceKey).isPresent();
+    long maxBytes = isSmall ? 0 : ArchivedObject.MAX_OBJECT_BYTES;
     try {
       CopyObjectResponse response =
           client.copyObject(

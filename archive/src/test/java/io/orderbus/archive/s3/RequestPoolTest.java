@@ -17,7 +17,9 @@ class RequestPoolTest {
   private static final int THREAD_COUNT = 16;
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
 
-  @AutoClose private final RequestPool pool = new RequestPool("test-", THREAD_COUNT, Runnable::run);
+  @AutoClose
+  private final RequestPool pool =
+      new RequestPool("test-", THREAD_COUNT, RequestPool.Payload.OBJECTS, Runnable::run);
 
   @Test
   void makesProgressOnALinkThatCarriesOneRequestAndThenRegainsItsConcurrency() {
@@ -65,6 +67,32 @@ class RequestPoolTest {
 
     assertThat(runUntilAllSucceed(transfer)).succeedsWithin(TIMEOUT);
     assertThat(maxActiveCount).hasValueLessThanOrEqualTo(3);
+  }
+
+  /** With a success of 1.6 s, a pool for objects would keep its one thread. */
+  @Test
+  void regainsConcurrencyForKeysDespiteASlowServer() {
+    try (var keyPool = new RequestPool("keys-", 2, RequestPool.Payload.KEYS, Runnable::run)) {
+      CompletableFuture<RuntimeException> timeout = new CompletableFuture<>();
+      keyPool.submitRequest(
+          () -> {
+            throw ApiCallTimeoutException.create(1);
+          },
+          _ -> {},
+          timeout::complete);
+      assertThat(timeout).succeedsWithin(TIMEOUT);
+      keyPool.submitRequest(
+          () -> new CompletableFuture<>().completeOnTimeout(0, 1600, TimeUnit.MILLISECONDS).join(),
+          _ -> {},
+          _ -> {});
+
+      CyclicBarrier bothThreads = new CyclicBarrier(2);
+      CompletableFuture<Integer> result = new CompletableFuture<>();
+      for (int count = 0; count < 2; count++) {
+        keyPool.submitRequest(() -> waitForBarrier(bothThreads), result::complete, _ -> {});
+      }
+      assertThat(result).succeedsWithin(TIMEOUT);
+    }
   }
 
   private CompletableFuture<Void> runUntilAllSucceed(Supplier<Integer> request) {

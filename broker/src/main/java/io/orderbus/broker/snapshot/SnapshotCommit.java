@@ -104,13 +104,7 @@ final class SnapshotCommit {
       return;
     }
     archive.storeManifest(
-        command.streamId(),
-        snapshot,
-        () ->
-            broker
-                .bucket()
-                .confirmBucket(() -> recordSnapshot(snapshot), request::handleStoreFailure),
-        request::handleStoreFailure);
+        command.streamId(), snapshot, () -> recordSnapshot(snapshot), request::handleStoreFailure);
   }
 
   private void recordSnapshot(Snapshot snapshot) {

@@ -6,22 +6,27 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.random.BucketCheck;
+import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.platform.commons.support.ReflectionSupport;
 
 /** The brokers' endpoint sends each request to the cluster's server or a second one, at random. */
 final class AlternatingEndpointTest {
@@ -86,9 +91,6 @@ final class AlternatingEndpointTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The put of a descriptor is not confirmed in the cluster's bucket",
-      withExceptions = AssertionError.class)
   void deletesNoExpiredObjectWhileOnlyTheCopyHasTheDescriptor() {
     archive.appendObjects(archive.openProducer("gateway"), 2);
     redirectDescriptorPutsToCopy();
@@ -99,9 +101,6 @@ final class AlternatingEndpointTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The put of a tombstone is not confirmed in the cluster's bucket",
-      withExceptions = AssertionError.class)
   void deletesNoObjectWhileOnlyTheCopyHasTheTombstone() {
     archive.appendObjects(archive.openProducer("gateway"), 2);
     redirectDescriptorPutsToCopy();
@@ -111,6 +110,101 @@ final class AlternatingEndpointTest {
     cluster.runFor(ofSeconds(10));
 
     assertThat(archive.listKeys()).containsAll(keys);
+  }
+
+  @Test
+  void advancesNoWatermarkWhileOnlyAnotherServerHasTheStreamsName() {
+    AtomicBoolean isMisrouted = new AtomicBoolean(true);
+    archive.redirectRequests(
+        other, (method, key) -> isMisrouted.get() && isDescriptorPut(method, key));
+    archive.createStream("quotes");
+    Producer producer = archive.waitForResult(archive.client.openProducerAsync("quotes", "feed"));
+    archive.waitForResult(producer.appendRecordAsync(new byte[1]));
+    BooleanSupplier isOffloaded =
+        () -> cluster.getMetadata().findStream("quotes").orElseThrow().offloadedIndex() > 0;
+
+    cluster.runFor(ofSeconds(15));
+    assertThat(isOffloaded.getAsBoolean()).isFalse();
+
+    isMisrouted.set(false);
+    cluster.waitUntil("offload", TIMEOUT, isOffloaded);
+    assertThat(archive.verifyBucket()).extracting(StreamReport::name).contains("quotes");
+  }
+
+  @Test
+  void restoresASnapshotWhoseFirstManifestReachedAnotherServer() {
+    archive.redirectRequests(
+        other,
+        (method, key) ->
+            method.equals("put") && key.contains("/manifest-") && other.getObjects().isEmpty());
+    byte[] content = SnapshotCluster.createContent(1, 100);
+    Producer matcher = archive.openProducer(SnapshotCluster.MATCHER);
+    archive.appendRecords(matcher, 10);
+
+    new SnapshotCluster(archive).storeSnapshot(matcher, 5, content);
+
+    assertThat(other.getObjects()).isNotEmpty();
+    var restored = new SnapshotCluster(archive.restoreAs("new", GapPolicy.FAIL));
+    assertThat(restored.listSnapshots()).hasSize(1);
+    assertThat(restored.loadContent()).isEqualTo(content);
+  }
+
+  /** The copy has the current generation, so only a new one makes it the cluster's bucket. */
+  @Test
+  void deletesNoObjectFromAServerThatCanStillWinWithoutTheTombstone() {
+    archive.appendObjects(archive.openProducer("gateway"), 2);
+    AtomicBoolean isMisrouted = new AtomicBoolean();
+    archive.redirectRequests(
+        other,
+        (method, key) ->
+            isMisrouted.get() && !method.equals("delete") && !key.equals("old/0000000001"));
+    other.getObjects().putAll(archive.getObjects());
+    isMisrouted.set(true);
+
+    archive.waitForResult(archive.client.getAdmin().deleteStreamAsync(ArchiveCluster.STREAM));
+    cluster.waitUntil("the deletion", TIMEOUT, () -> archive.listKeys().isEmpty());
+
+    assertThat(hasCurrentGeneration(archive.getObjects())).isFalse();
+    assertThat(hasCurrentGeneration(other.getObjects())).isTrue();
+    assertThat(other.getObjects()).containsKey(StreamDescriptor.formatTombstoneKey("old", 1));
+  }
+
+  /**
+   * The bucket is copied after the generation of one upload, and before a second upload ends. The
+   * copy then gets the next generation.
+   */
+  @Test
+  void countsNoUploadThatACopyFromDuringItsConfirmationLacks() {
+    Producer producer = archive.openProducer("gateway");
+    archive.appendObjects(producer, 1);
+    List<Runnable> heldUploads = new ArrayList<>();
+    AtomicBoolean isHolding = new AtomicBoolean();
+    for (ServerHost broker : cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store -> copyBeforeListing(broker, store, isHolding, heldUploads));
+    }
+    archive.restartBrokers();
+    cluster.runFor(ofSeconds(10));
+    isHolding.set(true);
+    for (int count : List.of(1, 2)) {
+      archive.appendRecords(producer, 10);
+      cluster.waitUntil("an upload", TIMEOUT, () -> heldUploads.size() >= count);
+    }
+
+    heldUploads.removeFirst().run();
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(hasCurrentGeneration(archive.getObjects())).isFalse();
+    assertThat(hasCurrentGeneration(other.getObjects())).isTrue();
+    assertThat(BucketCheck.hasCountedObjects(cluster, other.getObjects())).isTrue();
+  }
+
+  @Test
+  void passesNoObjectThatOnlyAnEmptyServerGotWithPagesOfOneKey() {
+    cluster.getObjectStore().setMaxPageKeyCount(1);
+    other.setMaxPageKeyCount(1);
+
+    passesNoObjectThatOnlyAnEmptyServerGot(/* hasOffloaded= */ true);
   }
 
   @Test
@@ -147,9 +241,50 @@ final class AlternatingEndpointTest {
   /** Copies the bucket to {@code other}, which then gets all puts of descriptors and tombstones. */
   private void redirectDescriptorPutsToCopy() {
     other.getObjects().putAll(archive.getObjects());
-    archive.redirectRequests(
-        other,
-        (method, key) -> method.equals("put") && StreamDescriptor.parseStreamId(key).isPresent());
+    archive.redirectRequests(other, AlternatingEndpointTest::isDescriptorPut);
+  }
+
+  private static boolean isDescriptorPut(String method, String key) {
+    return method.equals("put") && StreamDescriptor.parseStreamId(key).isPresent();
+  }
+
+  private boolean hasCurrentGeneration(Map<String, byte[]> objects) {
+    var generation = cluster.getMetadata().getBucketGeneration();
+    return objects.containsKey(
+        "old/-generations/%019d-%016x".formatted(generation.number(), generation.nonce()));
+  }
+
+  /**
+   * Holds uploads until the proof of a listing starts. Then it copies the bucket to {@code other},
+   * lets the uploads end before that proof continues, and sends new generations to the copy.
+   */
+  private ObjectStore copyBeforeListing(
+      ServerHost broker, ObjectStore store, AtomicBoolean isHolding, List<Runnable> heldUploads) {
+    ObjectStore copy = other.connect(broker.getEventLoop());
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              String destinationKey =
+                  method.getName().equals("copy") ? arguments[1].toString() : "";
+              Runnable request = () -> ReflectionSupport.invokeMethod(method, store, arguments);
+              if (isHolding.get()
+                  && method.getName().equals("put")
+                  && ObjectKey.parse(arguments[0].toString()).isPresent()) {
+                heldUploads.add(request);
+              } else if (isHolding.get() && destinationKey.endsWith(".claim")) {
+                isHolding.set(false);
+                other.getObjects().putAll(archive.getObjects());
+                heldUploads.forEach(Runnable::run);
+                broker.getEventLoop().schedule(Duration.ofMillis(250).toNanos(), request);
+              } else {
+                boolean isForCopy =
+                    !other.getObjects().isEmpty() && destinationKey.contains("/-generations/");
+                return method.invoke(isForCopy ? copy : store, arguments);
+              }
+              return null;
+            });
   }
 
   private static void routeRequests(

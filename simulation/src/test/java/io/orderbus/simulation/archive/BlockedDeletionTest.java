@@ -4,6 +4,7 @@ import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.SnapshotObjects;
 import io.orderbus.archive.StreamDescriptor;
@@ -92,6 +93,31 @@ final class BlockedDeletionTest {
 
     assertThat(venue.waitForResult(venue.client.getAdmin().getClusterStatusAsync()).problems())
         .isEmpty();
+  }
+
+  /** Refused deletions keep every temporary key, so the bucket shows all that ever existed. */
+  @Test
+  void storesNoTemporaryKeyUnderAPrefixThatReadersOrChecksList() {
+    refuseDeletions();
+    venue.setRetention(ofSeconds(5));
+    Producer matcher = venue.openProducer(SnapshotCluster.MATCHER);
+    venue.appendObjects(matcher, 3);
+    new SnapshotCluster(venue).storeSnapshot(matcher, 30, SnapshotCluster.createContent(1, 100));
+    var claims = venue.getObjects().subMap(".incarnations/", ".incarnations/~");
+    int claimCount = claims.size();
+
+    venue.appendObjects(matcher, 5);
+    cluster.runFor(ofSeconds(20));
+
+    assertThat(venue.getStartOffset()).isPositive();
+    assertThat(claims).hasSize(claimCount);
+    assertThat(venue.getObjects().keySet())
+        .filteredOn(key -> key.matches("old/(streams|(snapshots/)?[0-9]{10})/.*"))
+        .allMatch(
+            key ->
+                ObjectKey.parse(key).isPresent()
+                    || StreamDescriptor.parseStreamId(key).isPresent()
+                    || SnapshotObjects.parseSnapshotId(key).isPresent());
   }
 
   @Test

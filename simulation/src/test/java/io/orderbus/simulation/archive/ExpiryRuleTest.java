@@ -3,6 +3,7 @@ package io.orderbus.simulation.archive;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
@@ -14,14 +15,17 @@ import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
 import java.lang.reflect.Proxy;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The bucket deletes every object, markers included, that is older than twice the retention. */
 final class ExpiryRuleTest {
@@ -227,6 +231,56 @@ final class ExpiryRuleTest {
     isRefused.set(false);
     venue.cluster.runFor(ofSeconds(15));
     assertThat(listProblemKinds(venue)).isEmpty();
+  }
+
+  /** An empty server gets the plain listings, or four of five copies of each key. */
+  @ParameterizedTest
+  @ValueSource(strings = {"list", "copy"})
+  void renewsASnapshotThatAnEmptyServerLacks(String misroutedMethod) {
+    storeSnapshot();
+    Map<String, Integer> countsByKey = new HashMap<>();
+    venue.redirectRequests(
+        venue.cluster.createObjectStore(),
+        (method, key) ->
+            method.equals(misroutedMethod)
+                && key.startsWith("old/snapshots/0000000001/")
+                && (method.equals("list") || countsByKey.merge(key, 1, Integer::sum) % 5 != 0));
+
+    applyRule(venue);
+
+    assertThat(venue.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
+    assertThat(new SnapshotCluster(venue).listKeys()).anyMatch(key -> key.contains("/part-"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "No response to a copy of an object onto itself shows which server made it",
+      withExceptions = AssertionError.class)
+  void renewsASnapshotThatASecondServerHasToo() {
+    storeSnapshot();
+    InMemoryObjectStore copy = venue.cluster.createObjectStore();
+    copy.getObjects().putAll(venue.getObjects());
+    venue.redirectRequests(copy, (method, key) -> method.equals("copy") && key.contains("/part-"));
+
+    applyRule(venue);
+
+    assertThat(new SnapshotCluster(venue).listKeys()).anyMatch(key -> key.contains("/part-"));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A bucket without objects and markers answers as an empty second server does",
+      withExceptions = AssertionError.class)
+  void resumesOffloadAfterAStopThatOutlastsTheRule() {
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+    venue.cluster.getServers(Role.BROKER).forEach(ServerHost::kill);
+    applyRule(venue, /* ruleSeconds= */ 5, /* durationSeconds= */ 10);
+    venue.cluster.getServers(Role.BROKER).forEach(ServerHost::start);
+
+    venue.appendRecords(venue.openProducer("gateway"), 10);
+    venue.cluster.runFor(ofSeconds(30));
+
+    assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(20);
   }
 
   @SuppressWarnings("unchecked")

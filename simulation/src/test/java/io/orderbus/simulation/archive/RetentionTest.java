@@ -78,7 +78,10 @@ class RetentionTest {
 
     cluster.waitUntil("expiry", TIMEOUT, () -> venue.getStartOffset() == 10);
     // An idle stream's start keeps moving, and each move has more objects for a moment.
-    cluster.waitUntil("the deletion", ofSeconds(10), () -> venue.listKeys().size() == 1);
+    cluster.waitUntil(
+        "the deletion",
+        ofSeconds(10),
+        () -> venue.listKeys().size() == 1 && venue.listKeys().getFirst().start().offset() > 0);
 
     assertThat(venue.listKeys()).singleElement().matches(key -> key.start().offset() == 10);
     assertThat(venue.verifyBucket().getFirst().problems()).isEmpty();

@@ -12,7 +12,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** S3 may truncate a listing before the requested number of keys. */
 final class ShortListingTest {
@@ -33,7 +32,7 @@ final class ShortListingTest {
             new LogPosition(outer.start().index() + 2, 0));
     venue.getObjects().put(inner.toString(), new byte[0]);
 
-    cluster.getObjectStore().setMaxEntryPageKeyCount(1);
+    cluster.getObjectStore().setMaxPageKeyCount(1);
     cluster.runFor(ofSeconds(4));
 
     assertThat(listProblems()).noneMatch(problem -> problem.kind().equals("history_unreadable"));
@@ -43,7 +42,7 @@ final class ShortListingTest {
   @ValueSource(ints = {2, 3})
   void offloadsWithShortPages(int pageKeyCount) {
     venue.appendObjects(producer, 1);
-    cluster.getObjectStore().setMaxEntryPageKeyCount(pageKeyCount);
+    cluster.getObjectStore().setMaxPageKeyCount(pageKeyCount);
 
     venue.appendRecords(producer, 10);
     cluster.runFor(ofSeconds(30));
@@ -51,10 +50,11 @@ final class ShortListingTest {
     assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(20);
   }
 
-  @Test
-  void deletesExpiredObjectsWithShortPages() {
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void deletesExpiredObjectsWithShortPages(int pageKeyCount) {
     venue.appendObjects(producer, 2);
-    cluster.getObjectStore().setMaxEntryPageKeyCount(2);
+    cluster.getObjectStore().setMaxPageKeyCount(pageKeyCount);
 
     venue.expireAllRecords();
     cluster.runFor(ofSeconds(10));
@@ -63,9 +63,32 @@ final class ShortListingTest {
   }
 
   @Test
-  @ExpectedToFail("A page of one key cannot show both an object and the bucket's claim")
   void offloadsWithPagesOfOneKey() {
     offloadsWithShortPages(1);
+  }
+
+  @Test
+  void storesASnapshotWithPagesOfOneKey() {
+    cluster.getObjectStore().setMaxPageKeyCount(1);
+    var snapshots = new SnapshotCluster(venue);
+    byte[] content = SnapshotCluster.createContent(1, 100);
+    Producer matcher = venue.openProducer(SnapshotCluster.MATCHER);
+    venue.appendRecords(matcher, 10);
+
+    snapshots.storeSnapshot(matcher, 5, content);
+
+    assertThat(snapshots.loadContent()).isEqualTo(content);
+  }
+
+  @Test
+  void reportsAMissingObjectWithPagesOfOneKey() {
+    venue.appendObjects(producer, 3);
+    cluster.getObjectStore().setMaxPageKeyCount(1);
+
+    venue.getObjects().remove(venue.listKeys().get(venue.listKeys().size() - 2).toString());
+    cluster.runFor(ofSeconds(30));
+
+    assertThat(listProblems()).anyMatch(problem -> problem.kind().equals("history_unreadable"));
   }
 
   private List<ClusterStatus.Problem> listProblems() {

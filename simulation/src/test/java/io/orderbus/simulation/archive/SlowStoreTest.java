@@ -13,7 +13,6 @@ import java.lang.reflect.Proxy;
 import java.util.HashSet;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each request to the object store takes about 2 s, and a fifth of them time out. */
 final class SlowStoreTest {
@@ -22,7 +21,6 @@ final class SlowStoreTest {
   private boolean isSlow;
 
   @Test
-  @ExpectedToFail("A confirmation takes more requests, and one timeout discards all of them")
   void advancesTheWatermarkDespiteTimeouts() {
     cluster.getServers(Role.BROKER).forEach(this::delayRequests);
     venue.restartBrokers();

@@ -33,10 +33,12 @@ final class ArchiveMaintenance {
   private @Nullable Cancellable run;
   private @Nullable LogPosition runStart;
   private @Nullable Cancellable refresh;
+  private @Nullable Cancellable confirmation;
   private long refreshOffloadedIndex;
   private long refreshNanos;
   private long runNanos;
   private boolean hasFinishedRun;
+  private boolean isDescriptorConfirmed;
 
   ArchiveMaintenance(StreamContext stream) {
     this.stream = stream;
@@ -46,6 +48,26 @@ final class ArchiveMaintenance {
   /** Returns whether the bucket names the stream, which must precede its first object. */
   boolean isStreamDescribed() {
     return hasFinishedRun || stream.getMetadata().offloadedIndex() > 0;
+  }
+
+  /**
+   * Returns whether the cluster's bucket is proven to have the descriptor, which must precede the
+   * first watermark, and else starts that proof. It can share the first upload's generation.
+   */
+  boolean confirmDescriptor() {
+    StreamMetadata metadata = stream.getMetadata();
+    if (isDescriptorConfirmed || metadata.offloadedIndex() > 0) {
+      return true;
+    }
+    if (confirmation == null) {
+      var descriptor = StreamDescriptor.of(stream.broker().config().clusterId(), metadata);
+      confirmation =
+          stream
+              .broker()
+              .archive()
+              .confirmDescriptor(descriptor, () -> isDescriptorConfirmed = true);
+    }
+    return false;
   }
 
   /** Call it once the takeover has recovered the log. */
@@ -74,6 +96,10 @@ final class ArchiveMaintenance {
   }
 
   void close() {
+    if (confirmation != null) {
+      confirmation.cancel();
+      confirmation = null;
+    }
     if (run != null) {
       run.cancel();
     }

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.orderbus.archive.ArchiveUpload;
+import io.orderbus.archive.OffloadConfirmation;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.role.StreamContext;
@@ -20,7 +21,6 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,10 +55,10 @@ final class Offloader {
   private static final int MAX_FAILURE_COUNT = 3;
 
   private static final int CHUNK_BYTES = 128 << 10;
-  private static final long CONFIRMATION_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final StreamContext stream;
   private final ChangeProposer proposer;
+  private final ArchiveMaintenance maintenance;
   private final BackgroundScheduler scheduler;
   private final ByteBufAllocator allocator;
   private final BackgroundScheduler.Task startTask = this::startObject;
@@ -101,11 +101,10 @@ final class Offloader {
   private long repeatedIndex;
 
   private int maxUploadCount = MAX_UPLOAD_COUNT;
-  private boolean confirming;
-  private boolean closed;
-  private long confirmationNanos;
+  private OffloadConfirmation confirmation;
 
-  Offloader(StreamContext stream, ChangeProposer proposer) {
+  Offloader(StreamContext stream, ChangeProposer proposer, ArchiveMaintenance maintenance) {
+    this.maintenance = maintenance;
     this.stream = stream;
     this.proposer = proposer;
     this.scheduler = stream.broker().scheduler();
@@ -114,7 +113,7 @@ final class Offloader {
     storedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
     confirmedEnd = storedEnd;
     objectStart = storedEnd;
-    confirmationNanos = stream.broker().clock().getTimeNanos() - CONFIRMATION_INTERVAL_NANOS;
+    confirmation = createConfirmation();
     searchEndIndex = stream.log().getCommitIndex();
     repeatedIndex = searchEndIndex > metadata.offloadedIndex() ? searchEndIndex : 0;
     cursor = stream.reader().openCursor(WorkClass.OFFLOAD, objectStart, this::addEntry);
@@ -147,35 +146,25 @@ final class Offloader {
   }
 
   void close() {
-    closed = true;
+    confirmation.cancel();
     cancelUploads();
   }
 
-  private void confirmStoredObjects() {
-    if (confirming
-        || storedEnd.equals(confirmedEnd)
-        || !BucketRecorder.isBucketRecorded(stream)
-        || !stream.broker().clock().hasElapsed(CONFIRMATION_INTERVAL_NANOS, confirmationNanos)) {
-      return;
-    }
-    confirming = true;
-    confirmationNanos = stream.broker().clock().getTimeNanos();
-    stream
+  private OffloadConfirmation createConfirmation() {
+    return stream
         .broker()
         .bucket()
-        .confirmGrowingRange(
-            stream.getStreamId(),
-            confirmedEnd,
-            () -> storedEnd,
-            this::handleConfirmation,
-            _ -> confirming = false);
+        .createConfirmation(stream.getStreamId(), confirmedEnd, this::handleConfirmation);
+  }
+
+  private void confirmStoredObjects() {
+    if (!storedEnd.equals(confirmedEnd) && BucketRecorder.isBucketRecorded(stream)) {
+      maintenance.confirmDescriptor();
+      confirmation.confirmObjects(storedEnd);
+    }
   }
 
   private void handleConfirmation(LogPosition expectedEnd, LogPosition listedEnd) {
-    confirming = false;
-    if (closed) {
-      return;
-    }
     confirmedEnd = listedEnd;
     proposeWatermark();
     if (!listedEnd.equals(expectedEnd)) {
@@ -187,6 +176,7 @@ final class Offloader {
   private void repeatUnconfirmedUploads() {
     repeatedIndex = Math.max(repeatedIndex, objectStart.index() - 1);
     storedEnd = confirmedEnd;
+    confirmation = createConfirmation();
     restartUploads();
   }
 
@@ -212,7 +202,8 @@ final class Offloader {
   }
 
   private void proposeWatermark() {
-    if (confirmedEnd.index() - 1 > stream.getMetadata().offloadedIndex()) {
+    if (confirmedEnd.index() - 1 > stream.getMetadata().offloadedIndex()
+        && maintenance.confirmDescriptor()) {
       proposer.propose(new AdvanceWatermark(confirmedEnd.index() - 1, confirmedEnd.offset()));
     }
   }

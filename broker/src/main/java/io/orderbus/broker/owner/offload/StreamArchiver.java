@@ -72,7 +72,7 @@ public final class StreamArchiver {
       maintenance.update();
     }
     if (offloader == null && started && maintenance.isStreamDescribed()) {
-      offloader = new Offloader(stream, proposer);
+      offloader = new Offloader(stream, proposer, maintenance);
     }
   }
 

@@ -58,7 +58,7 @@ public final class ArchiveRecovery implements LogRecovery {
       // Without the origin in the bucket, the continuation would seem to follow a gap.
       var descriptor =
           StreamDescriptor.of(stream.broker().config().clusterId(), stream.getMetadata());
-      request = archive.storeDescriptor(descriptor, this::searchCheckpoint);
+      request = archive.storeConfirmedDescriptor(descriptor, this::searchCheckpoint);
     }
   }
 
