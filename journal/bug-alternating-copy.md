@@ -24,20 +24,27 @@ The first version named its markers `CLUSTER/.generations/`. The local S3 server
 **What cannot be fixed.** Which of two equal servers wins. Swap them before the first request: every response is the same, so the brokers do the same, and the other server wins.
 If the copy wins and is then removed, brokers report `wrong_bucket` until its objects are copied back. Servers that replicate markers to each other, but not the objects, pass any proof.
 
+**Later fixes.**
+
+- A busy stream's confirmation included the uploads that ended during steps 1 and 2, and then committed a second generation. A copy that was made within that confirmation
+  could get this generation, and lack them. Now only uploads that ended before step 1 count.
+- [Descriptors, tombstones and manifests](bug-unconfirmed-descriptors.md) are confirmed too.
+
+The first has a cost. A safe proof needs a key that is created after the upload, and then a listing that shows it: every earlier key can be in a copy that lacks the upload. So at least two requests
+follow an upload, and here three, since streams share a generation. At 48 MB/s and 50 to 200 ms for a request, the smallest lag of the watermark was 0.59 to 0.81 s in six simulated runs, against
+0.32 to 0.44 s before. Without the pause between listings it was no smaller. `BacklogReadTest.offloadDrainsBacklogUnderLoad` requires 0.5 s, so it is unchanged and expected to fail.
+`uploadsDrainBacklogUnderLoadAndTheWatermarkFollows` guards the drain.
+
 **What remains.**
 
-- A busy stream's confirmation includes the uploads that end during steps 1 and 2, and then commits a second generation. A copy that is made and also put behind the
-  endpoint within that one confirmation can lack them. The version without this took three round trips after each upload, and failed `BacklogReadTest` and `FullTargetTest`.
-- Descriptors and tombstones are not confirmed, but stored again periodically.
+- A [renewal](bug-renewal-trusts-other-server.md) can reach only the other server.
 - Until the next offload, an adoption replaces the marker in every server that has it.
 
 **Rejected by reasoning.** The stream's previous object as the proof keeps each stream together, but lets two streams choose different servers. A watermark that is conditional
 on the cluster's previous one allows a few offloads a second in all.
 
 **Cost.** Each confirmation takes a copy and a deletion, and each broker commits up to ten generations a second, with a copy and a deletion each. A watermark follows its upload two
-round trips later. Showing that an object is missing needs `CopyObject`. The controller log and wire version 3 gain two variants. A bucket that has lost the marker and its backup needs `adopt-bucket`.
+round trips later than in 68925da. Showing that an object is missing needs `CopyObject`. The controller log and wire version 3 gain two variants. A bucket that has lost the marker and its backup needs `adopt-bucket`.
 
 **Test.** `AlternatingEndpointTest.keepsAllCountedObjectsInTheBucketOrAllInItsCopy`. It replaces a case that required the original to win. The random runs draw such a copy.
-
-`deletesNoExpiredObjectWhileOnlyTheCopyHasTheDescriptor` and `deletesNoObjectWhileOnlyTheCopyHasTheTombstone` are expected to fail. The bucket loses the objects without
-the key that explains it, and after the expiry `verify` reports a gap.
+`countsNoUploadThatACopyFromDuringItsConfirmationLacks` shows the later fix.

@@ -7,4 +7,4 @@ The status names the cause and the command, and the targets keep the records. A 
 
 **An idle broker whose PUTs are denied** can still get a stream. By reading, that breaks no promise: appends continue, and the stream [moves](upload-handover.md) after its uploads fail.
 
-**Test.** `BucketGateTest.acceptsAReplacementOnceItIsAdopted`.
+**Test.** `BucketGateTest.acceptsAReplacementOnceItIsAdopted`. `ExpiryRuleTest.resumesOffloadAfterAStopThatOutlastsTheRule` is expected to fail.

@@ -7,10 +7,12 @@ Found by a model tester, on real processes.
 **Cause.** The confirming listing starts with the object before the range. A page that ended there confirmed nothing, and no next page was
 requested.
 
-**Fix.** The confirmation continues after such a page. **Still open** for a server that always returns one key: one response must show both
-an object and the bucket's claim, or else two servers behind one endpoint could pass. Merging responses would undo that proof, so the
-confirmation fails instead, and the records stay on the targets.
+**Fix.** The confirmation continues after such a page.
 
-**Cost.** A copy, two listings and a deletion for each short page.
+A page of one key cannot show both an object and a marker, and merging responses would let two servers pass. But it also says whether another key follows. `ObjectProof` copies the marker and the
+object under a new prefix, so a truncated page with the marker's copy shows both. A second listing, of that copy alone, must not be truncated: some servers may set the flag on each full page.
+To prove a gap, the marker's copy goes directly before the next object, and must be the first key.
 
-**Tests.** `ShortListingTest.offloadsWithShortPages`. `offloadsWithPagesOfOneKey` is expected to fail.
+**Cost.** A copy, two listings and a deletion for each short page. With pages of one key, each object is also copied once within the server.
+
+**Tests.** `ShortListingTest`, whose limit now applies to all listings, `ObjectProofTest`, and `AlternatingEndpointTest.passesNoObjectThatOnlyAnEmptyServerGotWithPagesOfOneKey`.
