@@ -81,6 +81,11 @@ public final class ChainRepair {
    */
   private boolean auditOverdue;
 
+  /**
+   * Whether a roll has discarded the last copy. Each change of the chain then repeats the audit.
+   */
+  private boolean copyInterrupted;
+
   /** Whether a copy has an id above the open segment's, so that targets could never delete it. */
   private boolean rollNeeded;
 
@@ -156,6 +161,8 @@ public final class ChainRepair {
       cancelCopy();
       auditChain(auditUrgent);
     } else if (stream.getMetadata().isObsolete(copyId)) {
+      copyInterrupted = !auditUrgent;
+      auditOverdue |= copyInterrupted;
       cancelCopy();
     } else if (running.isStalled()
         || running.exceedsSpace()
@@ -185,6 +192,8 @@ public final class ChainRepair {
     plannedChain = chain;
     plannedHealthChangeCount = targets.getHealthChangeCount();
     deficientSegmentIds.removeIf(segmentId -> !isInChain(segmentId));
+    copyInterrupted &= !deficientSegmentIds.isEmpty();
+    auditOverdue |= copyInterrupted;
     urgentAuditBackoff.reset();
     urgentAuditBackoff.increaseDelay();
     if (!urgentAuditPlanned) {
@@ -307,6 +316,7 @@ public final class ChainRepair {
         copyCount,
         startIndex,
         lastIndex);
+    copyInterrupted = false;
     replacedSegmentId = segment.segmentId();
     copy = new SegmentCopy(stream, proposer.allocateSegmentId(), ensemble, startIndex, lastIndex);
     if (isOverdue(segment) && startIndex == firstIndex) {
