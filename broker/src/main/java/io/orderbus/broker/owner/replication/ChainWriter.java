@@ -9,6 +9,8 @@ import io.orderbus.node.TickClock;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
 import io.orderbus.protocol.message.StreamChange.PrepareRoll;
@@ -18,9 +20,11 @@ import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Backoff;
+import io.orderbus.transport.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -56,6 +60,7 @@ public final class ChainWriter {
   private final StreamLog log;
   private final ChangeProposer proposer;
   private final TickClock clock;
+  private final Cancellable problemSource;
 
   private final ReplacedDisks replacedDisks = new ReplacedDisks();
   private final BackgroundScheduler.Task rollTask = this::startRollIfDue;
@@ -101,6 +106,7 @@ public final class ChainWriter {
     this.log = stream.log();
     this.proposer = proposer;
     this.clock = stream.broker().clock();
+    this.problemSource = stream.broker().problems().addSource(this::reportLackOfSpace);
     this.rollStartNanos = clock.getTimeNanos() - rollBackoff.computeDelayNanos(0);
   }
 
@@ -245,9 +251,22 @@ public final class ChainWriter {
   }
 
   public void close() {
+    problemSource.cancel();
     stream.broker().scheduler().cancelTask(WorkClass.ROLL, rollTask);
     Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::close);
     closePartialRoll();
+  }
+
+  /** Each failed attempt is discarded at once, so the targets rarely report themselves as full. */
+  private void reportLackOfSpace(Consumer<ReportedProblem> sink) {
+    if (current == null && consecutiveRollCount > 1) {
+      sink.accept(
+          ReportedProblem.ofStream(
+              Problem.Kind.TARGET_FULL,
+              stream.getStreamId(),
+              "the takeover lacks the space on two targets for the uncommitted entries.",
+              "Check the object store, the free space of spill_directory, and spill_limit."));
+    }
   }
 
   private void closePartialRoll() {
