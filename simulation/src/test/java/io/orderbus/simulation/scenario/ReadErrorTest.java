@@ -82,6 +82,32 @@ final class ReadErrorTest {
     verifyRecovery(venue);
   }
 
+  /** The segment was on another disk of target C, so no unreadable block can hide its tail. */
+  @Test
+  void doesNotWaitForReadsOfWrongDisk() {
+    LoadedCluster venue = new LoadedCluster();
+    venue.setObjectStoreDown(true);
+    ServerHost target = venue.getTarget("c");
+    target.kill();
+    SimulatedDisk.Snapshot firstDisk = target.getDisk().takeSnapshot();
+    target.getDisk().erase();
+    target.start();
+    venue.runFor(ofSeconds(5));
+    venue.getTarget("b").kill();
+    venue.waitForEnsembleSize(2);
+    commitWritesAndKillBrokers(venue);
+
+    target.kill();
+    target.getDisk().restore(firstDisk);
+    PayloadCorruption.makeLastPayloadsUnreadable(target.getDisk());
+    venue.getTarget("a").kill();
+    venue.cluster.getServers().forEach(ServerHost::start);
+
+    venue.verifyWritesResume();
+    target.getDisk().clearUnreadableBlocks();
+    venue.cluster.verifyHistories();
+  }
+
   @Test
   void repairsSegmentsOfTargetThatStartsWithBadSectors() {
     LoadedCluster venue = new LoadedCluster();

@@ -3,7 +3,6 @@ package io.orderbus.broker.owner.takeover;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.message.Command.FenceSegment;
-import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
@@ -134,7 +133,7 @@ final class ChainSurvey {
         result -> {
           pendingFences.remove(replica);
           if (result instanceof SegmentStatus status
-              && status.readability() != Readability.END_UNKNOWN) {
+              && !TailRecovery.mayHideTail(replica.member, status)) {
             commitIndex = Math.max(commitIndex, status.commitIndex());
             // A replica that is not intact counts too: each entry that it returns is verified.
             lastIndexes.put(

@@ -160,6 +160,11 @@ public final class TailRecovery implements LogRecovery {
     cancelReads();
   }
 
+  /** Another disk than that of {@code member} never had the segment, whatever it cannot read. */
+  static boolean mayHideTail(Member member, SegmentStatus reply) {
+    return reply.readability() == Readability.END_UNKNOWN && reply.diskId() == member.diskId();
+  }
+
   private void handleFenced(String targetId, Result result) {
     pendingFences.remove(targetId);
     unreadableTargetIds.remove(targetId);
@@ -167,7 +172,8 @@ public final class TailRecovery implements LogRecovery {
       return;
     }
     // A member that may have more than it reports is like one that is down.
-    if (reply.readability() == Readability.END_UNKNOWN) {
+    if (segment.ensemble().stream()
+        .anyMatch(member -> member.targetId().equals(targetId) && mayHideTail(member, reply))) {
       unreadableTargetIds.add(targetId);
       return;
     }
