@@ -20,6 +20,9 @@ A broker with a saturated loop is not compared: padding is cheaper than orders.
 the time. That was too little for a handover by either rule, and two of three runs kept the owner. The test now counts unless the owner was congested for all of its last 400 ms.
 Three of three runs then handed over, with stalls of at most 0.7 s, at a load average of 74 to 100.
 
+**A second bug.** With the uplinks of all zones limited alike, the older rule of 1.5 MB/s deposed one owner after another in most seeds: copies and retransmissions filled the link, and little was confirmed.
+The new test of overload passed only by its seed, which another model noticed. Once another broker has failed the test, the owner's rate now includes that traffic, up to four times the confirmed rate.
+
 **Cost.** An overload of the network gets padding for about 1 s, at intervals that double from 1 s to 16 s. A load that exceeds one broker's link, but not half of another's, moves once. Wire version 3 has
 three more variants and a field.
 

@@ -2,6 +2,7 @@ package io.orderbus.broker.targets;
 
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.message.Command.TestTargetPath;
+import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Link;
@@ -25,11 +26,15 @@ final class PathComparison {
   private final Supplier<List<Link>> getRemoteBrokerLinks;
   private final Backoff requestBackoff = TargetHealth.createHoldDown();
   private long timelyNanos;
+  private long congestionNanos;
   private int requestCount;
   private boolean requesting;
 
   /** The rate of the test that another broker has passed during this congestion, or 0. */
   private double passedBytesPerSecond;
+
+  /** Whether the last test was run, and failed. It outlasts short pauses of an overload. */
+  private boolean peerFailed;
 
   PathComparison(
       TickClock clock, SyncTimeouts timeouts, Supplier<List<Link>> getRemoteBrokerLinks) {
@@ -42,11 +47,18 @@ final class PathComparison {
     return passedBytesPerSecond > 0;
   }
 
+  boolean hasPeerFailed() {
+    return peerFailed;
+  }
+
   /** {@code bytesPerSecond} is all that this broker sends. */
   void handleTick(boolean congested, double bytesPerSecond) {
     if (!congested) {
       timelyNanos = clock.getTimeNanos();
+    } else {
+      congestionNanos = clock.getTimeNanos();
     }
+    peerFailed &= !clock.hasElapsed(timeouts.failedNanos(), congestionNanos);
     if (!congested || MIN_RATE_RATIO * bytesPerSecond > passedBytesPerSecond) {
       passedBytesPerSecond = 0;
     }
@@ -73,6 +85,9 @@ final class PathComparison {
             result -> {
               requesting = false;
               requestBackoff.startHoldDown(clock.getTimeNanos());
+              peerFailed =
+                  result instanceof Result.Failure failure
+                      && failure.code() == ErrorCode.LIMIT_EXCEEDED;
               passedBytesPerSecond = result instanceof Result.Done ? bytesPerSecond : 0;
             });
   }

@@ -5,6 +5,7 @@ import io.orderbus.node.NodeConfig;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.PathStatus;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
@@ -34,6 +35,9 @@ public final class PathMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(PathMonitor.class);
   private static final double MEMBERS_PER_REMOTE_MEMBER =
       Segment.MAX_ENSEMBLE_SIZE / (Segment.MAX_ENSEMBLE_SIZE - 1.0);
+
+  /** Any more is taken for local traffic. */
+  private static final int MAX_SENT_PER_CONFIRMED_BYTE = 4;
 
   private final EventLoop eventLoop;
   private final Network network;
@@ -112,6 +116,13 @@ public final class PathMonitor {
     // Local traffic does not load the path, but it does load the event loop.
     double bytesPerSecond =
         loopSaturated && !hasBacklog() ? sentBytesPerSecond : confirmedBytesPerSecond;
+    if (comparison.hasPeerFailed()) {
+      // An overload fills the path with copies and retransmissions, which no target confirms.
+      bytesPerSecond =
+          Math.max(
+              bytesPerSecond,
+              Math.min(sentBytesPerSecond, MAX_SENT_PER_CONFIRMED_BYTE * confirmedBytesPerSecond));
+    }
     return new PathStatus(
         loopSaturated, congested, failedTest, comparison.isOutperformed(), (long) bytesPerSecond);
   }
@@ -222,7 +233,7 @@ public final class PathMonitor {
       test.callback()
           .accept(
               test.probe().hasFailed() || congested
-                  ? Failure.createUnavailable("the targets answered the test too late")
+                  ? new Failure(ErrorCode.LIMIT_EXCEEDED, "the targets answered the test too late")
                   : new Result.Done());
     }
   }
