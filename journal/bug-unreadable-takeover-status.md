@@ -9,6 +9,6 @@ A model tester found it on real processes. A member replied `END_UNKNOWN`, and t
 The controllers also replaced the waiting owner, with a growing delay, since a heartbeat did not say why a stream is unavailable. It now lists the streams whose owner reaches all members and waits
 only for their failed reads, of a block at a start or of an entry of the tail. Such an owner stays while it remains a candidate.
 
-**Not changed.** An assessment after `accept-loss` that waits for such a member shows `stream_unavailable`, and its owner is still replaced.
+**Not changed.** An assessment after `accept-loss` that waits for such a member shows `stream_unavailable`, and its owner is still replaced. `BlockedAssessmentTest` is expected to fail.
 
-**Test.** `ReadErrorTest.waitsForTailThatWasUnreadableAtStart` and `completesTakeoverOnceReadsOfOnlyGoodCopyRecover`.
+**Test.** `ReadErrorTest.waitsForTailThatWasUnreadableAtStart` and `BlockedTakeoverTest`.

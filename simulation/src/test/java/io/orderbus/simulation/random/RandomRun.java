@@ -95,6 +95,8 @@ final class RandomRun {
   /** Whether a target has been at its spill limit since the previous recovery. */
   private boolean reachedSpillLimit;
 
+  private Cancellable expiryChecks = Cancellable.NONE;
+
   private RandomRun(long seed) {
     sampler = new Sampler(new SplittableRandom(seed).split());
     cluster = new SimulatedCluster(seed, sampler.drawClusterConfig());
@@ -104,7 +106,9 @@ final class RandomRun {
     cluster.getNetwork().setHighWatermarkBytes(sendQueueBytes);
     workload = new Workload(cluster, sampler);
     if (sampler.drawBoolean(RETENTION_PROBABILITY)) {
-      new RetentionWorkload(cluster, sampler, workload.getClients()).start();
+      RetentionWorkload retention = new RetentionWorkload(cluster, sampler, workload.getClients());
+      retention.start();
+      expiryChecks = retention::stopExpiryChecks;
     }
     hosts = cluster.getHosts().stream().filter(Host::isRunning).toList();
     injector = new FaultInjector(cluster, sampler, hosts);
@@ -161,6 +165,7 @@ final class RandomRun {
     BucketCheck.verifyBucket(cluster);
     injector.getClockFaults().correctAllClocks();
     statusCheck.verifyHealthy(!injector.getClockFaults().isWithinFaultModel());
+    expiryChecks.cancel();
     ObjectDamage.damageObject(cluster, sampler).ifPresent(statusCheck::verifyUnreadableHistory);
     long recordCount =
         cluster.getStreams().stream().mapToLong(StreamHistory::getKnownEndOffset).sum();

@@ -33,6 +33,7 @@ final class RetentionWorkload {
   private final StreamHistory stream;
   private final BatchReader batch = new BatchReader();
   private StreamMetadata checkedMetadata;
+  private boolean stopped;
 
   RetentionWorkload(SimulatedCluster cluster, Sampler sampler, List<ClientHost> clients) {
     this.cluster = cluster;
@@ -46,6 +47,11 @@ final class RetentionWorkload {
     cluster.getObjectStore().setDeletionObserver(this::checkDeletion);
     changeRetention();
     checkExpiry();
+  }
+
+  /** The checks read each object that expires, so they must end before one is damaged. */
+  void stopExpiryChecks() {
+    stopped = true;
   }
 
   private void changeRetention() {
@@ -63,7 +69,7 @@ final class RetentionWorkload {
   }
 
   private void checkExpiry() {
-    if (cluster.getMetadata().findStream(stream.getStreamName()).isEmpty()) {
+    if (stopped || cluster.getMetadata().findStream(stream.getStreamName()).isEmpty()) {
       return; // The run ends by deleting it.
     }
     StreamMetadata previous = checkedMetadata;
