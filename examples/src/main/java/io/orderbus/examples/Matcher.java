@@ -153,6 +153,8 @@ public final class Matcher implements Runnable {
       }
     } finally {
       if (takeover != null) {
+        // A pending open would continue, and could fence the instance that takes over instead.
+        takeover.cancel(false);
         takeover.thenAccept(Producer::close);
       } else if (producer != null) {
         producer.close();

@@ -118,6 +118,34 @@ final class ExampleVenueTest {
   }
 
   @Test
+  void stoppedMatcherDoesNotCompleteItsTakeover() {
+    cluster = new SimulatedCluster(1, config);
+    ClientHost host = cluster.startClient("a");
+    waitFor(host.getClient().getAdmin().createStreamAsync(STREAM));
+    var options =
+        new Matcher.Options(snapshotIntervalRecordCount, cluster::getTimeNanos, Runnable::run);
+    Matcher stopped = waitFor(Matcher.openAsync(host.getClient(), STREAM, options));
+    var polling = host.getEventLoop().scheduleRepeating(ofMillis(2).toNanos(), stopped::pollStream);
+    new MessageMonitor(cluster)
+        .waitForMessage(
+            host::equals,
+            message -> message instanceof Message.Request(_, Command.DescribeProducer _));
+    cluster.getNetworkFaults().cutOneWay(host::equals, _ -> true);
+    cluster.getNetworkFaults().resetConnections(host::equals, _ -> true);
+    polling.cancel();
+    stopped.requestStop();
+    stopped.run();
+    Producer successor =
+        waitFor(
+            cluster.startClient("b").getClient().openProducerAsync(STREAM, Matcher.PRODUCER_NAME));
+
+    cluster.getNetworkFaults().healAll();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(successor.getState()).isNotEqualTo(Producer.State.FENCED);
+  }
+
+  @Test
   void onlyMatcherContinuesAtItsCursorAfterEachRestart() {
     ClientHost active = startVenueWithOneMatcher();
 
