@@ -26,11 +26,15 @@ import java.util.stream.Stream;
  * Resolves host names outside the event loop, on daemon threads that exit when they are idle. Of a
  * name's IP addresses, it selects the first that has not failed, or else the one that failed
  * earliest. So repeated dials try all of them, in whatever order DNS lists them. Each address has
- * at most one lookup, on a thread of its own, so a hung one delays no other.
+ * at most one lookup, on a thread of its own, so a hung one delays no other. While the lookups of a
+ * name fail or hang, its last addresses are used.
  */
 final class HostResolver {
   private static final int MAX_QUEUED_LOOKUPS = 65_536;
   private static final int MAX_FAILED_ADDRESSES = 1024;
+
+  /** How long a dial waits for the lookup of a name that has resolved before. */
+  private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
   private final EventLoop eventLoop;
   private final Function<Address, List<InetSocketAddress>> nameService;
@@ -39,6 +43,9 @@ final class HostResolver {
   /** The dials that wait for each running lookup. Only the event loop uses it. */
   private final Map<Address, Queue<Consumer<List<InetSocketAddress>>>> callbacksByAddress =
       new HashMap<>();
+
+  /** The result of each address's last successful lookup. Only the event loop uses it. */
+  private final Map<Address, List<InetSocketAddress>> lastResults = new HashMap<>();
 
   /** In the order of their latest failure. Only the event loop uses it. */
   private final List<InetSocketAddress> failedAddresses = new ArrayList<>();
@@ -64,8 +71,8 @@ final class HostResolver {
   }
 
   /**
-   * Passes the result, which is unresolved if the lookup failed, to {@code callback} in a later
-   * task of the loop. A lookup can hang or be discarded, so the caller needs a timeout.
+   * Passes the result, which is unresolved if no lookup has succeeded, to {@code callback} in a
+   * later task of the loop. A lookup can hang or be discarded, so the caller needs a timeout.
    */
   void resolve(Address address, Consumer<InetSocketAddress> callback) {
     startLookup(address, candidates -> callback.accept(selectAddress(candidates)));
@@ -86,13 +93,26 @@ final class HostResolver {
   }
 
   private void startLookup(Address address, Consumer<List<InetSocketAddress>> callback) {
+    boolean isRunning = callbacksByAddress.containsKey(address);
+    boolean isLiteral =
+        NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host());
     Queue<Consumer<List<InetSocketAddress>>> callbacks =
         callbacksByAddress.computeIfAbsent(address, unused -> new ArrayDeque<>());
     callbacks.add(callback);
     if (callbacks.size() > MAX_QUEUED_LOOKUPS) {
       callbacks.remove();
     }
-    if (callbacks.size() > 1) {
+    List<InetSocketAddress> lastResult = lastResults.get(address);
+    if (lastResult != null) {
+      eventLoop.schedule(
+          REFRESH_TIMEOUT_NANOS,
+          () -> {
+            if (callbacks.remove(callback)) {
+              callback.accept(lastResult);
+            }
+          });
+    }
+    if (isRunning) {
       return;
     }
     Runnable lookup =
@@ -101,17 +121,22 @@ final class HostResolver {
           eventLoop.execute(
               () -> {
                 callbacksByAddress.remove(address);
-                callbacks.forEach(waiter -> waiter.accept(candidates));
+                if (!isLiteral && !candidates.get(0).isUnresolved()) {
+                  lastResults.put(address, candidates);
+                }
+                while (!callbacks.isEmpty()) {
+                  callbacks.remove().accept(lastResults.getOrDefault(address, candidates));
+                }
               });
         };
-    if (NetUtil.isValidIpV4Address(address.host()) || NetUtil.isValidIpV6Address(address.host())) {
+    if (isLiteral) {
       lookup.run();
     } else {
       executor.execute(lookup);
     }
   }
 
-  /** Records that a connection to {@code address} closed before its handshake was complete. */
+  /** Records that a connection to {@code address} failed to open, or reached the wrong process. */
   void recordFailure(InetSocketAddress address) {
     if (!failedAddresses.remove(address) && failedAddresses.size() == MAX_FAILED_ADDRESSES) {
       failedAddresses.remove(0);

@@ -10,7 +10,10 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class HostResolverTest {
   private static final int HUNG_HOST_COUNT = 8;
@@ -41,6 +44,41 @@ class HostResolverTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void usesTheLastAddressesOnlyDuringAnOutage(boolean lookupHangs) throws InterruptedException {
+    var lookupCount = new AtomicInteger();
+    var oldAddress = new InetSocketAddress("127.0.0.2", 1);
+    var newAddress = new InetSocketAddress("127.0.0.3", 1);
+    try (TestRuntime runtime = new TestRuntime(SocketDriver.NIO, /* hasSocketThread= */ false)) {
+      var resolver =
+          new HostResolver(
+              "test-resolver",
+              runtime.eventLoop,
+              name -> {
+                if (lookupCount.incrementAndGet() == 1) {
+                  return List.of(oldAddress);
+                }
+                return lookupHangs || nameServerAnswers.isDone()
+                    ? nameServerAnswers.thenApply(answers -> List.of(newAddress)).join()
+                    : List.of(InetSocketAddress.createUnresolved(name.host(), name.port()));
+              });
+      for (int index = 0; index < DIAL_COUNT; index++) {
+        assertThat(resolveName(runtime, resolver)).isEqualTo(oldAddress);
+      }
+
+      nameServerAnswers.complete(true);
+      InetSocketAddress result = oldAddress;
+      for (int index = 0; index < 100 && oldAddress.equals(result); index++) {
+        result = resolveName(runtime, resolver);
+      }
+      assertThat(result).isEqualTo(newAddress);
+      assertThat(results).isEmpty();
+    } finally {
+      nameServerAnswers.complete(true);
+    }
+  }
+
   @Test
   void listsTheAddressesOfTheFirstFamily() {
     assertThat(
@@ -50,6 +88,12 @@ class HostResolverTest {
                 new InetSocketAddress("127.0.0.3", 1)))
         .containsExactly(new Address("127.0.0.2", 1), new Address("127.0.0.3", 1));
     assertThat(listAddresses(InetSocketAddress.createUnresolved("brokers", 1))).isEmpty();
+  }
+
+  private InetSocketAddress resolveName(TestRuntime runtime, HostResolver resolver)
+      throws InterruptedException {
+    runtime.runOnLoop(() -> resolver.resolve(new Address("broker", 1), results::add));
+    return results.poll(10, TimeUnit.SECONDS);
   }
 
   private static List<Address> listAddresses(InetSocketAddress... candidates) {
