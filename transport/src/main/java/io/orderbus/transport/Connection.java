@@ -61,6 +61,12 @@ public interface Connection {
   default void setStandby(boolean standby) {}
 
   /**
+   * Records that an outbound connection, open or closed, has reached the wrong process, so that the
+   * next dial prefers another address of its host name.
+   */
+  default void recordWrongPeer() {}
+
+  /**
    * Closes the connection, and passes {@code reason} to the other end's handler if possible. No
    * more messages are received. This end's {@code handleClose} runs later, in a task of its own.
    */

@@ -165,6 +165,15 @@ public final class IncarnationCheckingNetwork implements Network {
         delegate.handleOpen(connection);
       }
     }
+
+    /** After a conflict, the listening end closes the connection instead of answering. */
+    @Override
+    public void handleClose(Connection connection, String reason, boolean timedOut) {
+      if (!isAnswered) {
+        connection.recordWrongPeer();
+      }
+      super.handleClose(connection, reason, timedOut);
+    }
   }
 
   private final class InboundHandler extends Handler {

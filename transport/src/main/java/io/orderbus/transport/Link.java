@@ -52,6 +52,7 @@ public final class Link {
   private Cancellable redialTimer = Cancellable.NONE;
   private long nextRequestId;
   private boolean connected;
+  private boolean hasDisconnected;
   private boolean closed;
   private boolean standby;
   private String disconnectReason = "connecting";
@@ -92,6 +93,11 @@ public final class Link {
 
   public boolean isConnected() {
     return connected;
+  }
+
+  /** Returns whether the link is connected, or its first dial has no result yet. */
+  public boolean mayBeReachable() {
+    return connected || !hasDisconnected;
   }
 
   public int getPendingCallCount() {
@@ -204,6 +210,7 @@ public final class Link {
         if (!reason.equals(disconnectReason)) {
           LOG.warn("Closing the connection to {}: {}", address, reason);
         }
+        opened.recordWrongPeer();
         opened.close(reason);
         return;
       }
@@ -231,6 +238,7 @@ public final class Link {
     public void handleClose(Connection source, String reason, boolean timedOut) {
       boolean wasConnected = connected;
       connected = false;
+      hasDisconnected = true;
       disconnectReason = reason;
       if (!closed) {
         scheduleRedial();

@@ -179,6 +179,11 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   }
 
   @Override
+  public void recordWrongPeer() {
+    onOpenFailure.run();
+  }
+
+  @Override
   public void close(String reason) {
     eventLoop.checkThread();
     if (state == State.OPENING) {
