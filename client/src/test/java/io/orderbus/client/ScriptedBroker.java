@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /** The broker's side of the client protocol over a {@link ScriptedStream}, with scripted faults. */
@@ -59,6 +60,7 @@ final class ScriptedBroker implements ConnectionHandler {
   /** Sent instead of the acknowledgement of an open epoch's unreadable batch, unless null. */
   Message unreadableBatchReply;
 
+  Predicate<Command> deniedCommands = command -> false;
   UnaryOperator<Entry> entryFilter = UnaryOperator.identity();
   Function<Command, Result> adminHandler = command -> Result.Failure.createUnavailable("no leader");
 
@@ -160,6 +162,9 @@ final class ScriptedBroker implements ConnectionHandler {
   }
 
   private Result executeCommand(Command command) {
+    if (deniedCommands.test(command)) {
+      return new Result.Failure(ErrorCode.PERMISSION_DENIED, "denied");
+    }
     if (command instanceof Command.LookupStream lookup) {
       return lookup.name().startsWith(ScriptedStream.NAME) && !stream.deleted
           ? new Result.StreamRoute(

@@ -129,6 +129,11 @@ final class BrokerLink {
     return link.isConnected();
   }
 
+  /** See {@link Link#mayBeReachable}. */
+  boolean mayBeReachable() {
+    return link.mayBeReachable();
+  }
+
   DeliveryMonitor getDeliveryMonitor() {
     return deliveries;
   }

@@ -54,6 +54,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   private static final long RECOVERY_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
+  /** A denied recovery request is the cause of a delay for this long, unless it is denied again. */
+  private static final long DENIAL_EXPIRY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   /** How long an ended epoch's outcomes may delay the next epoch, to be reported before it. */
   private static final long OUTCOME_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
@@ -86,6 +89,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private @Nullable Cancellable closeTimer;
   private long idleTickCount;
   private boolean streamEnded;
+  private long denialExpiryNanos;
 
   /** Whether the owner may have the request for the next epoch, which a close must then end. */
   private boolean reopenPending;
@@ -215,7 +219,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     if (pipeline.isDue(nowNanos + EXPIRY_MARGIN_NANOS)) {
       admission.handleExpiry(pipeline.getWindow().getSentBytes());
       sender.handleWriteTimeout();
-      expireWrites(sender.getDelayCause());
+      expireWrites(
+          nowNanos - denialExpiryNanos < 0
+              ? RejectReason.PERMISSION_DENIED
+              : sender.getDelayCause());
     } else if (sender.isSearchOverdue()) {
       continueWithoutAcks();
     }
@@ -291,6 +298,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private void beginEpoch(ProducerPosition position) {
     phase = Phase.ACTIVE;
     epochEndCause = RejectReason.EPOCH_ENDED;
+    denialExpiryNanos = eventLoop.getTimeNanos();
     pipeline.beginEpoch(position);
     sessions.addEpoch(route.getStreamId(), position.producerEpoch(), this);
     gate.markOpen(position);
@@ -453,6 +461,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
               && failure.code() == ErrorCode.STREAM_NOT_FOUND) {
             route.markDeleted();
           } else {
+            if (result instanceof Result.Failure failure
+                && failure.code() == ErrorCode.PERMISSION_DENIED) {
+              denialExpiryNanos = eventLoop.getTimeNanos() + DENIAL_EXPIRY_NANOS;
+            }
             LOGGER.debug("{} is still recovering: {}", reporter, result);
             route.refreshIfDue(eventLoop.getTimeNanos(), null);
             recoveryRequest =

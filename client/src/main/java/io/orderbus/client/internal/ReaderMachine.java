@@ -298,7 +298,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     if (selector.getSelected() == null
         && getLinks(route).stream()
             .limit(BrokerSelector.PREFERRED_BROKER_COUNT)
-            .filter(link -> link.isConnected() || link.isStarting(eventLoop.getTimeNanos()))
+            .filter(BrokerLink::mayBeReachable)
             .allMatch(link -> subscriptions.containsKey(link) && getSubscription(link).denied)) {
       selector.stop();
       handle.failAfterEntries(

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One idempotent command, sent to broker after broker until one gives a result other than {@link
- * ErrorCode#UNAVAILABLE}, or until the deadline.
+ * ErrorCode#UNAVAILABLE}, or until the deadline. Each broker has its own copy of the rights, so
+ * {@link ErrorCode#PERMISSION_DENIED} is the result only once all reachable brokers give it.
  *
  * <p>A slow attempt stays pending while the next broker is tried, so a broker that is cut off costs
  * little time, and a command that is slow everywhere still completes.
@@ -36,6 +37,9 @@ final class RetriedRequest implements Cancellable {
   private final long startNanos;
   private final Map<BrokerLink, Cancellable> attempts = new LinkedHashMap<>();
   private final Map<BrokerLink, String> failureMessages = new LinkedHashMap<>();
+
+  /** The brokers whose latest result is a denial. */
+  private final Map<BrokerLink, Result.Failure> denials = new LinkedHashMap<>();
 
   private Cancellable deadlineTimer = Cancellable.NONE;
   private Cancellable attemptTimer = Cancellable.NONE;
@@ -108,6 +112,13 @@ final class RetriedRequest implements Cancellable {
       return;
     }
     List<BrokerLink> candidates = brokers.get();
+    if (!denials.isEmpty()
+        && candidates.stream().filter(BrokerLink::mayBeReachable).allMatch(denials::containsKey)) {
+      if (attempts.isEmpty()) {
+        completeWithRefusal(denials.values().iterator().next());
+      }
+      return;
+    }
     for (int step = 0; step < candidates.size(); step++) {
       int index = (nextBrokerIndex + step) % candidates.size();
       BrokerLink broker = candidates.get(index);
@@ -135,6 +146,13 @@ final class RetriedRequest implements Cancellable {
     attempts.remove(broker);
     if (result instanceof Result.Failure failure && failure.code() == ErrorCode.UNAVAILABLE) {
       failureMessages.put(broker, failure.message());
+      denials.remove(broker);
+    } else if (result instanceof Result.Failure failure
+        && failure.code() == ErrorCode.PERMISSION_DENIED) {
+      if (denials.put(broker, failure) == null && attemptRefusal == null) {
+        scheduleAttempt(0);
+        return;
+      }
     } else if (result instanceof Result.Failure failure && refusesOnlyOneAttempt(failure)) {
       attemptRefusal = failure;
       attemptTimer.cancel();
@@ -145,8 +163,13 @@ final class RetriedRequest implements Cancellable {
     if (attemptRefusal == null) {
       scheduleRetry();
     } else if (attempts.isEmpty()) {
-      complete(failureMessages.isEmpty() ? attemptRefusal : attemptRefusal.toUnknownOutcome());
+      completeWithRefusal(attemptRefusal);
     }
+  }
+
+  private void completeWithRefusal(Result.Failure refusal) {
+    boolean mayHaveTakenEffect = !failureMessages.isEmpty() && refusesOnlyOneAttempt(refusal);
+    complete(mayHaveTakenEffect ? refusal.toUnknownOutcome() : refusal);
   }
 
   /** Only the controllers' log orders all attempts of an operator's command. */
@@ -185,9 +208,12 @@ final class RetriedRequest implements Cancellable {
   }
 
   private String describeFailure(BrokerLink broker) {
+    Result.Failure denial = denials.get(broker);
     String cause =
         broker.isConnected()
-            ? failureMessages.getOrDefault(broker, "no response")
+            ? (denial == null
+                ? failureMessages.getOrDefault(broker, "no response")
+                : denial.message())
             : broker.getDisconnectReason();
     String prefix = broker.getAddress() + ": ";
     return cause.startsWith(prefix) ? cause : prefix + cause;

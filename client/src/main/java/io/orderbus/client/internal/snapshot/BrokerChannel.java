@@ -16,6 +16,7 @@ import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -74,7 +75,8 @@ final class BrokerChannel {
 
   /**
    * Sends {@code command} until its result is not {@link ErrorCode#UNAVAILABLE}, or until the
-   * timeout.
+   * timeout. Each broker has its own copy of the rights, so a denial is the result only once all
+   * reachable brokers give it.
    */
   <R extends Result> CompletableFuture<R> call(
       Command command, Class<R> resultType, long timeoutNanos) {
@@ -148,6 +150,11 @@ final class BrokerChannel {
     private Cancellable deadlineTimer;
     private Cancellable brokerTimer = Cancellable.NONE;
     private final Map<Integer, Failure> failuresByIndex = new TreeMap<>();
+
+    /** The brokers that denied their latest attempt, or could not be reached for it. */
+    private final Set<Integer> unusableIndexes = new HashSet<>();
+
+    private @Nullable Failure denial;
     private Cancellable attempt = Cancellable.NONE;
     private int brokerIndex = preferredIndex;
     private int failureCount;
@@ -231,15 +238,36 @@ final class BrokerChannel {
         calls.forEach(call -> call.handleProgress(brokerIndex));
         future.complete(resultType.cast(copyBuffers(result)));
       } else if (result instanceof Failure failure
-          && (failure.code() == ErrorCode.UNAVAILABLE || isRetriable.test(failure.code()))) {
-        failuresByIndex.put(brokerIndex, failure);
-        if (++failureCount % ATTEMPTS_PER_BROKER == 0 || !getLink().isConnected()) {
-          selectNextBroker();
-        }
-        attempt = eventLoop.schedule(RETRY_DELAY_NANOS, this::startAttempt);
+          && (failure.code() == ErrorCode.UNAVAILABLE
+              || failure.code() == ErrorCode.PERMISSION_DENIED
+              || isRetriable.test(failure.code()))) {
+        handleAttemptFailure(failure);
       } else {
         fail(client.toException(result));
       }
+    }
+
+    private void handleAttemptFailure(Failure failure) {
+      boolean isFirstFailure = failuresByIndex.put(brokerIndex, failure) == null;
+      boolean isDenied = failure.code() == ErrorCode.PERMISSION_DENIED;
+      if (isDenied) {
+        denial = failure;
+      }
+      if (isDenied || !getLink().mayBeReachable()) {
+        unusableIndexes.add(brokerIndex);
+      } else {
+        unusableIndexes.remove(brokerIndex);
+      }
+      if (denial != null && unusableIndexes.size() == addresses.size()) {
+        fail(client.toException(denial));
+        return;
+      }
+      if (isDenied || ++failureCount % ATTEMPTS_PER_BROKER == 0 || !getLink().isConnected()) {
+        selectNextBroker();
+      }
+      attempt =
+          eventLoop.schedule(
+              isDenied && isFirstFailure ? 0 : RETRY_DELAY_NANOS, this::startAttempt);
     }
 
     private void handleDeadline() {
