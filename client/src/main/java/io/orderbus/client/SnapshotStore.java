@@ -58,6 +58,17 @@ public interface SnapshotStore {
       Producer producer, long offset, ByteBuffer content);
 
   /**
+   * Checks a store before its producer is opened, which fences a running instance. It reserves
+   * nothing.
+   *
+   * @throws OrderbusException {@code EXPIRED} if {@code offset} has expired; {@code LIMIT_EXCEEDED}
+   *     if the stream has its limit of other producer names with a snapshot
+   */
+  void checkSnapshot(String streamName, String producerName, long offset);
+
+  CompletableFuture<Void> checkSnapshotAsync(String streamName, String producerName, long offset);
+
+  /**
    * Opens the last snapshot that {@code producerName} committed, or returns empty if it has none.
    */
   Optional<SnapshotReader> openSnapshot(String streamName, String producerName);

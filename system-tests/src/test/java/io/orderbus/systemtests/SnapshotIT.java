@@ -143,6 +143,22 @@ class SnapshotIT {
   }
 
   @Test
+  void storeCommandAboveTheNameLimitFencesNoProducer() throws IOException {
+    Producer producer = openProducer("full");
+    for (int index = 0; index < 4; index++) {
+      snapshots.storeSnapshot(
+          client.openProducer("full", "risk-" + index), 0, output -> output.write(1));
+    }
+    Path source = Files.write(directory.resolve("fifth"), new byte[1]);
+
+    assertThat(runSnapshotCommand("store", "full", source.toString(), "--offset=0").exitCode())
+        .isEqualTo(15);
+
+    assertThat(producer.appendRecordAsync(new byte[1]).join())
+        .isEqualTo(new AppendResult.Committed(0));
+  }
+
+  @Test
   void killedStoreCommandLeavesNoEpochOpen() {
     client.getAdmin().createStream("interrupted");
     try (StreamReader reader =

@@ -7,6 +7,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.log.SnapshotPart;
 import io.orderbus.protocol.message.Command.AbortSnapshot;
 import io.orderbus.protocol.message.Command.BeginSnapshot;
+import io.orderbus.protocol.message.Command.CheckSnapshot;
 import io.orderbus.protocol.message.Command.CommitSnapshot;
 import io.orderbus.protocol.message.Command.DeleteSnapshot;
 import io.orderbus.protocol.message.Command.GetEndOffset;
@@ -23,6 +24,7 @@ import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SnapshotBegun;
 import io.orderbus.protocol.message.Result.SnapshotsListed;
+import io.orderbus.protocol.message.SnapshotAdmission;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -47,6 +49,12 @@ public final class SnapshotService {
       Connection connection, SnapshotCommand command, Consumer<Result> callback) {
     var request = new SnapshotRequest(broker, owners, command.streamId(), callback);
     switch (command) {
+      case CheckSnapshot check ->
+          request.readMetadata(
+              stream ->
+                  SnapshotAdmission.findRefusal(stream, check.producerName(), check.offset())
+                      .ifPresentOrElse(
+                          request::complete, () -> request.complete(new Result.Done())));
       case BeginSnapshot begin -> request.readMetadata(_ -> beginUpload(request, begin));
       case StoreSnapshotPart store ->
           request.useCachedMetadata(

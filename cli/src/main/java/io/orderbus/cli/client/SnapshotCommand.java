@@ -91,6 +91,7 @@ public final class SnapshotCommand {
             "--offset %d must be from 0 to the stream's end_offset=%d"
                 .formatted(offset, endOffset));
       }
+      client.getSnapshotStore().checkSnapshot(streamName, producerName, offset);
       Producer producer =
           client.openProducer(
               streamName,

@@ -5,8 +5,8 @@ import io.orderbus.protocol.message.Command.RecordSnapshot;
 import io.orderbus.protocol.message.Command.RecordSnapshotUpload;
 import io.orderbus.protocol.message.Command.RemoveSnapshot;
 import io.orderbus.protocol.message.Command.SnapshotChange;
-import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.SnapshotAdmission;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamAttribute.RemovedSnapshots;
@@ -67,20 +67,10 @@ final class SnapshotTransitions {
           "producer %s was opened before a restore or an accepted loss of stream \"%s\""
               .formatted(producerName, stream.name()));
     }
-    long startOffset = stream.getRetainedStart().offset();
-    if (upload.offset() < startOffset) {
-      return Decision.createFailure(
-          ErrorCode.EXPIRED,
-          "the snapshot's offset=%d is below start_offset=%d of stream \"%s\""
-              .formatted(upload.offset(), startOffset, stream.name()));
-    }
-    List<String> names =
-        old.listLiveUploads().stream().map(SnapshotUpload::producerName).distinct().toList();
-    if (last.isEmpty() && names.size() >= Limits.MAX_SNAPSHOTS_PER_STREAM) {
-      return Decision.createFailure(
-          ErrorCode.LIMIT_EXCEEDED,
-          "stream \"%s\" has its limit of %d producer names with a snapshot, or with a store that began in the last hour and has not ended: %s"
-              .formatted(stream.name(), Limits.MAX_SNAPSHOTS_PER_STREAM, names));
+    Optional<Failure> refusal =
+        SnapshotAdmission.findRefusal(stream, producerName, upload.offset());
+    if (refusal.isPresent()) {
+      return new Decision.Answer(refusal.get());
     }
     long snapshotId = old.lastSnapshotId() + 1;
     List<SnapshotUpload> uploads = new ArrayList<>(old.uploads());

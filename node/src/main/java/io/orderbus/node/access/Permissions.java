@@ -61,6 +61,8 @@ public final class Permissions {
       // A query can end the producer's epoch.
       case Command.QueryOutcome query ->
           new RightById(Action.APPEND, query.streamId(), query.producerName());
+      case Command.CheckSnapshot check ->
+          new RightById(Action.APPEND, check.streamId(), check.producerName());
       case Command.BeginSnapshot begin ->
           new RightById(Action.APPEND, begin.streamId(), begin.producerName());
       case Command.StoreSnapshotPart store ->

@@ -434,6 +434,18 @@ public sealed interface Command {
     }
   }
 
+  /**
+   * Checks without any effect that {@code offset} has not expired, and that the stream has room for
+   * a snapshot of {@code producerName}. Result: {@link Result.Done}, {@link ErrorCode#EXPIRED} or
+   * {@link ErrorCode#LIMIT_EXCEEDED}.
+   */
+  @TypeId(90)
+  record CheckSnapshot(int streamId, String producerName, long offset) implements SnapshotCommand {
+    public CheckSnapshot {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
   /** Ends an upload, unless it is committed. Result: {@link Result.Done}. */
   @TypeId(83)
   record AbortSnapshot(int streamId, String producerName, long snapshotId)

@@ -82,6 +82,11 @@ final class SnapshotTest {
         Code.INVALID_ARGUMENT, "end_offset=10", () -> snapshots.storeSnapshot(producer, 11, FIRST));
     assertFailure(
         Code.EXPIRED, "start_offset=10", () -> snapshots.storeSnapshot(producer, 9, FIRST));
+    assertFailure(
+        Code.EXPIRED,
+        "start_offset=10",
+        () -> venue.waitForResult(snapshots.getStore().checkSnapshotAsync(STREAM, MATCHER, 9)));
+    venue.waitForResult(snapshots.getStore().checkSnapshotAsync(STREAM, MATCHER, 10));
   }
 
   @Test

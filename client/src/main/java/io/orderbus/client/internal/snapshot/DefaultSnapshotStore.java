@@ -7,6 +7,7 @@ import io.orderbus.client.SnapshotStore;
 import io.orderbus.client.internal.snapshot.ClientServices.StreamBrokers;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Command.CheckSnapshot;
 import io.orderbus.protocol.message.Command.DeleteSnapshot;
 import io.orderbus.protocol.message.Command.ListSnapshots;
 import io.orderbus.protocol.message.Result;
@@ -67,6 +68,25 @@ public final class DefaultSnapshotStore implements SnapshotStore {
           }
         });
     return result;
+  }
+
+  @Override
+  public void checkSnapshot(String streamName, String producerName, long offset) {
+    client.awaitResult(() -> checkSnapshotAsync(streamName, producerName, offset));
+  }
+
+  @Override
+  public CompletableFuture<Void> checkSnapshotAsync(
+      String streamName, String producerName, long offset) {
+    Limits.checkName("producer name", producerName);
+    return submitWithChannel(
+        streamName,
+        (stream, channel) ->
+            callBroker(
+                    channel,
+                    new CheckSnapshot(stream.streamId(), producerName, offset),
+                    Result.Done.class)
+                .thenAccept(done -> {}));
   }
 
   @Override
