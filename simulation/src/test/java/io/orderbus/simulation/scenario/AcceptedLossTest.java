@@ -148,6 +148,35 @@ final class AcceptedLossTest {
   }
 
   @Test
+  void continuesFromTheTargetsCheckpointIfItsObjectIsLost() {
+    loaded.waitForOffload();
+    loaded.getProducers().forEach(RecordingProducer::stopLoad);
+    loaded.runFor(ofSeconds(7));
+    // The cluster's latest object identifies the bucket, so it belongs to another stream.
+    cluster.createStream("trades");
+    loaded.runFor(ofSeconds(7));
+    StreamMetadata stream = loaded.getMetadata();
+    Map<String, byte[]> objects = cluster.getObjectStore().getObjects();
+    String lostKey =
+        listObjects().stream()
+            .filter(key -> key.streamId() == stream.streamId())
+            .filter(key -> key.end().index() == stream.offloadedIndex() + 1)
+            .findFirst()
+            .orElseThrow()
+            .toString();
+    loseDisks("a", "b");
+    objects.remove(lostKey);
+    operator.waitForProblem("stream_data_missing");
+    cluster.expectEnd(loaded.stream);
+
+    operator.execute(admin -> admin.acceptDataLossAsync("orders"));
+
+    cluster.waitUntil("the takeover", TIMEOUT, () -> loaded.getMetadata().isTakeoverComplete());
+    assertThat(loaded.getMetadata().getOrigins().getLast().end().offset())
+        .isEqualTo(loaded.stream.getKnownEndOffset());
+  }
+
+  @Test
   void continuesAtOffsetZeroIfNothingSurvives() {
     loseDisks("a", "b", "c");
 

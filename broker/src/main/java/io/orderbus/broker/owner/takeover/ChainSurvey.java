@@ -58,8 +58,8 @@ final class ChainSurvey {
   }
 
   /**
-   * Returns a replica that has the entry at {@code index}, which is above the watermark. Prefers
-   * the one with the fewest failed reads, so that a lasting failure excludes no other.
+   * Returns a replica that has the entry at {@code index}, which is not below the watermark.
+   * Prefers the one with the fewest failed reads, so that a lasting failure excludes no other.
    */
   Optional<Replica> findHolder(long index) {
     Stream<Replica> members =

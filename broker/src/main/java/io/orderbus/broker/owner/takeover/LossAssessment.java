@@ -13,6 +13,7 @@ import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.Command.StreamCommand;
@@ -94,6 +95,7 @@ public final class LossAssessment implements StreamRole {
   /** Equals {@link #confirmedEnd}, or else is the end of the gap that starts there. */
   private LogPosition confirmationStart;
 
+  private boolean isCheckpointCopied;
   private Step step = Step.SURVEY;
   private Cancellable request = Cancellable.NONE;
 
@@ -163,7 +165,24 @@ public final class LossAssessment implements StreamRole {
   private void handleKeys(List<ObjectKey> keys) {
     laterKeys.clear();
     laterKeys.addAll(keys);
-    extendEnd();
+    if (needsCheckpointCopy()) {
+      step = Step.WAITING;
+      scheduleRead();
+    } else {
+      extendEnd();
+    }
+  }
+
+  /**
+   * The next owner starts from a checkpoint in the bucket, and the object of the one at the
+   * watermark may be unreadable. The targets discard theirs with the chain, so it is copied first.
+   */
+  private boolean needsCheckpointCopy() {
+    StreamMetadata metadata = stream.getMetadata();
+    return !isCheckpointCopied
+        && end.index() == metadata.offloadedIndex() + 1
+        && metadata.offloadedIndex() >= metadata.getRetainedStart().index()
+        && survey.findHolder(metadata.offloadedIndex()).isPresent();
   }
 
   /** Moves {@link #end} over the objects that continue it, and then copies the next entries. */
@@ -258,27 +277,32 @@ public final class LossAssessment implements StreamRole {
 
   private void readEntries() {
     step = Step.READING;
-    Replica holder = survey.findHolder(end.index()).orElseThrow();
+    LogPosition start =
+        needsCheckpointCopy() ? new LogPosition(end.index() - 1, end.offset()) : end;
+    Replica holder = survey.findHolder(start.index()).orElseThrow();
     var read =
         new ReadEntries(
             stream.getStreamId(),
             holder.segmentId(),
-            end,
+            start,
             survey.getLastIndex(holder),
             FETCHES_PER_OBJECT * stream.broker().tuning().fetchBytes(),
             /* urgent= */ true);
     Target target = stream.broker().targets().getTarget(holder.member().targetId());
-    request = SegmentReader.read(target, read, answer -> handleRead(holder, answer));
+    request = SegmentReader.read(target, read, answer -> handleRead(holder, start, answer));
   }
 
-  private void handleRead(Replica holder, Result answer) {
+  private void handleRead(Replica holder, LogPosition start, Result answer) {
     if (answer instanceof EntriesRead(ByteBuf entries)) {
-      uploadEntries(entries);
-      extendEnd();
-      return;
-    }
-    if (answer instanceof Failure failure && failure.code() == ErrorCode.ENTRY_NOT_FOUND) {
-      survey.markMissing(holder, end.index());
+      isCheckpointCopied = true;
+      // An object can also end at a segment's header, after an entry of another type.
+      if (start.equals(end) || Entry.read(entries.duplicate()).getType() == EntryType.CHECKPOINT) {
+        uploadEntries(start, entries);
+        extendEnd();
+        return;
+      }
+    } else if (answer instanceof Failure failure && failure.code() == ErrorCode.ENTRY_NOT_FOUND) {
+      survey.markMissing(holder, start.index());
     } else {
       // The survey waits for its target again, unless an operator declares that lost.
       survey.forgetReply(holder);
@@ -287,10 +311,9 @@ public final class LossAssessment implements StreamRole {
     scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
   }
 
-  private void uploadEntries(ByteBuf entries) {
+  private void uploadEntries(LogPosition start, ByteBuf entries) {
     ByteBuf copy = stream.broker().eventLoop().getAllocator().buffer(entries.readableBytes());
     copy.writeBytes(entries.duplicate());
-    LogPosition start = end;
     end = readEnd(entries);
     Runnable onStored =
         () -> {
