@@ -41,7 +41,7 @@ public final class Target {
   /** How suitable a target is for a new segment, best first. */
   enum Suitability {
     HEALTHY,
-    /** Failed or was slow recently. */
+    /** Failed or was slow recently, or waits for its spill. */
     RECOVERING,
     /** Draining, or down to its reserve of space. */
     RESTRICTED,
@@ -238,7 +238,9 @@ public final class Target {
     if (isFull() || node.status() == NodeStatus.DRAINING) {
       return Suitability.RESTRICTED;
     }
-    return health.getNanosSinceHoldDown() < 0 ? Suitability.RECOVERING : Suitability.HEALTHY;
+    return health.getNanosSinceHoldDown() < 0 || status.spaceLevel() == SpaceLevel.SPILLING
+        ? Suitability.RECOVERING
+        : Suitability.HEALTHY;
   }
 
   /**
@@ -375,7 +377,7 @@ public final class Target {
 
   private void setStatus(@Nullable TargetStatus newStatus) {
     if (newStatus != null && newStatus.spaceLevel() == SpaceLevel.SPILLING) {
-      // This is congestion, which moves no stream if the other members share it.
+      // A hold-down would remove it from an ensemble whose other members are just as slow.
       health.recordLag();
     } else if (newStatus != null && !newStatus.hasSpace()) {
       // Each roll back to it copies the uncommitted tail, which would fill it again at once.

@@ -10,6 +10,7 @@ import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.RejectReason;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.Write;
 import io.orderbus.simulation.scenario.Operator;
 import java.time.Duration;
@@ -35,6 +36,27 @@ final class SlowSpillTest {
   @ValueSource(ints = {2500, 30_000})
   void reportsOverloadInEveryZoneWhileSpillStalls(int taskLatencyMillis) {
     verifySlowSpill(/* producerCount= */ 3, ofMillis(taskLatencyMillis));
+  }
+
+  @Test
+  void movesToOtherTargetsOfTwoZonesWhoseSpillHangs() {
+    var load = new OverloadCluster(CONFIG.withNodesPerZone(1, 2), 1, 3);
+    load.runForSeconds(3);
+    load.cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.FAIL, 1);
+    StreamHistory stream = load.cluster.getStreams().getFirst();
+    List<ServerHost> members =
+        load.cluster.getMetadata(stream).chain().getLast().ensemble().stream()
+            .map(member -> load.cluster.getServer(member.targetId()))
+            .toList();
+    members.subList(0, 2).forEach(target -> target.getDisk().setHungThreads("spill"::equals));
+    // Beside a congested member, neither of them is an outlier.
+    load.setDiskLatency(members.subList(2, 3), 120, 130);
+    load.setTotalRate(15 << 20);
+
+    load.runForSeconds(6);
+
+    assertThat(stream.getWrites())
+        .noneMatch(write -> write.isRejected() || write.wasReportedUnknown());
   }
 
   /** A copy of a WAL file of 4 MiB takes two tasks of {@code taskLatency}. */
