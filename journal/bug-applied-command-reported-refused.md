@@ -17,9 +17,10 @@ A model found three refusals that were not final, by reading:
 | The limit of streams | A deletion | Streams that were deleted during the command count. |
 | A broker's denial of a right | Another broker, or an earlier attempt, had the right | The client reports a denial only if every attempt got one. The same holds for each refusal of `reset-timestamps` and of a controller's `declare-lost`, which the controllers' log does not order. |
 
+One controller could also accept `declare-lost` of a peer while the other refused it. The broker now asks all with `CheckControllerLost` first, and reports a later refusal as unknown.
+
 **Cost.** A field in the snapshot of controller log 4, of about 25 kB.
 
-**Not covered.** A client of 68925da reports the denial of any attempt. One controller can accept `declare-lost` of a peer while the other refuses it. The refusal is then reported; the
-acceptance lasts for that run, and gives no quorum.
+**Not covered.** A client of 68925da reports the denial of any attempt.
 
-**Tests.** `DelayedCommandTest`, `OperatorCommandTest` and `CommandOutcomeTest`.
+**Tests.** `DelayedCommandTest`, `OperatorCommandTest`, `CommandOutcomeTest` and `NodeOperationsTest.appliesRefusedDeclarationOnNoController`.

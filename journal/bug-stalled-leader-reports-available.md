@@ -6,6 +6,7 @@
 
 **Fix.** During `metadata_commits_stalled`, the nodes' conditions count, as without a leader. A stream that no broker serves is `stream_unavailable`, and a node that does not report is not up.
 
-**Not changed.** `stream list` shows the committed metadata, so it can say `open` meanwhile.
+**Open.** `stream list` shows the committed metadata, so it can say `open` meanwhile; `StalledCommitsTest` has that as an expected failure. No fix was tried. Refusing the read would also fail lookups and
+the loads of snapshots. Fetching the conditions with each description would add a wait for any silent controller.
 
 **Tests.** `StalledCommitsTest`, and `ClusterViewTest.showsOnlyReportingNodesAsUpWhileCommitsAreStalled`.

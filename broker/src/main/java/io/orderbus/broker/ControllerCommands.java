@@ -5,6 +5,7 @@ import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.health.ControllerReport.State;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.message.Command.CheckControllerLost;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.DeclareControllerLost;
 import io.orderbus.protocol.message.Command.InspectCluster;
@@ -38,17 +39,39 @@ final class ControllerCommands {
               .callAll(
                   new InspectCluster(broker.metadata().getVersion(), Requirement.NOTHING),
                   results -> completeInspection(inspect, mergeReports(inspect, results), callback));
-      case DeclareControllerLost _ ->
-          broker
-              .controllers()
-              .callAll(
-                  command,
-                  results ->
-                      callback.accept(
-                          Collections.min(
-                              results,
-                              Comparator.comparingInt(ControllerCommands::getPrecedence))));
+      case DeclareControllerLost declaration -> declareLost(declaration, callback);
+      case CheckControllerLost _ -> callAllAndMerge(command, callback);
     }
+  }
+
+  /**
+   * Each controller decides alone, so only a refusal of the check proves that none has accepted.
+   */
+  private void declareLost(DeclareControllerLost declaration, Consumer<Result> callback) {
+    callAllAndMerge(
+        new CheckControllerLost(declaration),
+        checked -> {
+          if (checked instanceof Failure) {
+            callback.accept(checked);
+          } else {
+            callAllAndMerge(
+                declaration,
+                result ->
+                    callback.accept(
+                        result instanceof Failure failure ? failure.toUnknownOutcome() : result));
+          }
+        });
+  }
+
+  private void callAllAndMerge(ControllerCommand command, Consumer<Result> callback) {
+    broker
+        .controllers()
+        .callAll(
+            command,
+            results ->
+                callback.accept(
+                    Collections.min(
+                        results, Comparator.comparingInt(ControllerCommands::getPrecedence))));
   }
 
   /** A refusal overrides a success, which overrides an unreachable controller. */

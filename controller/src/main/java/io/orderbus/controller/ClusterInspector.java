@@ -10,6 +10,7 @@ import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.health.ControllerReport.State;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.message.Command.CheckControllerLost;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.DeclareControllerLost;
 import io.orderbus.protocol.message.Command.InspectCluster;
@@ -84,7 +85,8 @@ final class ClusterInspector {
     return switch (command) {
       case InspectCluster inspect ->
           new Result.ClusterInspected(createReport(inspect.baseVersion()));
-      case DeclareControllerLost declare -> declareLost(declare);
+      case DeclareControllerLost declare -> declareLost(declare, /* isDryRun= */ false);
+      case CheckControllerLost check -> declareLost(check.declaration(), /* isDryRun= */ true);
     };
   }
 
@@ -108,7 +110,7 @@ final class ClusterInspector {
    * With an intact disk, a start without the peer's log status is an ordinary restart of Raft. With
    * an empty one, the lost peer may have had the only other copy of a commit.
    */
-  private Result declareLost(DeclareControllerLost command) {
+  private Result declareLost(DeclareControllerLost command, boolean isDryRun) {
     String lostId = command.controllerId();
     if (!config.controllers().containsKey(lostId)) {
       return new Failure(
@@ -127,8 +129,10 @@ final class ClusterInspector {
                     + " segments and their acknowledged records. This needs the acceptance of data loss")
                 .formatted(config.nodeId(), lostId));
       }
-      LOG.warn("An operator has declared controller {} lost", lostId);
-      consensus.assumeEmptyLog(lostId);
+      if (!isDryRun) {
+        LOG.warn("An operator has declared controller {} lost", lostId);
+        consensus.assumeEmptyLog(lostId);
+      }
     }
     return new Result.Done();
   }

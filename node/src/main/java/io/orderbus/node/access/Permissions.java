@@ -77,7 +77,7 @@ public final class Permissions {
       case Command.RecordSnapshotUpload _, Command.RecordSnapshot _, Command.RemoveSnapshot _ ->
           Sender.BROKER;
       case Command.ProbeTarget _, Command.PingTarget _ -> Sender.BROKER;
-      case Command.RecordVersion _ -> Sender.BROKER;
+      case Command.RecordVersion _, Command.CheckControllerLost _ -> Sender.BROKER;
       case Command.LocateEntry _, Command.ListCopies _ -> Sender.BROKER;
       case Command.FenceSegment _, Command.ReadEntries _ -> Sender.BROKER;
     };

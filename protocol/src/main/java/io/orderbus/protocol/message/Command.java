@@ -377,6 +377,10 @@ public sealed interface Command {
     }
   }
 
+  /** Broker to controller: gives the result of {@code declaration}, and changes nothing. */
+  @TypeId(161)
+  record CheckControllerLost(DeclareControllerLost declaration) implements ControllerCommand {}
+
   /**
    * Starts an upload, which replaces any other of {@code producerName}, if {@code producerEpoch} is
    * the producer's newest. Result: {@link Result.SnapshotBegun}, also for a retry; otherwise {@link

@@ -7,6 +7,7 @@ import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.ClusterStatus.Problem;
 import io.orderbus.client.ClusterStatus.State;
 import io.orderbus.client.OrderbusException.Code;
+import io.orderbus.controller.ControllerNode;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.AnnounceIncarnation;
 import io.orderbus.protocol.message.Result;
@@ -300,6 +301,28 @@ final class NodeOperationsTest {
 
     operator.execute(admin -> admin.declareControllerLostAsync("controller-c", true));
     operator.waitForState("controller-a", State.LEADER);
+  }
+
+  @Test
+  void appliesRefusedDeclarationOnNoController() {
+    cluster.getServers(Role.CONTROLLER).forEach(Host::kill);
+    cluster.getServer("controller-b").getDisk().erase();
+    ServerHost intact = cluster.getServer("controller-a");
+    List.of(intact, cluster.getServer("controller-b")).forEach(Host::start);
+    loaded.runFor(ofSeconds(2));
+
+    operator.verifyRefused(
+        admin -> admin.declareControllerLostAsync("controller-c", false),
+        Code.PRECONDITION_FAILED,
+        "controller-b has an empty log");
+
+    assertThat(
+            ((ControllerNode) intact.getNode())
+                .createReport()
+                .controllers()
+                .getFirst()
+                .awaitedIds())
+        .containsExactly("controller-c");
   }
 
   @Test

@@ -9,6 +9,7 @@ import io.orderbus.client.Admin;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader commits nothing, so its metadata misses the failure of an owner. */
 final class StalledCommitsTest {
@@ -18,13 +19,20 @@ final class StalledCommitsTest {
 
   @Test
   void reportsStreamAsUnavailableAfterRestartWithoutTargets() {
-    cluster.getServers().forEach(ServerHost::kill);
-    cluster.getServers(CONTROLLER).forEach(ServerHost::start);
-    cluster.getServers(BROKER).forEach(ServerHost::start);
-
-    operator.waitForProblem("metadata_commits_stalled");
+    restartWithoutTargets();
 
     assertThat(operator.waitForProblem("stream_unavailable").subjects()).containsExactly("orders");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A description has only the committed metadata, which misses the owner's restart",
+      withExceptions = AssertionError.class)
+  void describesNoCompleteTakeoverAfterRestartWithoutTargets() {
+    restartWithoutTargets();
+
+    assertThat(operator.execute(admin -> admin.describeStreamAsync("orders")).takeoverComplete())
+        .isFalse();
   }
 
   @Test
@@ -38,5 +46,13 @@ final class StalledCommitsTest {
     venue.runFor(ofSeconds(1));
 
     assertThat(operator.waitForProblem("stream_unavailable").subjects()).containsExactly("orders");
+  }
+
+  private void restartWithoutTargets() {
+    cluster.getServers().forEach(ServerHost::kill);
+    cluster.getServers(CONTROLLER).forEach(ServerHost::start);
+    cluster.getServers(BROKER).forEach(ServerHost::start);
+
+    operator.waitForProblem("metadata_commits_stalled");
   }
 }
