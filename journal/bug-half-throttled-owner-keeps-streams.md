@@ -23,6 +23,9 @@ Three of three runs then handed over, with stalls of at most 0.7 s, at a load av
 **A second bug.** With the uplinks of all zones limited alike, the older rule of 1.5 MB/s deposed one owner after another in most seeds: copies and retransmissions filled the link, and little was confirmed.
 The new test of overload passed only by its seed, which another model noticed. Once another broker has failed the test, the owner's rate now includes that traffic, up to four times the confirmed rate.
 
+**A third.** A model tester saw a handover take 15.7 s soon after an overload, whose tests had raised the interval. The interval now ends after 3.2 s without delay, and at another broker's request.
+The tests are `replacesOwnerInTimeSoonAfterAnOverload` and `handsOverInTimeSoonAfterAnOverload`. A fault during an overload still waits for the next test.
+
 **Cost.** An overload of the network gets padding for about 1 s, at intervals that double from 1 s to 16 s. A load that exceeds one broker's link, but not half of another's, moves once. Wire version 3 has
 three more variants and a field.
 

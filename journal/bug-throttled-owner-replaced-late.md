@@ -12,3 +12,4 @@ Found by seed 3000317 of the random simulation, during the work on other stalls,
 **Not fixed.** In seed 1100841 at `875261d6`, and in one of 901 runs that all ended with a limit on bandwidth, a throttled zone delayed offload for seconds, and a spill limit of some 100 kB filled up.
 The writes were then refused as `NO_SPACE`. In the second, full targets had also put the throttled zone's target into the other brokers' quorums, so that all were congested.
 The random runs omit the faults of the object store with such a limit, but not this one.
+It has no test: a directed scenario with the same spill limit, three streams and uplinks of 20 to 72 kB/s stalled no producer beyond the first 3 s.

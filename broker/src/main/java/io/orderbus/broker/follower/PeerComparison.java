@@ -41,6 +41,9 @@ final class PeerComparison {
   /** When the link last had no delayed append. */
   private long timelyNanos;
 
+  /** The backoff ends with the delays that caused it, so that it does not delay a later test. */
+  private long lastDelayTimeNanos;
+
   /** When {@link #isTestable} last held. Jitter makes a broker congested only part of the time. */
   private long testableNanos;
 
@@ -85,6 +88,11 @@ final class PeerComparison {
     if (!isDelayed() || forwardedBytesPerSecond < 1 || !peer.getLink().isConnected()) {
       timelyNanos = clock.getTimeNanos();
     }
+    if (isDelayed() || slow) {
+      lastDelayTimeNanos = clock.getTimeNanos();
+    } else if (clock.hasElapsed(timeouts.failedNanos(), lastDelayTimeNanos)) {
+      testBackoff.reset();
+    }
     if (isTestable()) {
       testableNanos = clock.getTimeNanos();
     }
@@ -112,6 +120,10 @@ final class PeerComparison {
   void handleTestRequest(long bytesPerSecond) {
     requestedBytesPerSecond = bytesPerSecond;
     requestNanos = clock.getTimeNanos();
+    if (!slow) {
+      // The requester's backoff limits these tests.
+      testBackoff.reset();
+    }
   }
 
   void stopTest() {

@@ -58,7 +58,10 @@ final class PathComparison {
     } else {
       congestionNanos = clock.getTimeNanos();
     }
-    peerFailed &= !clock.hasElapsed(timeouts.failedNanos(), congestionNanos);
+    if (clock.hasElapsed(timeouts.failedNanos(), congestionNanos)) {
+      peerFailed = false;
+      requestBackoff.reset();
+    }
     if (!congested || MIN_RATE_RATIO * bytesPerSecond > passedBytesPerSecond) {
       passedBytesPerSecond = 0;
     }

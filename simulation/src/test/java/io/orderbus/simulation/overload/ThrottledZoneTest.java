@@ -83,6 +83,28 @@ final class ThrottledZoneTest {
     assertThat(load.getOwnerEpochs()).containsExactly(1);
   }
 
+  @Test
+  void handsOverInTimeSoonAfterAnOverload() {
+    startCluster(/* brokersPerZone= */ 1);
+    startLoad();
+    List<Cancellable> limits =
+        SimulatedCluster.ZONES.stream()
+            .map(
+                zone ->
+                    cluster
+                        .getNetworkFaults()
+                        .limitUplink(host -> host.getZone().equals(zone), 2_500_000))
+            .toList();
+    load.runForSeconds(20);
+    limits.forEach(Cancellable::cancel);
+    load.runForSeconds(5);
+    assertThat(load.getOwnerEpochs()).containsExactly(1);
+
+    throttleZone(/* bytesPerSecond= */ 3_500_000);
+
+    cluster.waitUntil("the handover", ofSeconds(6), () -> !hasStreamInThrottledZone());
+  }
+
   @ParameterizedTest
   @ValueSource(longs = {2_500_000, 4_000_000})
   void returnsNoStreamUntilUplinkCarriesTheLoad(long uplinkBytesPerSecond) {

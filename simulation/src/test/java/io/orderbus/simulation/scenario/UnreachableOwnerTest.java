@@ -183,6 +183,23 @@ final class UnreachableOwnerTest {
   }
 
   @Test
+  void replacesOwnerInTimeSoonAfterAnOverload() {
+    startCluster(1);
+    venue
+        .getProducers()
+        .forEach(producer -> producer.startLoad(ofMillis(10), 1, LARGE_RECORD_BYTES));
+    Cancellable limit = venue.network.limitListenPort(_ -> true, hasRole(Role.BROKER), 200_000);
+    venue.runFor(ofSeconds(24));
+    limit.cancel();
+    venue.runFor(ofSeconds(6));
+    assertThat(venue.getOwner()).isEqualTo(owner);
+
+    venue.network.limitListenPort(hasRole(Role.BROKER), owner::equals, 200_000);
+
+    waitForFailover();
+  }
+
+  @Test
   void returnsNoStreamUntilInboundLinksCarryTheLoad() {
     startCluster(1);
     Operator operator = new Operator(venue.cluster, venue.getFollowerZones().getFirst());
@@ -222,6 +239,22 @@ final class UnreachableOwnerTest {
     venue.runFor(ofSeconds(8));
 
     assertThat(venue.getMetadata().epoch()).isEqualTo(epoch);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The follower has no third broker with which to compare the owner",
+      withExceptions = AssertionError.class)
+  void replacesOwnerWithSlowInboundLinkWhenOnlyOneOtherBrokerRuns() {
+    startClusterWithOneFollower();
+    venue
+        .getProducers()
+        .forEach(producer -> producer.startLoad(ofMillis(10), 1, LARGE_RECORD_BYTES));
+
+    venue.network.limitListenPort(hasRole(Role.BROKER), owner::equals, 200_000);
+    venue.runFor(ofSeconds(5));
+
+    assertThat(venue.getOwner()).isNotEqualTo(owner);
   }
 
   private void startCluster(int brokersPerZone) {
