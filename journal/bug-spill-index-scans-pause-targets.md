@@ -3,6 +3,7 @@
 A model tester found it on real processes. After 3 minutes without the object store, with 2,000 active streams, a target's event loop used 223 ms of CPU time a second instead of 93, and writes were rejected.
 
 **Cause.** The search for files to compact visited each section of each spill file once a second. Each audit and fence visited all sections of its segment twice, and the scrub listed its files through all sections.
+Thread dumps after the first fix showed one more: each read counted the later sections of its segment, through `Stream.findFirst` on a view of a `TreeMap`.
 
 **Fix.** Files and segments keep sums of their untrimmed bytes and entries, from which a gap follows too. The scrub takes its files from the WAL and spill.
 

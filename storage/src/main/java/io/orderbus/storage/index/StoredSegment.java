@@ -319,9 +319,13 @@ public final class StoredSegment {
   private static Optional<Extent> findExtent(
       NavigableMap<Long, Extent> extents, LogPosition position) {
     Long floorIndex = extents.floorKey(position.index());
-    return extents.tailMap(floorIndex == null ? 0 : floorIndex).values().stream()
-        .filter(extent -> position.isWithin(extent.getLastIndex(), extent.getEndOffset()))
-        .findFirst();
+    // A stream of this view would first count all its extents.
+    for (Extent extent : extents.tailMap(floorIndex == null ? 0 : floorIndex).values()) {
+      if (position.isWithin(extent.getLastIndex(), extent.getEndOffset())) {
+        return Optional.of(extent);
+      }
+    }
+    return Optional.empty();
   }
 
   private void countExtent(Extent extent, int sign) {
