@@ -15,6 +15,6 @@ The model that fixed it found four other instances:
 **Fix.** `FilteredListing` removes the copies from a page. If nothing else is in it, the next request starts after all copies at that position. A proven listing continues in the same way,
 with a new proof. The offline tools ignore copies among a snapshot's markers.
 
-**What remains.** The copies still accumulate while deletions are refused, but [now outside](bug-temporary-keys-in-stream-prefix.md) the listed prefixes. Each position with copies can cost a search two more requests.
+**What remains.** The copies still accumulate while deletions are refused. Each position with copies can cost a search two more requests.
 
 **Test.** `LeftoverCopyTest`, and `BlockedDeletionTest.verifiesABucketWithALeftoverCopyAmongTheSnapshotMarkers`. The search for a snapshot part has none. The tester's script was not run again.

@@ -9,9 +9,9 @@ A model found it by reading, and the simulation confirmed it: an expiry rule del
 **Cost.** A copy, a listing and a deletion for each prefix and pass.
 
 **Still open.** If the second server has the object too, it can take the copy, and the bucket's object keeps its age. It can also give a full page that omits keys, and any page under
-an earlier cluster's prefix. Two fixes were rejected by reasoning, because each harms clusters with one server:
+an earlier cluster's prefix. No fix was built, for lack of time. There are two candidates:
 
-- Copy each object to a new key, prove that key, and copy it back. That doubles the data that a pass copies and triples its round trips, so long histories miss their deadline.
-- Compare modification times in proven listings. Beyond 1,000 objects, each pass then puts [temporary keys](bug-temporary-keys-in-stream-prefix.md) among the stream's objects.
+- Copy each object to a new key, prove that key, and copy it back. That doubles the data that a pass copies and triples its round trips, so long histories can miss their deadline.
+- Compare modification times in proven listings before and after the copies.
 
 **Test.** `ExpiryRuleTest.renewsASnapshotThatAnEmptyServerLacks`. `renewsASnapshotThatASecondServerHasToo` is expected to fail.

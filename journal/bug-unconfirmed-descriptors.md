@@ -13,7 +13,9 @@ A manifest is confirmed by a listing, as the parts are. A deleted stream can rec
 
 The periodic refresh of a descriptor, and the tombstone of a repeated sweep, stay plain puts: the bucket has the key by then. A stream that has never uploaded an entry has an unconfirmed descriptor.
 
-**What failed.** A confirmation at the stream's creation cost one more generation for each stream. It now shares that of the first upload.
+**What failed.** A confirmation at the stream's creation cost one more generation for each stream. It now shares that of the first upload. And a model tester deleted a new cluster's only stream before it had
+recorded the bucket. The check of an unrecorded bucket did not look for the tombstone's generation, and refused the bucket
+(`BucketFaultTest.offloadsAfterTheOnlyStreamWasDeletedBeforeItRecordedTheBucket`).
 
 **Cost.** Two copies, a listing and two deletions for each. Expired objects are deleted two round trips later, those of a deleted stream three, and a snapshot's commit takes two more.
 A deletion of objects now needs the controllers.

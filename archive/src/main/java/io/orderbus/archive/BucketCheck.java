@@ -84,7 +84,10 @@ final class BucketCheck {
 
   /** Checks all conditions, and stores the markers that an accepted bucket lacks. */
   void startFullCheck() {
-    if (identity.latestStream() == null && identity.locations().isEmpty()) {
+    // The confirmation of a tombstone can create a generation before a stream records the bucket.
+    if (identity.latestStream() == null
+        && identity.locations().isEmpty()
+        && identity.generation().equals(BucketGeneration.NONE)) {
       checkUnrecordedBucket();
     } else if (identity.generation().equals(BucketGeneration.NONE)) {
       listMarkers(this::checkHistory);

@@ -11,8 +11,8 @@ import java.util.regex.Pattern;
 
 /**
  * One attempt to list a directory in a response that also shows a temporary copy of a {@link
- * ProofMarker}. The copy follows the directory, where its readers do not meet it. Only if no page
- * reaches that far, another copy goes into the directory, at the start of the page.
+ * ProofMarker}. The copy is at the start of the page, so later listings start after its delete
+ * marker. See journal/bug-temporary-keys-in-stream-prefix.md.
  */
 final class ProvenListing {
   /** What the caller concludes from the page. A page of one key can prove only one of them. */
@@ -29,17 +29,11 @@ final class ProvenListing {
   private static final Pattern COPY_KEY_SYNTAX =
       Pattern.compile("(.*)\\.[0-9a-f]{32}" + Pattern.quote(PAGE_CLAIM_SUFFIX));
 
-  /** Few objects follow a watermark, and the keys of other directories fill the rest of a page. */
-  private static final int FIRST_PAGE_KEY_COUNT = 32;
-
   private final ProofMarker marker;
   private final String directory;
   private final Conclusion conclusion;
   private final Consumer<Page> onPage;
   private final Consumer<RuntimeException> onFailure;
-
-  /** Sorts before the copies of earlier generations, which a refused deletion leaves. */
-  private final String trailingKey;
 
   ProvenListing(
       ProofMarker marker,
@@ -52,9 +46,6 @@ final class ProvenListing {
     this.conclusion = conclusion;
     this.onPage = onPage;
     this.onFailure = onFailure;
-    // '_' sorts after the slash.
-    this.trailingKey =
-        formatCopyKey(removeSuffix(directory, 1) + "_", ~marker.generationNumber(), marker.nonce());
   }
 
   /** Returns the key of a copy that sorts directly after {@code position}. */
@@ -76,58 +67,9 @@ final class ProvenListing {
   }
 
   void listObjects(String startAfter) {
-    marker
-        .copier()
-        .copyTo(trailingKey, () -> listToTrailingCopy(startAfter, FIRST_PAGE_KEY_COUNT), onFailure);
-  }
-
-  private void listToTrailingCopy(String startAfter, int maxKeyCount) {
-    // SeaweedFS lists only a directory's content if the prefix has that directory's whole name.
-    String prefix = removeSuffix(directory, 2);
-    marker
-        .store()
-        .list(
-            prefix,
-            startAfter,
-            maxKeyCount,
-            page -> {
-              if (endsBeforeTrailingCopy(page)
-                  && page.objects().size() == maxKeyCount
-                  && maxKeyCount < OffloadConfirmation.MAX_KEY_COUNT) {
-                listToTrailingCopy(startAfter, OffloadConfirmation.MAX_KEY_COUNT);
-              } else {
-                marker.deleteCopy(trailingKey);
-                handleTrailingPage(startAfter, page);
-              }
-            },
-            failure -> {
-              marker.deleteCopy(trailingKey);
-              onFailure.accept(failure);
-            });
-  }
-
-  private boolean endsBeforeTrailingCopy(Page page) {
-    return page.isTruncated() && page.objects().getLast().key().compareTo(trailingKey) < 0;
-  }
-
-  private void handleTrailingPage(String startAfter, Page page) {
-    List<Summary> objects =
-        removeCopies(page).stream().filter(object -> object.key().startsWith(directory)).toList();
-    if (hasKey(page, trailingKey)) {
-      onPage.accept(new Page(objects, /* isTruncated= */ false));
-    } else if (!endsBeforeTrailingCopy(page)) {
-      onFailure.accept(ProofMarker.createUnlistedFailure(trailingKey));
-    } else if (page.objects().size() > 1 || objects.isEmpty()) {
-      listFromLeadingCopy(startAfter);
-    } else if (conclusion == Conclusion.PRESENCE) {
-      proveSoleObject(page);
-    } else {
-      proveNoEarlierObject(startAfter, page);
-    }
-  }
-
-  private void listFromLeadingCopy(String startAfter) {
-    String copyKey = formatCopyKey(startAfter, marker.generationNumber(), marker.nonce());
+    // The local S3 server refuses a name that starts with a dot, and '-' precedes every object.
+    String position = startAfter.equals(directory) ? directory + "-" : startAfter;
+    String copyKey = formatCopyKey(position, marker.generationNumber(), marker.nonce());
     // This start skips most copies that earlier listings could not delete, and no other key.
     listWithCopy(
         copyKey,
@@ -136,17 +78,42 @@ final class ProvenListing {
           List<Summary> objects = removeCopies(page);
           if (!page.isTruncated() || !objects.isEmpty()) {
             onPage.accept(new Page(objects, page.isTruncated()));
-            return;
+          } else if (page.objects().size() == 1) {
+            listSoleObject(position);
+          } else {
+            parseStartAfter(page.objects().getLast().key())
+                .filter(next -> !next.equals(position))
+                .ifPresentOrElse(this::listObjects, () -> failWithoutObject(copyKey));
           }
-          parseStartAfter(page.objects().getLast().key())
-              .filter(position -> !position.equals(startAfter))
-              .ifPresentOrElse(
-                  this::listFromLeadingCopy,
-                  () ->
-                      onFailure.accept(
-                          new IllegalStateException(
-                              "a truncated listing has no object after key=" + copyKey)));
         });
+  }
+
+  /** The server lists one key at a time, so the next object needs a proof of its own. */
+  private void listSoleObject(String startAfter) {
+    FilteredListing.listObjects(
+        marker.store(),
+        directory,
+        startAfter,
+        /* maxKeyCount= */ 1,
+        page -> {
+          if (conclusion == Conclusion.ABSENCE) {
+            if (page.objects().isEmpty()) {
+              failWithoutObject(startAfter);
+            } else {
+              proveNoEarlierObject(startAfter + ".~", page);
+            }
+          } else if (page.objects().isEmpty()) {
+            onPage.accept(page);
+          } else {
+            proveSoleObject(page);
+          }
+        },
+        onFailure);
+  }
+
+  private void failWithoutObject(String key) {
+    onFailure.accept(
+        new IllegalStateException("a truncated listing has no object after key=" + key));
   }
 
   /** An object that only another server has ends the page, so that it is uploaded again. */
@@ -176,7 +143,11 @@ final class ProvenListing {
         startAfter,
         proof -> {
           List<Summary> objects = removeCopies(proof);
-          onPage.accept(objects.isEmpty() ? page : new Page(objects, proof.isTruncated()));
+          // The response that listed the object may be from a server that has no later ones.
+          onPage.accept(
+              objects.isEmpty()
+                  ? new Page(page.objects(), /* isTruncated= */ true)
+                  : new Page(objects, proof.isTruncated()));
         });
   }
 

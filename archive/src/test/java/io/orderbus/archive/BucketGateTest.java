@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketGateTest {
   private static final int SEED_COUNT = 200;
@@ -77,6 +78,26 @@ class BucketGateTest {
                 store
                     .getObjects()
                     .put(key, ByteBufUtil.getBytes(BucketMarkers.encodeContent(key))));
+    assertThat(putObject(simulator, gate)).isEqualTo("stored");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A bucket that lost its votes answers as an empty second server, so brokers wait 15 s",
+      withExceptions = AssertionError.class)
+  void resumesWithinFiveSecondsOfTheDeletionOfItsVotes() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = new InMemoryObjectStore(loop, simulator.getRandom());
+    BucketGate gate = createGate(store, loop);
+    gate.startChecks(1);
+    startSecondBroker(store, loop, 1);
+    simulator.runFor(Duration.ofSeconds(2));
+
+    store.getObjects().clear();
+    simulator.runFor(Duration.ofSeconds(5));
+
     assertThat(putObject(simulator, gate)).isEqualTo("stored");
   }
 

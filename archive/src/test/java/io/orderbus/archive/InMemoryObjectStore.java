@@ -304,7 +304,7 @@ public final class InMemoryObjectStore {
           prefix.startsWith(".")
               || prefix.contains("/-generations/")
               || (prefix.matches("[^/]+/|.*-") && maxKeyCount <= 2);
-      if (prefix.matches(".*/[0-9]{9}") || startAfter.matches(".*\\.[0-9a-f]{32}")) {
+      if (startAfter.matches(".*\\.[0-9a-f]{32}")) {
         provenListCount++;
       } else if (!isClaimCheck && maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT) {
         fullPageListCount++;

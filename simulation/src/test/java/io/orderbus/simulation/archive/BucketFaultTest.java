@@ -39,6 +39,23 @@ final class BucketFaultTest {
   }
 
   @Test
+  void offloadsAfterTheOnlyStreamWasDeletedBeforeItRecordedTheBucket() {
+    ArchiveCluster venue = ArchiveCluster.startWithoutStream();
+    venue.cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.FAIL, 1);
+    venue.createStream("typo");
+    venue.waitForResult(venue.client.getAdmin().deleteStreamAsync("typo"));
+    venue.cluster.getObjectStore().setFault(InMemoryObjectStore.Fault.NONE, 0);
+    venue.cluster.runFor(ofSeconds(15));
+    assertThat(venue.cluster.getMetadata().getBucketGeneration().number()).isPositive();
+    assertThat(venue.listWrongBucketNodeIds()).isEmpty();
+
+    venue.createStream(ArchiveCluster.STREAM);
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+
+    assertThat(venue.readRecords(0)).isEqualTo(listRecords("old", 0, 10));
+  }
+
+  @Test
   void refusesCompleteCopy() {
     archive.appendObjects(producer, 1);
 

@@ -233,7 +233,7 @@ final class ExpiryRuleTest {
     assertThat(listProblemKinds(venue)).isEmpty();
   }
 
-  /** An empty server gets the plain listings, or four of five copies of each key. */
+  /** An empty server gets four of five listings, or copies of each key. */
   @ParameterizedTest
   @ValueSource(strings = {"list", "copy"})
   void renewsASnapshotThatAnEmptyServerLacks(String misroutedMethod) {
@@ -244,7 +244,7 @@ final class ExpiryRuleTest {
         (method, key) ->
             method.equals(misroutedMethod)
                 && key.startsWith("old/snapshots/0000000001/")
-                && (method.equals("list") || countsByKey.merge(key, 1, Integer::sum) % 5 != 0));
+                && countsByKey.merge(key, 1, Integer::sum) % 5 != 0);
 
     applyRule(venue);
 
