@@ -11,4 +11,5 @@ Thread dumps after the first fix showed one more: each read counted the later se
 
 **Cost.** Three additions for each stored entry.
 
-**Test.** `StoredSegmentTest`.
+**Test.** `StoredSegmentTest`; nothing in the project tests the reads' scan. With that scan left, the tester's case still failed, at 257 ms a second and a load average of 97. Without it, one run passed, at 121 ms and with no
+rejected write, but the load average had fallen to 17, so the two are not comparable.
