@@ -160,6 +160,11 @@ class OperatorCommandTest {
     ClusterState restored = new ClusterState();
     restored.installSnapshot(state.createSnapshot());
     for (ClusterState copy : List.of(state, restored)) {
+      var nodes = List.copyOf(copy.getMetadata().getNodes());
+      var streams = List.copyOf(copy.getMetadata().getStreams());
+      copy.applyChange(new ApplyCommandInOrder(command));
+      assertThat(copy.getMetadata().getNodes()).containsExactlyElementsOf(nodes);
+      assertThat(copy.getMetadata().getStreams()).containsExactlyElementsOf(streams);
       assertThat(copy.isEffective(new ApplyCommandInOrder(command))).isFalse();
       assertThat(copy.findResult(command)).contains(new Result.Done());
     }

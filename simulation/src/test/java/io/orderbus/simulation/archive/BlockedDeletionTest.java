@@ -100,11 +100,13 @@ final class BlockedDeletionTest {
   void leavesNoKeyAmongTheClaimsOrDescriptorsWhileDeletionsAreRefused() {
     refuseDeletions();
     venue.setRetention(ofSeconds(5));
-    venue.appendObjects(producer, 3);
+    Producer matcher = venue.openProducer(SnapshotCluster.MATCHER);
+    venue.appendObjects(matcher, 3);
+    new SnapshotCluster(venue).storeSnapshot(matcher, 30, SnapshotCluster.createContent(1, 100));
     var claims = venue.getObjects().subMap(".incarnations/", ".incarnations/~");
     int claimCount = claims.size();
 
-    venue.appendObjects(producer, 5);
+    venue.appendObjects(matcher, 5);
     cluster.runFor(ofSeconds(20));
 
     assertThat(venue.getStartOffset()).isPositive();

@@ -253,6 +253,22 @@ final class ExpiryRuleTest {
   }
 
   @Test
+  void renewsASnapshotWhileAnEmptyServerGetsAllUnprovenListings() {
+    storeSnapshot();
+    InMemoryObjectStore empty = venue.cluster.createObjectStore();
+    for (ServerHost broker : venue.cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store -> redirectUnprovenListings(store, empty.connect(broker.getEventLoop())));
+    }
+    venue.restartBrokers();
+
+    applyRule(venue);
+
+    assertThat(venue.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
+    assertThat(new SnapshotCluster(venue).listKeys()).anyMatch(key -> key.contains("/part-"));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "No response to a copy of an object onto itself shows which server made it",
       withExceptions = AssertionError.class)
@@ -281,6 +297,21 @@ final class ExpiryRuleTest {
     venue.cluster.runFor(ofSeconds(30));
 
     assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(20);
+  }
+
+  /** The {@code startAfter} of a proven listing ends with the id of its marker's copy. */
+  private static ObjectStore redirectUnprovenListings(ObjectStore store, ObjectStore destination) {
+    return (ObjectStore)
+        Proxy.newProxyInstance(
+            ObjectStore.class.getClassLoader(),
+            new Class<?>[] {ObjectStore.class},
+            (_, method, arguments) -> {
+              boolean isRedirected =
+                  method.getName().equals("list")
+                      && arguments[0].toString().startsWith("old/snapshots/0000000001/")
+                      && !arguments[1].toString().matches(".*\\.[0-9a-f]{32}");
+              return method.invoke(isRedirected ? destination : store, arguments);
+            });
   }
 
   @SuppressWarnings("unchecked")

@@ -57,10 +57,23 @@ final class BacklogReadTest {
     long uploadedOffset = getUploadedOffset();
     cluster.waitUntil(
         "the watermark",
-        ofMillis(1500),
+        ofMillis(900),
         () -> cluster.getMetadata(stream).offloadedOffset() >= uploadedOffset);
 
     verifyAllWritesCommit();
+  }
+
+  @Test
+  void watermarkLagFallsBelow900MillisUnderLoad() {
+    cluster.getObjectStore().setFault(Fault.NONE, 0);
+
+    long maxLagRecords = STREAM_BYTES_PER_SECOND * 9 / 10 / OverloadCluster.RECORD_BYTES;
+    cluster.waitUntil(
+        "the backlog drains",
+        ofSeconds(5),
+        () ->
+            stream.getKnownEndOffset() - cluster.getMetadata(stream).offloadedOffset()
+                < maxLagRecords);
   }
 
   @Test

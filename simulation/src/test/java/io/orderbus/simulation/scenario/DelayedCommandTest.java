@@ -141,6 +141,9 @@ final class DelayedCommandTest {
     assertThat(first).isNotDone();
     List.of("target-a1", "target-b1").forEach(id -> cluster.getServer(id).getDisk().setHung(false));
     cluster.waitForResult("the result", Duration.ofSeconds(3), first);
+    assertThat(cluster.getMetadata().findNode("broker-c1").orElseThrow().mode())
+        .isEqualTo(NodeMode.ACTIVE);
+    assertThat(cluster.getMetadata(stream).getRetention().maxAgeMillis()).isZero();
   }
 
   /** The sender has no logic of its own, like a client of wire version 2. */

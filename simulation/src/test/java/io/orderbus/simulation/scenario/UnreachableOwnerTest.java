@@ -151,6 +151,22 @@ final class UnreachableOwnerTest {
   }
 
   @Test
+  void replacesOwnerOnceIfAllZonesSaturateOnlyItsInboundLinks() {
+    startCluster(1);
+    int epoch = venue.getMetadata().epoch();
+
+    Cancellable limit = venue.network.limitListenPort(_ -> true, owner::equals, 500_000);
+    venue
+        .getProducers()
+        .forEach(producer -> producer.startLoad(ofMillis(10), 4, LARGE_RECORD_BYTES));
+    venue.runFor(ofSeconds(6));
+
+    assertThat(venue.getMetadata().epoch()).isEqualTo(epoch + 1);
+    limit.cancel();
+    venue.cluster.verifyHistories();
+  }
+
+  @Test
   void replacesOwnerWhoseInboundLinksCarryAFractionOfTheLoad() {
     startCluster(1);
     venue
