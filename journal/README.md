@@ -183,6 +183,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A `Subscribe` with a wrong index was reported as lost history](bug-subscribe-index-false-unreadable.md)
 - [A reader from a time skipped all records after a reset of the timestamps](bug-time-reader-skips-records.md)
 - [One broker with old rights ended a healthy reader](bug-one-denial-ends-reader.md)
+- [During a DNS outage, a connected client could open no reader](bug-dns-outage-stops-new-reader.md)
+- [One broker with old rights kept a producer recovering](bug-one-denial-stops-reopen.md)
 
 ### Storage targets
 
@@ -211,6 +213,9 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A stream that changed its owner often was never repaired](bug-moving-stream-never-audited.md)
 - [A read error at a start advised emptying the directory](bug-read-error-advises-emptying.md)
 - [The status did not name the target whose unreadable block delayed a takeover](bug-unreadable-takeover-status.md)
+- [`accept-loss` blocked a stream whose last object was lost](bug-accept-loss-discards-checkpoint.md)
+- [A roll discarded a repair's copy, which then waited for the next audit](bug-roll-discards-repair.md)
+- [Scans of the spill index paused the targets](bug-spill-index-scans-pause-targets.md)
 
 ### The object store, snapshots and restore
 
@@ -262,6 +267,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [`history_unreadable` named expired records after `accept-older-metadata`](bug-expired-history-reported-after-rollback.md)
 - [Leftover marker copies made an intact object unreadable](bug-leftover-marker-copies.md)
 - [A refused deletion of a finding's marker was reported as a failure to offload](bug-refused-marker-deletion.md)
+- [A refused `snapshot store` fenced the running producer](bug-refused-snapshot-store-fences.md)
+- [A renewal trusted any server behind the endpoint](bug-renewal-trusts-other-server.md)
 
 ### Controllers, metadata and failover
 
@@ -303,7 +310,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A segment that was indexed late reported a lost tail as intact](bug-late-segment-reported-intact.md)
 - [Severe CPU starvation changes the owner](bug-starved-brokers-change-owner.md)
 - [`stream list` showed `open` for a stream without a running owner](bug-stopped-owner-listed-as-open.md)
-- [On a slow store with timeouts, watermarks advance less often than in 68925da](bug-slow-store-confirmation.md)
+- [On a slow store with timeouts, watermarks advanced less often than in 68925da](bug-slow-store-confirmation.md)
 - [A new client stayed with a cut-off broker behind its only bootstrap name](bug-bootstrap-name-keeps-cut-off-broker.md)
 - [Older directories undid a command that was confirmed while targets were down](bug-command-confirmed-without-down-targets.md)
 - [Full send queues hid a throttled owner](bug-full-send-queue-hides-congestion.md)
@@ -311,6 +318,12 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [After a pause, `consume --idle-timeout` called a busy stream idle](bug-paused-consume-reports-idle.md)
 - [A leader that committed nothing reported every stream as available](bug-stalled-leader-reports-available.md)
 - [A throttled owner was replaced late, and requests still waited for it](bug-throttled-owner-replaced-late.md)
+- [A name whose first address led to the wrong process was never left](bug-name-keeps-wrong-peer.md)
+- [A stopped example matcher fenced its successor](bug-stopped-matcher-takes-over.md)
+- [The status did not say that a takeover lacked space](bug-takeover-hides-lack-of-space.md)
+- [A takeover waited for the reads of a wrong disk](bug-takeover-waits-for-wrong-disk.md)
+- [Temporary keys break readers of the documented layout](bug-temporary-keys-in-stream-prefix.md)
+- [A descriptor, tombstone or manifest reached only another server](bug-unconfirmed-descriptors.md)
 
 ### Commands, configuration and examples
 
