@@ -50,7 +50,9 @@ final class KeyListing implements Cancellable {
 
   private void handlePage(ObjectStore.Page page) {
     page.objects().forEach(object -> ObjectKey.parse(object.key()).ifPresent(keys::add));
-    if (page.isTruncated()) {
+    // A page with delete markers can falsely be complete. See
+    // journal/bug-falsely-complete-listing.md.
+    if (!page.objects().isEmpty()) {
       listPage(page.objects().getLast().key());
     } else {
       onListed.accept(keys);

@@ -5,7 +5,6 @@ import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
 import java.io.Serial;
-import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -31,12 +30,15 @@ public interface Bucket {
   /** Stores {@code content}, and does not release it. */
   void writeObject(String key, ByteBuf content);
 
-  /** Returns the objects in key order. Loads each page after the first when it is needed. */
+  /**
+   * Returns the objects in key order. Loads each page after the first when it is needed. Only an
+   * empty page ends them: see journal/bug-falsely-complete-listing.md.
+   */
   default Stream<Summary> listObjects(String prefix, String startAfter) {
     return Stream.iterate(
             listPage(prefix, startAfter),
-            Objects::nonNull,
-            page -> page.isTruncated() ? listPage(prefix, page.objects().getLast().key()) : null)
+            page -> !page.objects().isEmpty(),
+            page -> listPage(prefix, page.objects().getLast().key()))
         .flatMap(page -> page.objects().stream());
   }
 }

@@ -117,7 +117,7 @@ record StoredStream(StreamDescriptor descriptor, List<Problem> problems) {
             key.map(parsed -> ObjectKey.formatPrefixEnd(clusterId, parsed.streamId()))
                 .orElse(object.key());
       }
-      if (!page.isTruncated()) {
+      if (page.objects().isEmpty()) {
         return descriptors;
       }
     }

@@ -9,23 +9,33 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.ObjectStore.Page;
+import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.broker.recovery.MapBucket;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.Producer;
 import io.orderbus.simulation.cluster.ClusterConfig;
+import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.scenario.Operator;
 import io.orderbus.storage.StorageConfig;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator accepts older metadata, and the bucket has a gap after that metadata's watermark. */
 class OlderMetadataGapTest {
   private static final BrokerTuning SMALL_OBJECTS =
       new BrokerTuning(4 << 10, 4 << 10, ofSeconds(5), 1 << 20, 4096, 64 << 10, ofSeconds(10));
+
+  private static final int ASSESSMENT_PAGE_KEY_COUNT = 512;
 
   private final ArchiveCluster venue =
       new ArchiveCluster(
@@ -110,6 +120,68 @@ class OlderMetadataGapTest {
 
     venue.appendObjects(venue.openProducer("gateway"), 1);
     assertThat(venue.readRecords(20)).isEqualTo(listRecords("old", 20, 30));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only the lost watermark shows that a stream's last object is missing",
+      withExceptions = AssertionError.class)
+  void reusesNoOffsetOfALostLastObject() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    venue.appendObjects(venue.openProducer("gateway"), 2);
+    removeObjects(key -> key.end().offset() == 30);
+
+    venue.startOnBackup(backup);
+    venue.cluster.runFor(ofSeconds(15));
+
+    assertThat(venue.getMetadata().getOrigins()).noneMatch(origin -> origin.end().offset() < 30);
+  }
+
+  /** SeaweedFS counts delete markers toward a page, and then reports no truncation. */
+  @Test
+  @SuppressWarnings("unchecked")
+  void keepsRecordsAfterAPageThatIsFalselyComplete() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    venue.appendObjects(venue.openProducer("gateway"), 5);
+    for (ServerHost broker : venue.cluster.getServers(BROKER)) {
+      broker.setObjectStoreRouter(
+          store ->
+              (ObjectStore)
+                  Proxy.newProxyInstance(
+                      ObjectStore.class.getClassLoader(),
+                      new Class<?>[] {ObjectStore.class},
+                      (_, method, arguments) -> {
+                        if (method.getName().equals("list")
+                            && (int) arguments[2] == ASSESSMENT_PAGE_KEY_COUNT) {
+                          var onPage = (Consumer<Page>) arguments[3];
+                          arguments[3] = (Consumer<Page>) page -> onPage.accept(endEarly(page));
+                        }
+                        return method.invoke(store, arguments);
+                      }));
+    }
+
+    acceptBackup(backup, /* expectedEndOffset= */ 60);
+  }
+
+  @Test
+  void verifiesRecordsAfterAPageThatIsFalselyComplete() {
+    venue.appendObjects(venue.openProducer("gateway"), 5);
+    var bucket =
+        new MapBucket(venue.getObjects()) {
+          @Override
+          public synchronized Page listPage(String prefix, String startAfter) {
+            return endEarly(super.listPage(prefix, startAfter));
+          }
+        };
+
+    assertThat(bucket.verifyCluster("old"))
+        .singleElement()
+        .returns(STREAM, StreamReport::name)
+        .returns(50L, StreamReport::endOffset);
+  }
+
+  private static Page endEarly(Page page) {
+    return new Page(page.objects().stream().limit(2).toList(), /* isTruncated= */ false);
   }
 
   private void expireRecordsUpToOffset20() {

@@ -1,0 +1,15 @@
+# `verify` and `restore` stopped at a listing that was falsely complete
+
+A model tester ran 100 streams on a versioned bucket of SeaweedFS 4.18. `verify` called 56 streams intact, and `restore` restored 53, without their names. 68925da showed all.
+
+**Cause.** That server counts delete markers toward a page, and then answers `IsTruncated=false` although keys follow. Each confirmation of an upload leaves one delete marker, that of its
+[temporary key](bug-temporary-keys-in-stream-prefix.md). At that commit they lay directly under `CLUSTER/`.
+
+**Fix.** The temporary keys are back among their stream's objects, so that no page has only markers. And the listings that find the end of a cluster's streams or of a stream's objects end only at an
+empty page: those of `verify`, `restore` and an accepted loss.
+
+**Remains.** A page of nothing but delete markers still ends a listing on that server.
+
+**Cost.** One more request for each such listing.
+
+**Tests.** `OlderMetadataGapTest.verifiesRecordsAfterAPageThatIsFalselyComplete` and `keepsRecordsAfterAPageThatIsFalselyComplete`.
