@@ -49,8 +49,8 @@ final class NodeChecks {
       findings.add(
           Kind.TOO_FEW_NODES,
           "storage targets",
-          "they run in fewer than two zones, so no write commits.",
-          "Start a target in another zone.");
+          "the controllers reach them in fewer than two zones. Writes commit only while their owner reaches two.",
+          "Start a target in another zone, or restore the network between it and the controllers.");
     } else if (countTargetZones(
             nodeId -> report.findCondition(nodeId).filter(NodeCondition::full).isEmpty())
         < Segment.QUORUM) {
