@@ -4,6 +4,7 @@ import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.owner.Owner;
+import io.orderbus.broker.owner.takeover.LossAssessment;
 import io.orderbus.broker.read.FetchBudget;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.BrokerContext;
@@ -44,6 +45,7 @@ final class StreamRegistry {
   private final FetchBudget fetchBudget = new FetchBudget();
   private final IntObjectMap<BrokerStream> streamsById = new IntObjectHashMap<>();
   private final List<Owner> owners = new ArrayList<>();
+  private final List<LossAssessment> assessments = new ArrayList<>();
 
   StreamRegistry(BrokerContext broker, PeerPool peers) {
     this.broker = broker;
@@ -183,7 +185,12 @@ final class StreamRegistry {
   }
 
   List<Integer> getBlockedStreamIds() {
-    return owners.stream().filter(Owner::isBlockedByReadErrors).map(Owner::getStreamId).toList();
+    return Stream.concat(
+            owners.stream().filter(Owner::isBlockedByReadErrors).map(Owner::getStreamId),
+            assessments.stream()
+                .filter(LossAssessment::isBlockedByReadErrors)
+                .map(LossAssessment::getStreamId))
+        .toList();
   }
 
   List<NodeCondition.Replica> getDamagedReplicas() {
@@ -224,9 +231,12 @@ final class StreamRegistry {
 
   private void collectOwners() {
     owners.clear();
+    assessments.clear();
     for (BrokerStream stream : streamsById.values()) {
       if (stream.getRole() instanceof Owner owner) {
         owners.add(owner);
+      } else if (stream.getRole() instanceof LossAssessment assessment) {
+        assessments.add(assessment);
       }
     }
   }

@@ -14,7 +14,6 @@ import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The assessment of an accepted loss waits for the only remaining disk, which cannot read. */
 final class BlockedAssessmentTest {
@@ -45,7 +44,6 @@ final class BlockedAssessmentTest {
   }
 
   @Test
-  @ExpectedToFail("An assessment does not report that it waits for a read")
   void keepsOwner() {
     int epoch = cluster.getMetadata(stream).epoch();
 
@@ -53,5 +51,20 @@ final class BlockedAssessmentTest {
 
     assertThat(cluster.getMetadata(stream).isLossAccepted()).isTrue();
     assertThat(cluster.getMetadata(stream).epoch()).isEqualTo(epoch);
+
+    cluster.getServer("target-a1").getDisk().clearUnreadableBlocks();
+    cluster.waitUntil(
+        "the takeover",
+        ofSeconds(30),
+        () -> cluster.getMetadata().isServed(cluster.getMetadata(stream)));
+  }
+
+  @Test
+  void replacesWaitingOwnerThatLosesTheUnreadableTarget() {
+    ServerHost owner = cluster.getOwner(stream);
+
+    cluster.getNetworkFaults().cutBothWays(owner::equals, cluster.getServer("target-a1")::equals);
+
+    cluster.waitUntil("a new owner", ofSeconds(35), () -> !cluster.getOwner(stream).equals(owner));
   }
 }

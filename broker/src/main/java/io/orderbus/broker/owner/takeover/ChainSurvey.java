@@ -10,10 +10,12 @@ import io.orderbus.protocol.metadata.StreamAttribute.MetadataLoss;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Link;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** Asks the members of every segment what they hold, except the targets that are declared lost. */
@@ -33,6 +35,9 @@ final class ChainSurvey {
   private final Map<Replica, Integer> failedReadCounts = new LinkedHashMap<>();
   private final Map<Replica, Cancellable> pendingFences = new LinkedHashMap<>();
 
+  /** The replicas whose latest reply was that they cannot read their end. */
+  private final Set<Replica> unreadableReplicas = new HashSet<>();
+
   /** The highest commit index in any reply. */
   private long commitIndex = -1;
 
@@ -44,17 +49,20 @@ final class ChainSurvey {
 
   /** Repeats the requests that have failed, and returns whether all replies have arrived. */
   boolean update() {
-    List<Replica> missing =
-        chain.stream()
-            .flatMap(
-                segment ->
-                    segment.ensemble().stream()
-                        .map(member -> new Replica(segment.segmentId(), member)))
-            .filter(replica -> !lastIndexes.containsKey(replica))
-            .filter(replica -> !stream.broker().metadata().isLost(replica.member.targetId()))
-            .toList();
+    List<Replica> missing = listMissingReplicas();
     missing.forEach(replica -> pendingFences.computeIfAbsent(replica, this::sendFence));
     return missing.isEmpty() && copies.update();
+  }
+
+  /** Returns whether it waits only for reachable members that cannot read their end. */
+  boolean isBlockedByReadErrors() {
+    List<Replica> missing = listMissingReplicas();
+    return !missing.isEmpty()
+        && unreadableReplicas.containsAll(missing)
+        && missing.stream()
+            .allMatch(
+                replica ->
+                    stream.broker().targets().getTarget(replica.member.targetId()).isReachable());
   }
 
   /**
@@ -113,6 +121,16 @@ final class ChainSurvey {
     copies.cancel();
   }
 
+  private List<Replica> listMissingReplicas() {
+    return chain.stream()
+        .flatMap(
+            segment ->
+                segment.ensemble().stream().map(member -> new Replica(segment.segmentId(), member)))
+        .filter(replica -> !lastIndexes.containsKey(replica))
+        .filter(replica -> !stream.broker().metadata().isLost(replica.member.targetId()))
+        .toList();
+  }
+
   /** A target can hold entries beyond the end of a closed segment, which are not in the log. */
   private long getEndIndex(long segmentId) {
     for (int index = 0; index + 1 < chain.size(); index++) {
@@ -132,8 +150,13 @@ final class ChainSurvey {
         Target.REQUEST_TIMEOUT_NANOS,
         result -> {
           pendingFences.remove(replica);
-          if (result instanceof SegmentStatus status
-              && !TailRecovery.mayHideTail(replica.member, status)) {
+          unreadableReplicas.remove(replica);
+          if (!(result instanceof SegmentStatus status)) {
+            return;
+          }
+          if (TailRecovery.mayHideTail(replica.member, status)) {
+            unreadableReplicas.add(replica);
+          } else {
             commitIndex = Math.max(commitIndex, status.commitIndex());
             // A replica that is not intact counts too: each entry that it returns is verified.
             lastIndexes.put(

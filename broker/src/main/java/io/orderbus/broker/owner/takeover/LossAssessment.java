@@ -112,6 +112,15 @@ public final class LossAssessment implements StreamRole {
     this.adoption = metadata.needsArchiveAdoption() ? new ArchiveAdoption(stream, proposer) : null;
   }
 
+  public int getStreamId() {
+    return stream.getStreamId();
+  }
+
+  /** Returns whether it waits only for failed reads of targets, as any other broker would. */
+  public boolean isBlockedByReadErrors() {
+    return survey.isBlockedByReadErrors();
+  }
+
   @Override
   public void update() {
     bucketRecorder.update();
