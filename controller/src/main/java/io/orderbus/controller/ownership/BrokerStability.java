@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BrokerStability {
   static final long MIN_HOLD_DOWN_NANOS = Duration.ofSeconds(30).toNanos();
+  static final long MAX_HOLD_DOWN_NANOS = Duration.ofMinutes(16).toNanos();
 
-  private static final long MAX_HOLD_DOWN_NANOS = Duration.ofMinutes(16).toNanos();
   private static final long STARTUP_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** A failure after a shorter healthy period belongs to the previous failure. */

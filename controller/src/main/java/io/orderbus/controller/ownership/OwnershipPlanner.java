@@ -37,6 +37,7 @@ public final class OwnershipPlanner {
   private final ClusterMetadata metadata;
   private final long failureTimeoutNanos;
   private final BrokerComparison uploads;
+  private final UploadHoldDowns uploadHoldDowns = new UploadHoldDowns();
   private final BrokerStability stability;
   private final StreamRates rates = new StreamRates();
   private final Balancer balancer;
@@ -152,6 +153,7 @@ public final class OwnershipPlanner {
     Map<String, Set<Integer>> unavailableIdsByOwner = new HashMap<>();
     List<StreamMetadata> ownerlessStreams = new ArrayList<>();
     boolean takeoverRunning = false;
+    uploadHoldDowns.applyMetadata(metadata);
     for (StreamMetadata stream : metadata.getStreams()) {
       NodeHealth owner = round.findUpOwner(stream).orElse(null);
       if (owner == null) {
@@ -189,7 +191,14 @@ public final class OwnershipPlanner {
             // A broker that fails at another duty still commits, unlike an unreachable one.
             .filter(
                 broker -> duty == BrokerDuty.RECEIVE || stability.findFailedDuty(broker).isEmpty())
+            .filter(
+                broker ->
+                    duty != BrokerDuty.UPLOAD
+                        || !uploadHoldDowns.isHeldDown(stream, broker, nowNanos))
             .toList();
+    if (duty == BrokerDuty.UPLOAD && !candidates.isEmpty()) {
+      uploadHoldDowns.recordFailure(stream, nowNanos);
+    }
     replaceOwner(round, stream, candidates, stream.ownerId() + " " + duty.getFaultDescription());
   }
 

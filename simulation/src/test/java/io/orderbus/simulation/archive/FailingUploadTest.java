@@ -10,8 +10,10 @@ import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -46,6 +48,30 @@ final class FailingUploadTest {
     venue.cluster.runFor(ofSeconds(20));
 
     assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(10);
+  }
+
+  /** Each broker passes the upload probe as soon as it has given up the refused streams. */
+  @Test
+  void movesStreamsRarelyWhileAllBrokersAreRefusedSomeUploads() {
+    Producer producer = startFailingStreamsOnOneBroker(60);
+    venue.cluster.getServers(Role.BROKER).get(1).start();
+    venue.cluster.runFor(ofSeconds(45));
+    List<StreamMetadata> streams = List.copyOf(venue.cluster.getMetadata().getStreams());
+
+    venue.appendRecords(producer, 10);
+    venue.cluster.runFor(ofSeconds(90));
+
+    assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(20);
+    for (StreamMetadata stream : streams) {
+      int epoch = venue.cluster.getMetadata().findStream(stream.streamId()).orElseThrow().epoch();
+      assertThat(epoch - stream.epoch()).as("moves of %s", stream.name()).isLessThanOrEqualTo(3);
+    }
+
+    firstFailingStreamId = Integer.MAX_VALUE;
+    venue.cluster.runFor(ofSeconds(15));
+
+    assertThat(venue.cluster.getMetadata().getStreams())
+        .allMatch(stream -> stream.offloadedOffset() > 0);
   }
 
   /** A broker has 32 upload buffers. */
