@@ -318,6 +318,7 @@ public final class Owner implements StreamRole {
     if (availability == Availability.AVAILABLE) {
       // A takeover whose tail exceeds a member's free space needs offload to free the rest.
       serving.sequencer.limitBytesSinceCheckpoint(chain.getMinFreeBytes());
+      stream.getMetadata().getSnapshots().uploads().forEach(serving.sequencer::orderCheckpointFor);
     }
     chain.reserveSessions(serving.timeouts.getSessionCount());
     orderCheckpointIfDue(serving.sequencer);

@@ -126,13 +126,16 @@ final class OverloadTest {
       value = "The overload limit is below what one sync keeps in flight, and so lowers the rate",
       withExceptions = AssertionError.class)
   void refusesNoLargeProducerWhileAllSyncsAreSlow() {
-    var load = new OverloadCluster(CONFIG, 1, 3);
-    load.setTotalRate(CAPACITY / 4);
-    load.runForSeconds(1);
-    load.setDiskLatency(load.cluster.getServers(Role.STORAGE), 300, 500);
-    load.runForSeconds(20);
+    // Whether the limit starts depends on the trace, and each number of producers has its own.
+    for (int producerCount : List.of(3, 1, 2, 4, 5)) {
+      var load = new OverloadCluster(CONFIG, 1, producerCount);
+      load.setTotalRate(CAPACITY / 4);
+      load.runForSeconds(1);
+      load.setDiskLatency(load.cluster.getServers(Role.STORAGE), 300, 500);
+      load.runForSeconds(20);
 
-    assertThat(WriteStatistics.of(load.producers).backpressureCount()).isZero();
+      assertThat(WriteStatistics.of(load.producers).backpressureCount()).isZero();
+    }
   }
 
   @Test

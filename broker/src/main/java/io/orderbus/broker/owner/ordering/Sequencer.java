@@ -18,6 +18,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.TimestampResets;
+import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -74,6 +75,7 @@ public final class Sequencer {
 
   // The last checkpoint up to which the log is due for offload.
   private long objectEndIndex;
+  private long objectEndOffset;
   private long objectEndNanos;
   private long bytesSinceObjectEnd;
 
@@ -211,6 +213,13 @@ public final class Sequencer {
     }
   }
 
+  /** Makes the entries due for offload whose offload the commit of {@code upload} waits for. */
+  public void orderCheckpointFor(SnapshotUpload upload) {
+    if (!upload.isCoveredBy(new LogPosition(objectEndIndex + 1, objectEndOffset))) {
+      orderCheckpoint();
+    }
+  }
+
   /** Makes all that was ordered due for offload, with a checkpoint after it. */
   public void orderCheckpoint() {
     sealBatches();
@@ -268,6 +277,7 @@ public final class Sequencer {
   private void endObject() {
     appendCheckpoint();
     objectEndIndex = checkpointIndex;
+    objectEndOffset = endOffset;
     objectEndNanos = clock.getTimeNanos();
     bytesSinceObjectEnd = 0;
   }
