@@ -269,6 +269,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A refused deletion of a finding's marker was reported as a failure to offload](bug-refused-marker-deletion.md)
 - [A refused `snapshot store` fenced the running producer](bug-refused-snapshot-store-fences.md)
 - [A renewal trusted any server behind the endpoint](bug-renewal-trusts-other-server.md)
+- [Uploads that the store refused for some streams moved all streams of a broker every 10 s](bug-refused-uploads-move-streams.md)
+- [A snapshot's commit waited for the periodic checkpoint](bug-snapshot-waits-for-periodic-checkpoint.md)
 
 ### Controllers, metadata and failover
 
@@ -324,6 +326,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A takeover waited for the reads of a wrong disk](bug-takeover-waits-for-wrong-disk.md)
 - [Temporary keys break readers of the documented layout](bug-temporary-keys-in-stream-prefix.md)
 - [A descriptor, tombstone or manifest reached only another server](bug-unconfirmed-descriptors.md)
+- [`verify` and `restore` stopped at a listing that was falsely complete](bug-falsely-complete-listing.md)
+- [The status said "no write commits" while writes committed](bug-status-targets-cut-from-controllers.md)
 
 ### Commands, configuration and examples
 
