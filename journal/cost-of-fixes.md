@@ -20,3 +20,12 @@ The same comparison for cd00458, which adds the client's separate connections an
 
 The median p99 is 2.5% higher, the median p99.99 48% higher, and the servers use 2.5% more CPU time. All three are outside the range of 68925da.
 Every run passed, and steal time was at most 0.24 cores. Which fix costs the p99.99 was not isolated.
+
+The same comparison for 2a923a0, which has no standby thread, and adds the fair share, the path tests and the checkpoint's watermark:
+
+| | Ack p50, ms | p99, ms | p99.99, ms | Server cores | Steal, cores |
+|---|---|---|---|---|---|
+| 68925da | 2.13, 2.18, 2.14 | 5.06, 5.69, 5.19 | 9.2, 8.8, 8.5 | 7.43, 7.47, 7.45 | 0.15, 0.14, 0.08 |
+| 2a923a0 | 2.46, 2.16, 2.11 | 6.72, 5.25, 5.04 | 14.6, 9.3, 8.2 | 7.45, 7.65, 7.66 | 1.33, 0.07, 0.02 |
+
+The median p99 is 1% higher, within the range of 68925da, and the servers use 3% more CPU time. The first run of 2a923a0 was not quiet. Every run passed.
