@@ -11,3 +11,6 @@ A model tester removed the object at a stream's watermark, and erased two target
 **Cost.** At most one more object for each accepted loss.
 
 **Test.** `AcceptedLossTest.continuesFromTheTargetsCheckpointIfItsObjectIsLost`.
+
+**A regression of this fix**, found by a model tester: the assessment never ended if a replica lacked both the checkpoint and the next entry. `ChainSurvey` kept one missing index for each replica,
+so each failed read erased the record of the other. It now keeps a set. `AcceptedLossTest.endsAtTheWatermarkIfTheRemainingTargetLacksTheEntriesAroundIt` shows it.

@@ -24,6 +24,7 @@ import io.orderbus.client.RecordHandler;
 import io.orderbus.client.StreamReader;
 import io.orderbus.client.WriteId;
 import io.orderbus.client.internal.DefaultClient;
+import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
@@ -32,8 +33,11 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.RecordingReader;
+import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.simulation.history.Write;
 import io.orderbus.transport.Cancellable;
+import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -174,6 +178,31 @@ final class AcceptedLossTest {
     cluster.waitUntil("the takeover", TIMEOUT, () -> loaded.getMetadata().isTakeoverComplete());
     assertThat(loaded.getMetadata().getOrigins().getLast().end().offset())
         .isEqualTo(loaded.stream.getKnownEndOffset());
+  }
+
+  @Test
+  void endsAtTheWatermarkIfTheRemainingTargetLacksTheEntriesAroundIt() throws IOException {
+    loaded.waitForOffload();
+    loaded.setObjectStoreDown(true);
+    loaded.runFor(ofSeconds(2));
+    Write lastWrite = loaded.appendWrites().getFirst();
+    loaded.runFor(Duration.ofMillis(20));
+    long offloadedOffset = loaded.getMetadata().offloadedOffset();
+    cluster.getServers(Role.BROKER).forEach(Host::kill);
+    loaded.getTarget("c").kill();
+    SimulatedDisk disk = loaded.getTarget("c").getDisk();
+    PayloadCorruption.eraseFilesWithoutWrite(disk, lastWrite);
+    disk.open(ServerHost.DATA_DIRECTORY.resolve("accept-missing-files"), Disk.Mode.READ_WRITE)
+        .close();
+    loaded.getTarget("c").start();
+    for (String zone : List.of("a", "b")) {
+      loaded.getTarget(zone).replaceMachine();
+      loaded.getTarget(zone).start();
+    }
+    loaded.setObjectStoreDown(false);
+    cluster.getServers(Role.BROKER).forEach(Host::start);
+
+    assertThat(acceptLoss()).isEqualTo(offloadedOffset);
   }
 
   @Test

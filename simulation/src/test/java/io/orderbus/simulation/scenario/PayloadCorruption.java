@@ -50,6 +50,17 @@ public final class PayloadCorruption {
     assertThat(corruptFileCount).as("files with one of the writes").isPositive();
   }
 
+  /** Erases each WAL and spill file that lacks the first payload of {@code write}. */
+  static void eraseFilesWithoutWrite(SimulatedDisk disk, Write write) {
+    ByteBuf payload = Unpooled.wrappedBuffer(write.createPayload(0));
+    for (Path file : listDataFiles(disk)) {
+      if (ByteBufUtil.indexOf(payload, Unpooled.wrappedBuffer(readFile(disk, file))) < 0) {
+        disk.eraseFile(file);
+      }
+    }
+    assertThat(listDataFiles(disk)).as("files with the write").isNotEmpty();
+  }
+
   /** Makes the block of the last payload in each WAL and spill file unreadable. */
   static void makeLastPayloadsUnreadable(SimulatedDisk disk) {
     for (Path file : listDataFiles(disk)) {

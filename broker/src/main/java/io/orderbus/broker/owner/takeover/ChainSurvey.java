@@ -29,8 +29,8 @@ final class ChainSurvey {
   /** The last index of each replica that has replied; -1 if it is empty or on another disk. */
   private final Map<Replica, Long> lastIndexes = new LinkedHashMap<>();
 
-  /** The latest index that each replica could not return. It may still have later entries. */
-  private final Map<Replica, Long> missingIndexes = new LinkedHashMap<>();
+  /** The indexes that each replica could not return. It may still have later entries. */
+  private final Map<Replica, Set<Long>> missingIndexes = new LinkedHashMap<>();
 
   private final Map<Replica, Integer> failedReadCounts = new LinkedHashMap<>();
   private final Map<Replica, Cancellable> pendingFences = new LinkedHashMap<>();
@@ -80,7 +80,7 @@ final class ChainSurvey {
                         .map(member -> new Replica(segment.segmentId(), member)));
     return Stream.concat(members, copies.streamCandidates(index))
         .filter(replica -> getLastIndex(replica) >= index)
-        .filter(replica -> missingIndexes.getOrDefault(replica, -1L) != index)
+        .filter(replica -> !missingIndexes.getOrDefault(replica, Set.of()).contains(index))
         .min(Comparator.comparing(replica -> failedReadCounts.getOrDefault(replica, 0)));
   }
 
@@ -106,7 +106,7 @@ final class ChainSurvey {
 
   /** Records that {@code replica} could not return the entry at {@code index}. */
   void markMissing(Replica replica, long index) {
-    missingIndexes.put(replica, index);
+    missingIndexes.computeIfAbsent(replica, _ -> new HashSet<>()).add(index);
   }
 
   /** Makes {@link #update} ask {@code replica} again, after a read from it has failed. */
