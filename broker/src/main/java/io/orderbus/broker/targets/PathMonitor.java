@@ -39,6 +39,12 @@ public final class PathMonitor {
   /** Any more is taken for local traffic. */
   private static final int MAX_SENT_PER_CONFIRMED_BYTE = 4;
 
+  /**
+   * A requested test may share its bottleneck with the congested broker's entries. With little
+   * padding in flight, it slows down as the queue grows, instead of displacing them.
+   */
+  private static final int REQUESTED_TEST_PENDING_ROUND_COUNT = 1;
+
   private final EventLoop eventLoop;
   private final Network network;
   private final TickClock clock;
@@ -166,7 +172,8 @@ public final class PathMonitor {
 
   /** Tests the path at {@code bytesPerSecond} for a congested broker. */
   public void handleTestRequest(long bytesPerSecond, Consumer<Result> callback) {
-    ThroughputProbe requestedProbe = createProbe(bytesPerSecond);
+    ThroughputProbe requestedProbe =
+        createProbe(bytesPerSecond, REQUESTED_TEST_PENDING_ROUND_COUNT);
     if (requestedProbe == null || requestedTest != null || congested || loopMonitor.isSaturated()) {
       callback.accept(Failure.createUnavailable("the broker cannot test its path now"));
     } else {
@@ -267,12 +274,12 @@ public final class PathMonitor {
       // Real traffic is as good a proof, and padding would add to it.
       finishTest(/* passed= */ true);
     } else {
-      probe = createProbe(testBytesPerSecond);
+      probe = createProbe(testBytesPerSecond, ThroughputProbe.ROUND_COUNT);
     }
   }
 
   /** Returns null if no quorum of the members is connected. */
-  private @Nullable ThroughputProbe createProbe(long bytesPerSecond) {
+  private @Nullable ThroughputProbe createProbe(long bytesPerSecond, int maxPendingRoundCount) {
     List<Target> connected =
         targets.getMembers().stream()
             .filter(target -> target.getBackgroundLink().isConnected())
@@ -280,7 +287,7 @@ public final class PathMonitor {
     long bytesPerRound = (long) (bytesPerSecond * (tickNanos / 1e9) / Segment.MAX_ENSEMBLE_SIZE);
     return connected.size() < Segment.QUORUM
         ? null
-        : new ThroughputProbe(connected, bytesPerRound, timeouts.slowNanos());
+        : new ThroughputProbe(connected, bytesPerRound, maxPendingRoundCount, timeouts.slowNanos());
   }
 
   private void finishTest(boolean passed) {

@@ -5,35 +5,50 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.Segment;
-import java.util.LinkedHashSet;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Sends padded pings to some targets at a fixed rate, as an owner would send entries. It uses no
  * disk.
  */
 final class ThroughputProbe {
+  private static final class TargetProgress {
+    final Target target;
+    long sentBytes;
+    long deliveredBytes;
+
+    TargetProgress(Target target) {
+      this.target = target;
+    }
+  }
+
   /** One round for each tick, so 1 s by default. */
-  private static final int ROUND_COUNT = 40;
+  static final int ROUND_COUNT = 40;
+
+  /** A target fails if more rounds than this wait for answers to earlier ones. */
+  private static final int MAX_UNSENT_ROUND_COUNT = 12;
 
   private static final ByteBuf PADDING = Unpooled.wrappedBuffer(new byte[64 << 10]);
 
-  private final Set<Target> timelyTargets;
+  private final List<TargetProgress> timelyTargets = new ArrayList<>();
   private final long bytesPerRound;
+  private final long maxPendingBytes;
   private final long timeoutNanos;
   private int roundCount;
-  private int pendingPingCount;
 
   /**
    * Prepares a probe.
    *
    * @param bytesPerRound what each of {@code targets} gets
+   * @param maxPendingRoundCount limits the unanswered padding of each target
    * @param timeoutNanos a target fails if one of its pings takes this long
    */
-  ThroughputProbe(List<Target> targets, long bytesPerRound, long timeoutNanos) {
-    this.timelyTargets = new LinkedHashSet<>(targets);
+  ThroughputProbe(
+      List<Target> targets, long bytesPerRound, int maxPendingRoundCount, long timeoutNanos) {
+    targets.forEach(target -> timelyTargets.add(new TargetProgress(target)));
     this.bytesPerRound = bytesPerRound;
+    this.maxPendingBytes = maxPendingRoundCount * bytesPerRound;
     this.timeoutNanos = timeoutNanos;
   }
 
@@ -41,7 +56,10 @@ final class ThroughputProbe {
   void sendRound() {
     if (roundCount < ROUND_COUNT) {
       roundCount++;
-      timelyTargets.removeIf(target -> !target.getBackgroundLink().isWritable());
+      timelyTargets.removeIf(
+          progress ->
+              !progress.target.getBackgroundLink().isWritable()
+                  || getUnsentBytes(progress) > MAX_UNSENT_ROUND_COUNT * bytesPerRound);
       timelyTargets.forEach(this::sendPings);
     }
   }
@@ -51,24 +69,38 @@ final class ThroughputProbe {
   }
 
   boolean isFinished() {
-    return hasFailed() || (roundCount == ROUND_COUNT && pendingPingCount == 0);
+    return hasFailed()
+        || (roundCount == ROUND_COUNT
+            && timelyTargets.stream()
+                .allMatch(progress -> progress.deliveredBytes == ROUND_COUNT * bytesPerRound));
   }
 
-  private void sendPings(Target target) {
-    for (long remainingBytes = bytesPerRound;
-        remainingBytes > 0;
-        remainingBytes -= PADDING.capacity()) {
-      pendingPingCount++;
-      var ping =
-          new PingTarget(PADDING.slice(0, (int) Math.min(remainingBytes, PADDING.capacity())));
-      target.getBackgroundLink().call(ping, timeoutNanos, result -> handleResult(target, result));
+  private long getUnsentBytes(TargetProgress progress) {
+    return roundCount * bytesPerRound - progress.sentBytes;
+  }
+
+  private void sendPings(TargetProgress progress) {
+    long sendLimit =
+        Math.min(roundCount * bytesPerRound, progress.deliveredBytes + maxPendingBytes);
+    while (progress.sentBytes < sendLimit) {
+      int byteCount = (int) Math.min(sendLimit - progress.sentBytes, PADDING.capacity());
+      progress.sentBytes += byteCount;
+      progress
+          .target
+          .getBackgroundLink()
+          .call(
+              new PingTarget(PADDING.slice(0, byteCount)),
+              timeoutNanos,
+              result -> handleResult(progress, byteCount, result));
     }
   }
 
-  private void handleResult(Target target, Result result) {
-    pendingPingCount--;
+  private void handleResult(TargetProgress progress, int byteCount, Result result) {
     if (result instanceof Result.Failure) {
-      timelyTargets.remove(target);
+      timelyTargets.remove(progress);
+    } else if (!hasFailed() && timelyTargets.contains(progress)) {
+      progress.deliveredBytes += byteCount;
+      sendPings(progress);
     }
   }
 }

@@ -73,6 +73,11 @@ public final class NetworkFaults {
     return network.limitBandwidth(selectRoutes(hosts, hosts.negate()), bytesPerSecond);
   }
 
+  /** Limits what {@code hosts} together receive from all others. */
+  public Cancellable limitDownlink(Predicate<Host> hosts, long bytesPerSecond) {
+    return network.limitBandwidth(selectRoutes(hosts.negate(), hosts), bytesPerSecond);
+  }
+
   public void resetConnections(Predicate<Host> first, Predicate<Host> second) {
     network.resetConnections(selectRoutes(first, second));
   }
