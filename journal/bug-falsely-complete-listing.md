@@ -8,8 +8,10 @@ A model tester ran 100 streams on a versioned bucket of SeaweedFS 4.18. `verify`
 **Fix.** The temporary keys are back among their stream's objects, so that no page has only markers. And the listings that find the end of a cluster's streams or of a stream's objects end only at an
 empty page: those of `verify`, `restore` and an accepted loss.
 
+That alone made them endless on the same server, which also returns the key of `start-after`. `S3ObjectStore` now drops that key.
+
 **Remains.** A page of nothing but delete markers still ends a listing on that server.
 
 **Cost.** One more request for each such listing.
 
-**Tests.** `OlderMetadataGapTest.verifiesRecordsAfterAPageThatIsFalselyComplete` and `keepsRecordsAfterAPageThatIsFalselyComplete`.
+**Tests.** `OlderMetadataGapTest.verifiesRecordsAfterAPageThatIsFalselyComplete` and `keepsRecordsAfterAPageThatIsFalselyComplete`, and `InclusiveListingTest`.

@@ -358,8 +358,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     for (ListObjectsV2Response page : client.listObjectsV2Paginator(request)) {
       boolean isTruncated = requireField("ListObjectsV2", "IsTruncated", page.isTruncated());
       if (!page.contents().isEmpty()) {
+        // In a versioned bucket, SeaweedFS also lists startAfter. A truncated page needs a key.
+        boolean keepsStartAfter = isTruncated && page.contents().size() == 1;
         return new Page(
             page.contents().stream()
+                .filter(item -> keepsStartAfter || !item.key().equals(startAfter))
                 .map(
                     item ->
                         new Summary(
