@@ -328,6 +328,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A descriptor, tombstone or manifest reached only another server](bug-unconfirmed-descriptors.md)
 - [`verify` and `restore` stopped at a listing that was falsely complete](bug-falsely-complete-listing.md)
 - [The status said "no write commits" while writes committed](bug-status-targets-cut-from-controllers.md)
+- [The test of another broker's path displaced the load of an overload](bug-path-test-displaces-load.md)
 
 ### Commands, configuration and examples
 
