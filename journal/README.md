@@ -271,6 +271,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A renewal trusted any server behind the endpoint](bug-renewal-trusts-other-server.md)
 - [Uploads that the store refused for some streams moved all streams of a broker every 10 s](bug-refused-uploads-move-streams.md)
 - [A snapshot's commit waited for the periodic checkpoint](bug-snapshot-waits-for-periodic-checkpoint.md)
+- [`verify` took a leftover copy of a marker for a corrupt manifest](bug-marker-copy-read-as-manifest.md)
 
 ### Controllers, metadata and failover
 

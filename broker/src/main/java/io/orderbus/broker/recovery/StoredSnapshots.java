@@ -93,7 +93,9 @@ final class StoredSnapshots {
 
   private Stream<Summary> listManifests() {
     String prefix = SnapshotObjects.formatManifestPrefix(stream.clusterId(), stream.streamId());
-    return bucket.listObjects(prefix, prefix);
+    return bucket
+        .listObjects(prefix, prefix)
+        .filter(object -> !BucketMarkers.isMarker(object.key()));
   }
 
   /** Returns the snapshots that were committed and not deleted, newest first. */

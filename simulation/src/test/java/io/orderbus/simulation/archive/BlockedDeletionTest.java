@@ -139,6 +139,16 @@ final class BlockedDeletionTest {
     assertThat(venue.verifyBucket()).isNotEmpty().flatMap(StreamReport::problems).isEmpty();
   }
 
+  @Test
+  void verifiesABucketWithALeftoverCopyAmongTheManifests() {
+    venue.appendObjects(producer, 1);
+    String manifestKey = SnapshotObjects.formatManifestKey("old", 1, 0);
+
+    venue.getObjects().put(manifestKey + "." + "0".repeat(32) + ".claim", new byte[17]);
+
+    assertThat(venue.verifyBucket()).isNotEmpty().flatMap(StreamReport::problems).isEmpty();
+  }
+
   @SuppressWarnings("unchecked")
   private void refuseDeletions() {
     for (ServerHost broker : cluster.getServers(Role.BROKER)) {
