@@ -6,7 +6,12 @@
 
 **Fix.** During `metadata_commits_stalled`, the nodes' conditions count, as without a leader. A stream that no broker serves is `stream_unavailable`, and a node that does not report is not up.
 
-**Open.** `stream list` shows the committed metadata, so it can say `open` meanwhile; `StalledCommitsTest` has that as an expected failure. No fix was tried. Refusing the read would also fail lookups and
-the loads of snapshots. Fetching the conditions with each description would add a wait for any silent controller.
+**`stream list` and `stream describe`** still said `open`, and `describeCluster` and the status's table called a dead node up. The broker now turns a client's `DescribeCluster` into `ObserveCluster`,
+to which the leader adds the nodes that its failure detector finds down or restarted. The broker applies only the committed part, and marks those nodes as down in its answer, so clients of 68925da
+get the fix too. The read needs no further round trip. In the status, a node's state is `unknown` while commits are stalled and its reporting contradicts the metadata.
+
+**Rejected.** Refusing the read would also fail lookups and the loads of snapshots. Fetching the conditions with each description would add a wait for any silent controller.
+
+**Cost.** `describeCluster` can show a node as down one commit before `node remove` accepts that.
 
 **Tests.** `StalledCommitsTest`, and `ClusterViewTest.showsOnlyReportingNodesAsUpWhileCommitsAreStalled`.

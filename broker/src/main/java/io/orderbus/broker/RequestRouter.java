@@ -10,6 +10,7 @@ import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.GetCondition;
 import io.orderbus.protocol.message.Command.LookupStream;
+import io.orderbus.protocol.message.Command.ObserveCluster;
 import io.orderbus.protocol.message.Command.PingBroker;
 import io.orderbus.protocol.message.Command.SnapshotCommand;
 import io.orderbus.protocol.message.Command.StreamCommand;
@@ -77,6 +78,7 @@ final class RequestRouter {
       case ControllerCommand command ->
           new ControllerCommands(broker, streams).executeCommand(command, callback);
       case CreateStream creation -> creations.executeCreation(connection, creation, callback);
+      case DescribeCluster command -> describeCluster(command, callback);
       case AdminCommand command -> broker.controllers().call(command, callback);
       case GetCondition _ ->
           callback.accept(
@@ -113,6 +115,19 @@ final class RequestRouter {
     } else {
       streams.getOrCreateStream(streamId).getRole().execute(command, callback);
     }
+  }
+
+  /** The metadata alone misses the failures that the leader cannot commit. */
+  private void describeCluster(DescribeCluster command, Consumer<Result> callback) {
+    broker
+        .controllers()
+        .call(
+            new ObserveCluster(command.baseVersion()),
+            result ->
+                callback.accept(
+                    result instanceof Result.ClusterObserved observed
+                        ? observed.toDescription()
+                        : result));
   }
 
   private void lookUpStream(LookupStream lookup, Consumer<Result> callback) {

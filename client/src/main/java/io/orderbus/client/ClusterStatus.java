@@ -62,7 +62,7 @@ public record ClusterStatus(
     DOWN,
     /** A target that an operator has declared lost. */
     LOST,
-    /** A broker or target while the controllers have no leader. */
+    /** A broker or target while the controllers have no leader, or cannot commit its state. */
     UNKNOWN,
     /** A controller that waits for the log status of the others. */
     JOINING,

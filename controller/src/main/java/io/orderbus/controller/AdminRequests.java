@@ -1,6 +1,7 @@
 package io.orderbus.controller;
 
 import io.orderbus.controller.consensus.Consensus;
+import io.orderbus.controller.ownership.OwnershipPlanner;
 import io.orderbus.controller.state.Change.ApplyCommandInOrder;
 import io.orderbus.controller.state.ClusterState;
 import io.orderbus.node.NodeConfig;
@@ -9,10 +10,12 @@ import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.message.Command.ObserveCluster;
 import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.Command.SetNodeMode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
+import io.orderbus.protocol.message.Result.ClusterObserved;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.NodeMode;
@@ -53,6 +56,7 @@ final class AdminRequests {
   private final ClusterState state;
   private final Consensus consensus;
   private final Proposer proposer;
+  private final OwnershipPlanner planner;
   private final RollbackDetector rollbackDetector;
   private final RecordedVersions recordedVersions;
   private final PeerLinks peers;
@@ -65,6 +69,7 @@ final class AdminRequests {
       ClusterState state,
       Consensus consensus,
       Proposer proposer,
+      OwnershipPlanner planner,
       RollbackDetector rollbackDetector,
       RecordedVersions recordedVersions,
       PeerLinks peers,
@@ -74,6 +79,7 @@ final class AdminRequests {
     this.state = state;
     this.consensus = consensus;
     this.proposer = proposer;
+    this.planner = planner;
     this.rollbackDetector = rollbackDetector;
     this.recordedVersions = recordedVersions;
     this.peers = peers;
@@ -109,6 +115,17 @@ final class AdminRequests {
                     ? new ClusterDescribed(
                         config.nodeId(), state.getMetadata().createUpdate(command.baseVersion()))
                     : createUnavailable("is no longer the leader")));
+  }
+
+  /** Like {@link #describeAsLeader}, and adds the failures that this controller has detected. */
+  void observeAsLeader(ObserveCluster command, Consumer<Result> callback) {
+    describeAsLeader(
+        new DescribeCluster(command.baseVersion()),
+        result ->
+            callback.accept(
+                result instanceof ClusterDescribed described
+                    ? new ClusterObserved(described, planner.listDownNodeIds())
+                    : result));
   }
 
   /** Answers the requests that the applied state decides. */
@@ -157,7 +174,9 @@ final class AdminRequests {
         }
       }
       case DescribeCluster describe ->
-          readMetadata(request, describe, described -> completeRequest(request, described));
+          readMetadata(request, callback -> describeAsLeader(describe, callback));
+      case ObserveCluster observe ->
+          readMetadata(request, callback -> observeAsLeader(observe, callback));
     }
   }
 
@@ -195,8 +214,7 @@ final class AdminRequests {
   }
 
   /** Starts a linearizable read, unless one is running. A failed read is left to the next retry. */
-  private void readMetadata(
-      Request request, DescribeCluster command, Consumer<ClusterDescribed> onDescribed) {
+  private void readMetadata(Request request, Consumer<Consumer<Result>> readAsLeader) {
     if (request.attemptInFlight) {
       return;
     }
@@ -204,8 +222,8 @@ final class AdminRequests {
     Consumer<Result> callback =
         result -> {
           request.attemptInFlight = false;
-          if (result instanceof ClusterDescribed described) {
-            onDescribed.accept(described);
+          if (!(result instanceof Failure)) {
+            completeRequest(request, result);
           }
         };
     long timeoutNanos = config.failureTimeout().toNanos();
@@ -213,8 +231,8 @@ final class AdminRequests {
         .findLeaderId()
         .filter(peers::isPeer)
         .ifPresentOrElse(
-            leaderId -> peers.callPeer(leaderId, command, timeoutNanos, callback),
-            () -> describeAsLeader(command, callback));
+            leaderId -> peers.callPeer(leaderId, request.command, timeoutNanos, callback),
+            () -> readAsLeader.accept(callback));
   }
 
   private void completeRequest(Request request, Result result) {

@@ -25,6 +25,7 @@ import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.message.Command.ObserveCluster;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.ControllerPayload;
 import io.orderbus.protocol.message.ControllerMessage.CountRun;
@@ -146,6 +147,7 @@ public final class ControllerNode implements Node {
             state,
             consensus,
             proposer,
+            planner,
             rollbackDetector,
             recordedVersions,
             peers,
@@ -373,6 +375,9 @@ public final class ControllerNode implements Node {
         }
       }
       case CountRun request -> peerRuns.handleCountRequest(connection, request);
+      case Request(long requestId, ObserveCluster command) ->
+          adminRequests.observeAsLeader(
+              command, result -> connection.send(new Response(requestId, result)));
       case Request(long requestId, DescribeCluster command) ->
           adminRequests.describeAsLeader(
               command, result -> connection.send(new Response(requestId, result)));

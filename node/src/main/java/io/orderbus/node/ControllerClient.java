@@ -146,6 +146,8 @@ public final class ControllerClient {
               }
               if (result instanceof ClusterDescribed described) {
                 applyUpdate(described.update());
+              } else if (result instanceof Result.ClusterObserved observed) {
+                applyUpdate(observed.committed().update());
               }
               callback.accept(result);
             });

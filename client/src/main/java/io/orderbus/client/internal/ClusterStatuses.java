@@ -48,7 +48,7 @@ final class ClusterStatuses {
     for (NodeMetadata node : metadata.getNodes()) {
       NodeInfo info = node.info();
       int streamCount = metadata.getStreamsOn(info.nodeId()).size();
-      State state = report.hasLeader() ? getState(node, streamCount) : State.UNKNOWN;
+      State state = isStatusCurrent(report, node) ? getState(node, streamCount) : State.UNKNOWN;
       nodes.add(
           createNode(
               report, info.nodeId(), info.role(), info.zone(), info.address(), state, streamCount));
@@ -62,6 +62,13 @@ final class ClusterStatuses {
         diagnosis.problems().stream().map(ClusterStatuses::toProblem).toList(),
         List.copyOf(nodes),
         metadata.getStreams().size());
+  }
+
+  /** While commits are stalled, a status counts only if it agrees with the node's reporting. */
+  private static boolean isStatusCurrent(ClusterReport report, NodeMetadata node) {
+    boolean isReporting = report.findCondition(node.info().nodeId()).isPresent();
+    return report.hasLeader()
+        && (!report.areCommitsStalled() || isReporting == (node.status() != NodeStatus.DOWN));
   }
 
   private static State getState(NodeMetadata node, int streamCount) {

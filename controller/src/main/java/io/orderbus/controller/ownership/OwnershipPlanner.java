@@ -5,6 +5,9 @@ import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.LoadReport;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,6 +77,20 @@ public final class OwnershipPlanner {
     report.rates().stream()
         .filter(rate -> metadata.findStream(rate.streamId()).isPresent())
         .forEach(rate -> rates.handleReport(rate, nowNanos));
+  }
+
+  /** Returns the nodes whose registered run is down or has a successor, by the last reports. */
+  public List<String> listDownNodeIds() {
+    return metadata.getNodes().stream()
+        .map(NodeMetadata::info)
+        .filter(
+            run ->
+                health
+                    .findNode(run.nodeId())
+                    .filter(node -> node.status() == NodeStatus.DOWN || !node.info().equals(run))
+                    .isPresent())
+        .map(NodeInfo::nodeId)
+        .toList();
   }
 
   /** Returns whether an owner cannot upload, and another broker possibly can. */

@@ -46,6 +46,7 @@ public final class Permissions {
       case Command.TestTargetPath _, Command.TestBrokerPath _ -> Sender.BROKER;
       case Command.PingBroker _ -> Sender.ANY_PEER;
       case Command.DescribeCluster _, Command.InspectCluster _ -> Right.MONITOR;
+      case Command.ObserveCluster _ -> Right.MONITOR;
       case Command.LookupStream lookup -> new Right(Action.LOOK_UP, lookup.name());
       case Command.GetEndOffset get -> new RightById(Action.LOOK_UP, get.streamId());
       case Command.CheckEpoch check -> new RightById(Action.READ, check.streamId());

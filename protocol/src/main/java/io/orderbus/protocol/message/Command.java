@@ -81,6 +81,13 @@ public sealed interface Command {
   record DescribeCluster(long baseVersion) implements AdminCommand {}
 
   /**
+   * Broker to controller, for a client's {@link DescribeCluster}. Result: {@link
+   * Result.ClusterObserved}.
+   */
+  @TypeId(162)
+  record ObserveCluster(long baseVersion) implements AdminCommand {}
+
+  /**
    * Client to any broker. Result: {@link Result.StreamRoute} or {@link ErrorCode#STREAM_NOT_FOUND}.
    *
    * @param zone the client's zone, or empty

@@ -7,6 +7,8 @@ import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Snapshot;
 import java.util.List;
 
@@ -43,6 +45,33 @@ public sealed interface Result {
   /** The metadata, and the controller that served it as the leader. */
   @TypeId(2)
   record ClusterDescribed(String leaderControllerId, MetadataUpdate update) implements Result {}
+
+  /**
+   * The committed metadata, and the failures that the leader has detected, committed or not.
+   *
+   * @param downNodeIds the nodes whose registered run is down, or has a successor
+   */
+  @TypeId(162)
+  record ClusterObserved(ClusterDescribed committed, List<String> downNodeIds) implements Result {
+    /** Returns the description for a client. No node may apply it, since it is not committed. */
+    public ClusterDescribed toDescription() {
+      MetadataUpdate update = committed.update();
+      return new ClusterDescribed(
+          committed.leaderControllerId(),
+          new MetadataUpdate(
+              update.baseVersion(),
+              update.version(),
+              update.nodes().stream().map(this::applyFailure).toList(),
+              update.streams()));
+    }
+
+    private NodeMetadata applyFailure(NodeMetadata node) {
+      return downNodeIds.contains(node.info().nodeId())
+          ? new NodeMetadata(
+              node.info(), NodeStatus.DOWN, node.mode(), node.modeVersion(), node.version())
+          : node;
+    }
+  }
 
   /**
    * The brokers through which a client can use a stream, best first. A hint that can be stale.

@@ -6,10 +6,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.client.Admin;
+import io.orderbus.client.ClusterStatus;
+import io.orderbus.client.NodeDescription;
+import io.orderbus.client.StreamDescription;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The leader commits nothing, so its metadata misses the failure of an owner. */
 final class StalledCommitsTest {
@@ -25,9 +27,6 @@ final class StalledCommitsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A description has only the committed metadata, which misses the owner's restart",
-      withExceptions = AssertionError.class)
   void describesNoCompleteTakeoverAfterRestartWithoutTargets() {
     restartWithoutTargets();
 
@@ -46,6 +45,42 @@ final class StalledCommitsTest {
     venue.runFor(ofSeconds(1));
 
     assertThat(operator.waitForProblem("stream_unavailable").subjects()).containsExactly("orders");
+  }
+
+  @Test
+  void describesFailureOfOwnerWhileDisksHang() {
+    cluster.getServers(CONTROLLER).forEach(controller -> controller.getDisk().setHung(true));
+    operator.waitForProblem("metadata_commits_stalled");
+    assertThat(operator.execute(Admin::listStreamsAsync))
+        .singleElement()
+        .matches(StreamDescription::takeoverComplete);
+
+    String ownerId = venue.getMetadata().ownerId();
+    venue.getOwner().kill();
+    venue.runFor(ofSeconds(1));
+
+    assertThat(operator.execute(Admin::listStreamsAsync))
+        .singleElement()
+        .matches(stream -> !stream.takeoverComplete());
+    assertThat(operator.execute(Admin::describeClusterAsync).nodes())
+        .filteredOn(node -> node.status() == NodeDescription.Status.DOWN)
+        .extracting(NodeDescription::nodeId)
+        .containsExactly(ownerId);
+  }
+
+  @Test
+  void reportsStateOfSilentNodeAsUnknownWhileDisksHang() {
+    cluster.getServers(CONTROLLER).forEach(controller -> controller.getDisk().setHung(true));
+    operator.waitForProblem("metadata_commits_stalled");
+
+    String ownerId = venue.getMetadata().ownerId();
+    venue.getOwner().kill();
+    venue.runFor(ofSeconds(1));
+
+    assertThat(operator.execute(Admin::getClusterStatusAsync).nodes())
+        .filteredOn(node -> node.state() == ClusterStatus.State.UNKNOWN)
+        .extracting(ClusterStatus.Node::nodeId)
+        .containsExactly(ownerId);
   }
 
   private void restartWithoutTargets() {
