@@ -1,14 +1,19 @@
 package io.orderbus.broker;
 
+import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.Command.GetCondition;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.metadata.NodeStatus;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Creates this broker's condition, and collects those of all brokers without a controller. */
 final class BrokerConditions {
@@ -25,7 +30,10 @@ final class BrokerConditions {
         streams.getServedStreamIds(),
         streams.getUnavailableStreamIds(),
         streams.getDamagedReplicas(),
-        broker.problems().collectProblems(),
+        Stream.concat(
+                broker.problems().collectProblems().stream(),
+                findUnreportedLackOfSpace(broker, streams).stream())
+            .toList(),
         broker.problems().getAccessDigests());
   }
 
@@ -47,6 +55,25 @@ final class BrokerConditions {
               }
               callback.accept(conditions);
             });
+  }
+
+  /** A target that is cut from the controllers cannot report to them that it is full. */
+  private static Optional<ReportedProblem> findUnreportedLackOfSpace(
+      BrokerContext broker, StreamRegistry streams) {
+    List<Integer> streamIds =
+        streams.getOwners().stream().filter(Owner::lacksSpace).map(Owner::getStreamId).toList();
+    if (streamIds.isEmpty()
+        || broker.targets().getReachableTargetIds().stream()
+            .flatMap(targetId -> broker.metadata().findNode(targetId).stream())
+            .noneMatch(target -> target.status() == NodeStatus.DOWN)) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        new ReportedProblem(
+            Problem.Kind.NO_SPACE,
+            streamIds,
+            "the owner finds space in fewer than two zones, so new records are rejected.",
+            "Restore the object store, raise spill_limit, or add targets."));
   }
 
   private static Optional<String> findObjectStoreFailure(BrokerContext broker) {

@@ -130,6 +130,10 @@ public final class Owner implements StreamRole {
     return availability != Availability.UNAVAILABLE;
   }
 
+  public boolean lacksSpace() {
+    return availability == Availability.NO_SPACE;
+  }
+
   @Override
   public boolean append(BatchReader batch) {
     return state instanceof Serving serving

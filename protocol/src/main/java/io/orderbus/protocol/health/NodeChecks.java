@@ -8,7 +8,12 @@ import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Diagnoses the brokers and storage targets. */
@@ -37,19 +42,20 @@ final class NodeChecks {
   }
 
   private void checkCapacity() {
+    Kind kind = areAllStreamsServed() ? Kind.FAILOVER_BLOCKED : Kind.TOO_FEW_NODES;
     if (metadata.getNodes().stream()
         .noneMatch(node -> node.info().role() == Role.BROKER && node.status() == NodeStatus.UP)) {
       findings.add(
-          Kind.TOO_FEW_NODES,
+          kind,
           "brokers",
           "none is up, so no stream gets a new owner.",
           "Start or undrain a broker.");
     }
     if (countTargetZones(node -> true) < Segment.QUORUM) {
       findings.add(
-          Kind.TOO_FEW_NODES,
+          kind,
           "storage targets",
-          "the controllers reach them in fewer than two zones. Writes commit only while their owner reaches two.",
+          "the controllers reach them in fewer than two zones, so no stream gets a new owner. Writes commit only while their owner reaches two.",
           "Start a target in another zone, or restore the network between it and the controllers.");
     } else if (countTargetZones(
             nodeId -> report.findCondition(nodeId).filter(NodeCondition::full).isEmpty())
@@ -60,6 +66,23 @@ final class NodeChecks {
           "fewer than two zones have space, so new records are rejected.",
           "Restore the object store, raise spill_limit, or add targets.");
     }
+  }
+
+  /** Returns whether there are streams, and the owner of each reports that it can commit. */
+  private boolean areAllStreamsServed() {
+    Map<String, Set<Integer>> servedIdsByNodeId = new HashMap<>();
+    for (NodeCondition condition : report.conditions()) {
+      servedIdsByNodeId.put(condition.nodeId(), new HashSet<>(condition.servedStreamIds()));
+    }
+    List<StreamMetadata> streams =
+        metadata.getStreams().stream().filter(stream -> !stream.isDeleting()).toList();
+    return !streams.isEmpty()
+        && streams.stream()
+            .allMatch(
+                stream ->
+                    servedIdsByNodeId
+                        .getOrDefault(stream.ownerId(), Set.of())
+                        .contains(stream.streamId()));
   }
 
   /** A node that has never started is not in the metadata, so it cannot be reported as down. */

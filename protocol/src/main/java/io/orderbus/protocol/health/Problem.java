@@ -54,7 +54,8 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
     OBJECT_DELETION_PENDING(Verdict.HEALTHY),
     MIXED_RELEASES(Verdict.HEALTHY),
     DUPLICATE_NODE(Verdict.DEGRADED),
-    BROKER_UNREACHABLE(Verdict.DEGRADED);
+    BROKER_UNREACHABLE(Verdict.DEGRADED),
+    FAILOVER_BLOCKED(Verdict.DEGRADED);
 
     private final Verdict verdict;
 
