@@ -8,6 +8,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.SuspendReason;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -80,6 +81,63 @@ class StaleRightsTest extends SimulatedClientTestBase {
 
     assertThat(awaitFailure(startRequest(usesSnapshotChannel)).getCode())
         .isEqualTo(Code.PERMISSION_DENIED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsForThePermittingBrokersToReconnect(boolean usesSnapshotChannel) {
+    await(startRequest(usesSnapshotChannel));
+    revokeRights(0);
+    cutClientFromBrokers(0, 1, 2);
+    CompletableFuture<?> request = startRequest(usesSnapshotChannel);
+
+    reconnectDenyingBrokerFirst();
+
+    assertThat(request).isCompleted();
+  }
+
+  @Test
+  void readerContinuesIfTheDenyingBrokerReconnectsFirst() {
+    revokeRights(0);
+    StreamReader reader = await(client.openReaderAsync(ScriptedStream.NAME, 0));
+    runForMillis(500);
+    cutClientFromBrokers(0, 1, 2);
+
+    reconnectDenyingBrokerFirst();
+
+    assertThat(reader.pollRecords((offset, timestampMicros, payload) -> {}, 1)).isZero();
+    assertThat(reader.getState()).isEqualTo(StreamReader.State.CAUGHT_UP);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void retriesAfterADenialAndAnOutageOfTheClient(boolean usesSnapshotChannel) {
+    revokeRights(0);
+    brokers.subList(1, 3).forEach(broker -> broker.suspend(SuspendReason.UNAVAILABLE));
+    CompletableFuture<?> request = startRequest(usesSnapshotChannel);
+    runForMillis(100);
+
+    cutClientFromBrokers(0, 1, 2);
+    runForMillis(3000);
+    brokers.subList(1, 3).forEach(ScriptedBroker::resume);
+    healNetwork();
+    runForMillis(2000);
+
+    assertThat(request).isCompleted();
+  }
+
+  private void cutClientFromBrokers(int... brokerIndexes) {
+    IntStream.of(brokerIndexes).forEach(this::cutClientFromBroker);
+  }
+
+  private void reconnectDenyingBrokerFirst() {
+    runForMillis(2500);
+    healNetwork();
+    cutClientFromBrokers(1, 2);
+    runUntil(() -> brokers.get(0).getConnectionCount() > 0);
+    runForMillis(50);
+    healNetwork();
+    runForMillis(2000);
   }
 
   private CompletableFuture<?> startRequest(boolean usesSnapshotChannel) {

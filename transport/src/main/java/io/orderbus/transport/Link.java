@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -52,7 +53,12 @@ public final class Link {
   private Cancellable redialTimer = Cancellable.NONE;
   private long nextRequestId;
   private boolean connected;
-  private boolean hasDisconnected;
+  private long dialStartNanos;
+  private long connectNanos;
+
+  /** When the latest failed dial began; empty if a later one has succeeded. */
+  private OptionalLong failedDialStartNanos = OptionalLong.empty();
+
   private boolean closed;
   private boolean standby;
   private String disconnectReason = "connecting";
@@ -84,7 +90,7 @@ public final class Link {
     this.address = address;
     this.expectedPeer = expectedPeer;
     this.listener = listener;
-    this.connection = network.connect(address, handler);
+    this.connection = dial();
   }
 
   public Address getAddress() {
@@ -95,9 +101,14 @@ public final class Link {
     return connected;
   }
 
-  /** Returns whether the link is connected, or its first dial has no result yet. */
-  public boolean mayBeReachable() {
-    return connected || !hasDisconnected;
+  /**
+   * Returns false only if this link's latest result is a failed dial that began during the current
+   * connection of {@code reference}. An earlier dial may have met an outage of the local host.
+   */
+  public boolean mayBeReachable(Link reference) {
+    return !reference.connected
+        || failedDialStartNanos.isEmpty()
+        || failedDialStartNanos.getAsLong() - reference.connectNanos < 0;
   }
 
   public int getPendingCallCount() {
@@ -198,8 +209,12 @@ public final class Link {
 
   private void scheduleRedial() {
     long delayNanos = Backoff.applyJitter(redialBackoff.increaseDelay(), eventLoop.getRandom());
-    redialTimer =
-        eventLoop.schedule(delayNanos, () -> connection = network.connect(address, handler));
+    redialTimer = eventLoop.schedule(delayNanos, () -> connection = dial());
+  }
+
+  private Connection dial() {
+    dialStartNanos = eventLoop.getTimeNanos();
+    return network.connect(address, handler);
   }
 
   private final class Handler implements ConnectionHandler {
@@ -215,6 +230,8 @@ public final class Link {
         return;
       }
       connected = true;
+      connectNanos = eventLoop.getTimeNanos();
+      failedDialStartNanos = OptionalLong.empty();
       redialBackoff.reset();
       updateStandby();
       listener.handleConnect();
@@ -238,7 +255,9 @@ public final class Link {
     public void handleClose(Connection source, String reason, boolean timedOut) {
       boolean wasConnected = connected;
       connected = false;
-      hasDisconnected = true;
+      if (!wasConnected) {
+        failedDialStartNanos = OptionalLong.of(dialStartNanos);
+      }
       disconnectReason = reason;
       if (!closed) {
         scheduleRedial();

@@ -130,8 +130,8 @@ final class BrokerLink {
   }
 
   /** See {@link Link#mayBeReachable}. */
-  boolean mayBeReachable() {
-    return link.mayBeReachable();
+  boolean mayBeReachable(BrokerLink reference) {
+    return link.mayBeReachable(reference.link);
   }
 
   DeliveryMonitor getDeliveryMonitor() {

@@ -298,7 +298,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     if (selector.getSelected() == null
         && getLinks(route).stream()
             .limit(BrokerSelector.PREFERRED_BROKER_COUNT)
-            .filter(BrokerLink::mayBeReachable)
+            .filter(link -> link.mayBeReachable(broker))
             .allMatch(link -> subscriptions.containsKey(link) && getSubscription(link).denied)) {
       selector.stop();
       handle.failAfterEntries(

@@ -112,8 +112,7 @@ final class RetriedRequest implements Cancellable {
       return;
     }
     List<BrokerLink> candidates = brokers.get();
-    if (!denials.isEmpty()
-        && candidates.stream().filter(BrokerLink::mayBeReachable).allMatch(denials::containsKey)) {
+    if (isDeniedByAllReachable(candidates)) {
       if (attempts.isEmpty()) {
         completeWithRefusal(denials.values().iterator().next());
       }
@@ -140,6 +139,15 @@ final class RetriedRequest implements Cancellable {
     } else {
       scheduleRetry();
     }
+  }
+
+  private boolean isDeniedByAllReachable(List<BrokerLink> candidates) {
+    return denials.keySet().stream()
+        .anyMatch(
+            denier ->
+                candidates.stream()
+                    .filter(broker -> broker.mayBeReachable(denier))
+                    .allMatch(denials::containsKey));
   }
 
   private void handleResult(BrokerLink broker, Result result) {

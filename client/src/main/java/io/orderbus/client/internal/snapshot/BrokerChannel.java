@@ -151,8 +151,8 @@ final class BrokerChannel {
     private Cancellable brokerTimer = Cancellable.NONE;
     private final Map<Integer, Failure> failuresByIndex = new TreeMap<>();
 
-    /** The brokers that denied their latest attempt, or could not be reached for it. */
-    private final Set<Integer> unusableIndexes = new HashSet<>();
+    /** The brokers that denied their latest attempt. */
+    private final Set<Link> deniers = new HashSet<>();
 
     private @Nullable Failure denial;
     private Cancellable attempt = Cancellable.NONE;
@@ -252,13 +252,13 @@ final class BrokerChannel {
       boolean isDenied = failure.code() == ErrorCode.PERMISSION_DENIED;
       if (isDenied) {
         denial = failure;
-      }
-      if (isDenied || !getLink().mayBeReachable()) {
-        unusableIndexes.add(brokerIndex);
+        deniers.add(getLink());
       } else {
-        unusableIndexes.remove(brokerIndex);
+        deniers.remove(getLink());
       }
-      if (denial != null && unusableIndexes.size() == addresses.size()) {
+      if (denial != null
+          && linksByIndex.size() == addresses.size()
+          && deniers.stream().anyMatch(this::isDeniedByAllReachable)) {
         fail(client.toException(denial));
         return;
       }
@@ -268,6 +268,12 @@ final class BrokerChannel {
       attempt =
           eventLoop.schedule(
               isDenied && isFirstFailure ? 0 : RETRY_DELAY_NANOS, this::startAttempt);
+    }
+
+    private boolean isDeniedByAllReachable(Link denier) {
+      return linksByIndex.values().stream()
+          .filter(link -> link.mayBeReachable(denier))
+          .allMatch(deniers::contains);
     }
 
     private void handleDeadline() {
