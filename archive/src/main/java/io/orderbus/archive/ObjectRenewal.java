@@ -27,17 +27,6 @@ import org.jspecify.annotations.Nullable;
  * fails is retried after the others, so neither a long history nor a refusal blocks any object.
  */
 final class ObjectRenewal {
-  /** The keys after {@code startAfter}, up to and including {@code lastKey}. */
-  private record KeyInterval(String startAfter, String lastKey) {
-    KeyInterval merge(@Nullable KeyInterval other) {
-      return other == null
-          ? this
-          : new KeyInterval(
-              startAfter.compareTo(other.startAfter) <= 0 ? startAfter : other.startAfter,
-              lastKey.compareTo(other.lastKey) >= 0 ? lastKey : other.lastKey);
-    }
-  }
-
   private static final int PAGE_KEY_COUNT = 256;
 
   /** Each is for another prefix. */
@@ -45,6 +34,9 @@ final class ObjectRenewal {
 
   /** Keeps sporadic failures from repeating most of a long pass. */
   private static final int MAX_ATTEMPT_COUNT = 3;
+
+  /** Modification times have a resolution of 1 s, so an earlier repetition may not change them. */
+  private static final Duration ROUND_DELAY = Duration.ofSeconds(1);
 
   private final String clusterId;
   private final EventLoop loop;
@@ -64,12 +56,15 @@ final class ObjectRenewal {
   /** Renews the snapshots and the retained entries of {@code stream}. */
   void renewObjects(StreamMetadata stream) {
     int streamId = stream.streamId();
+    // This request covers each deferred key that is still retained.
+    listJobs(streamId).forEach(job -> job.nextPass = null);
     renewPrefix(streamId, SnapshotObjects.formatPrefix(clusterId, streamId));
     for (Snapshot snapshot : stream.getSnapshots().committed()) {
-      if (!snapshot.clusterId().equals(clusterId)) {
-        renewPrefix(
-            streamId,
-            SnapshotObjects.formatPartPrefix(snapshot.clusterId(), streamId, snapshot.getId()));
+      if (!snapshot.clusterId().equals(clusterId) && snapshot.getPartCount() > 0) {
+        String prefix =
+            SnapshotObjects.formatPartPrefix(snapshot.clusterId(), streamId, snapshot.getId());
+        String lastKey = SnapshotObjects.formatPartKey(prefix, snapshot.getPartCount() - 1);
+        renewInterval(streamId, prefix, new KeyInterval(prefix, lastKey));
       }
     }
     long snapshotOffset =
@@ -81,7 +76,8 @@ final class ObjectRenewal {
       if (!range.clusterId().equals(clusterId)) {
         // The entries that a snapshot holds come first: the others are due to expire.
         String prefix = ObjectKey.formatPrefix(range.clusterId(), streamId);
-        String start = ObjectKey.formatStartAfter(prefix, stream.getRetainedStart());
+        String start =
+            ObjectKey.formatStartAfter(prefix, range.clampToStart(stream.getRetainedStart()));
         String held = ObjectKey.formatStartAfter(prefix, new LogPosition(0, snapshotOffset));
         String end = ObjectKey.formatStartAfter(prefix, range.end());
         if (start.compareTo(held) < 0 && held.compareTo(end) < 0) {
@@ -93,12 +89,12 @@ final class ObjectRenewal {
       }
     }
     renewPrefix(streamId, ObjectKey.formatPrefix(clusterId, streamId));
+    listJobs(streamId).stream().filter(job -> job.remaining == null).forEach(Job::remove);
   }
 
   /** Returns whether a renewal of the stream was unfinished. */
   boolean cancelRenewal(int streamId) {
-    List<Job> jobs =
-        jobsByPrefix.values().stream().filter(job -> job.streamId == streamId).toList();
+    List<Job> jobs = listJobs(streamId);
     jobs.forEach(Job::remove);
     return !jobs.isEmpty();
   }
@@ -106,9 +102,13 @@ final class ObjectRenewal {
   /** Returns the failure of an object that has not been renewed since. */
   Optional<String> findFailure() {
     return jobsByPrefix.values().stream()
-        .map(job -> job.failure)
+        .map(job -> job.listingFailure.isEmpty() ? job.failure : job.listingFailure)
         .filter(failure -> !failure.isEmpty())
         .findFirst();
+  }
+
+  private List<Job> listJobs(int streamId) {
+    return jobsByPrefix.values().stream().filter(job -> job.streamId == streamId).toList();
   }
 
   private void renewPrefix(int streamId, String prefix) {
@@ -135,33 +135,37 @@ final class ObjectRenewal {
     final int streamId;
     final String prefix;
 
-    /** What the running pass has not copied yet. */
+    /** What the running pass has not confirmed or deferred yet. */
     @Nullable KeyInterval remaining;
 
     /** What has failed, or was requested, during the running pass. */
     @Nullable KeyInterval nextPass;
 
     String failure = "";
-    private final Queue<Summary> listedObjects = new ArrayDeque<>();
+    String listingFailure = "";
+    private final boolean isOrigin;
     private final Backoff backoff = new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(5));
+    private final Backoff listingBackoff =
+        new Backoff(Duration.ofSeconds(1), Duration.ofSeconds(10));
+    private @Nullable RenewalBatch batch;
     private Cancellable retryTimer = Cancellable.NONE;
-    private boolean hasMorePages;
     private boolean hasPassFailed;
+    private String passFailure = "";
     private int attemptCount;
 
     Job(int streamId, String prefix) {
       this.streamId = streamId;
       this.prefix = prefix;
+      this.isOrigin = !prefix.startsWith(clusterId + "/");
     }
 
     void startPass() {
       retryTimer.cancel();
       remaining = nextPass;
       nextPass = null;
-      hasMorePages = true;
       hasPassFailed = false;
-      readyJobs.add(this);
-      startNextRequest();
+      passFailure = "";
+      enqueueRequest();
     }
 
     void remove() {
@@ -172,109 +176,181 @@ final class ObjectRenewal {
 
     void sendRequest() {
       KeyInterval interval = Objects.requireNonNull(remaining);
-      Summary object = listedObjects.peek();
-      if (object == null) {
-        listPage(interval);
+      RenewalBatch current = batch;
+      if (current != null && current.findNextObject().isPresent()) {
+        renewNextObject(current);
         return;
       }
-      String key = object.key();
-      Runnable skipKey =
-          () -> {
-            listedObjects.remove();
-            remaining = new KeyInterval(key, interval.lastKey());
-          };
-      Runnable onCopied = () -> finishStep(skipKey);
-      var onFailure = createFailureHandler(new KeyInterval(interval.startAfter(), key), skipKey);
-      store.renewObject(
-          object,
-          onCopied,
-          error -> {
-            // The scan of the history reports an object that is corrupt or archived.
-            if (ObjectStore.isObjectFailure(error) && !(error instanceof NoSuchObjectException)) {
-              onCopied.run();
+      store.listRenewedObjects(
+          prefix,
+          interval.startAfter(),
+          page -> {
+            if (current != null) {
+              finishRound(current, page);
+            } else if (isOrigin) {
+              listOrigin(interval, page);
             } else {
-              onFailure.accept(error);
+              batch = new RenewalBatch(page, page, interval.lastKey(), /* isOrigin= */ false);
+              finishListing(/* delayNanos= */ 0);
             }
-          });
+          },
+          this::handleListingFailure);
     }
 
-    /** Another server behind the endpoint has few keys or none, so its page would end the pass. */
-    private void listPage(KeyInterval interval) {
-      Consumer<Page> onPage = page -> addPage(page, interval);
-      var onFailure = createFailureHandler(interval, () -> hasMorePages = false);
+    /** A proof would write under the earlier cluster's prefix, so each gap is listed again. */
+    private void listOrigin(KeyInterval interval, Page copies) {
       FilteredListing.listObjects(
           store,
           prefix,
           interval.startAfter(),
           PAGE_KEY_COUNT,
-          page -> {
-            if (page.isTruncated() || !prefix.startsWith(clusterId + "/")) {
-              onPage.accept(page);
-            } else {
-              store.listProven(prefix, interval.startAfter(), onPage, onFailure);
-            }
+          originals -> {
+            Page sources = OriginCopies.mergePages(List.of("", ""), List.of(originals, copies));
+            batch = new RenewalBatch(sources, copies, interval.lastKey(), /* isOrigin= */ true);
+            new KeyInterval(interval.startAfter(), batch.getLastKey())
+                .listGaps(prefix, sources.objects())
+                .forEach(this::deferInterval);
+            finishListing(/* delayNanos= */ 0);
           },
-          onFailure);
+          this::handleListingFailure);
     }
 
-    private void addPage(Page page, KeyInterval interval) {
-      finishStep(
-          () -> {
-            page.objects().stream()
-                .takeWhile(object -> object.key().compareTo(interval.lastKey()) <= 0)
-                .forEach(listedObjects::add);
-            hasMorePages = page.isTruncated() && listedObjects.size() == page.objects().size();
-          });
+    private void renewNextObject(RenewalBatch current) {
+      Summary object = current.findNextObject().orElseThrow();
+      Runnable onWritten = () -> finishStep(current::markNextObjectWritten);
+      Consumer<RuntimeException> onFailure = error -> handleObjectFailure(current, object, error);
+      if (current.isLastRound()) {
+        store.reuploadObject(object, onWritten, onFailure);
+      } else {
+        store.renewObject(object, onWritten, onFailure);
+      }
     }
 
-    /** After the last attempt, the handler runs {@code skip} and defers {@code interval}. */
-    private Consumer<RuntimeException> createFailureHandler(KeyInterval interval, Runnable skip) {
-      return error -> {
-        // Any server can answer so. If the object is really deleted, the next pass omits it.
-        boolean isMissing = error instanceof NoSuchObjectException;
-        if (!isMissing) {
-          retries.logFailure("renewal", streamId, error);
+    private void handleObjectFailure(RenewalBatch current, Summary object, RuntimeException error) {
+      // Any server can answer so. If the object is really deleted, the next pass omits it.
+      boolean isMissing = error instanceof NoSuchObjectException;
+      if (!isMissing && ObjectStore.isObjectFailure(error) && !current.isLastRound()) {
+        // The scan of the history reports an object that is corrupt or archived.
+        finishStep(current::skipNextObject);
+        return;
+      }
+      if (!isMissing) {
+        retries.logFailure("renewal", streamId, error);
+      }
+      if (++attemptCount < MAX_ATTEMPT_COUNT) {
+        finishRequest(/* delayNanos= */ 0);
+        return;
+      }
+      if (!isMissing) {
+        recordFailure(error);
+      }
+      deferKey(object.key());
+      finishStep(current::skipNextObject);
+    }
+
+    /** No later object can be renewed without a listing, so the pass keeps its position. */
+    private void handleListingFailure(RuntimeException error) {
+      retries.logFailure("renewal", streamId, error);
+      if (++attemptCount < MAX_ATTEMPT_COUNT) {
+        finishRequest(/* delayNanos= */ 0);
+        return;
+      }
+      attemptCount = 0;
+      listingFailure = formatFailure(error);
+      finishRequest(listingBackoff.increaseDelay());
+    }
+
+    private void finishRound(RenewalBatch current, Page page) {
+      current.finishRound(page);
+      if (current.hasFailed() && !current.isFinished()) {
+        var error =
+            new IllegalStateException(
+                "LastModified is unchanged, so another server may get the requests for key="
+                    + current.listPendingKeys().getFirst());
+        retries.logFailure("renewal", streamId, error);
+        recordFailure(error);
+        for (String key : current.listPendingKeys()) {
+          deferKey(key);
+          current.skipNextObject();
         }
-        if (++attemptCount < MAX_ATTEMPT_COUNT) {
-          finishRequest();
-          return;
-        }
-        hasPassFailed = true;
-        if (!isMissing) {
-          failure =
-              "cannot renew %s: %s".formatted(prefix, MonitoredObjectStore.formatFailure(error));
-        }
-        nextPass = interval.merge(nextPass);
-        finishStep(skip);
-      };
+      }
+      finishListing(current.isFinished() ? 0 : ROUND_DELAY.toNanos());
+    }
+
+    private void finishListing(long delayNanos) {
+      attemptCount = 0;
+      listingFailure = "";
+      listingBackoff.reset();
+      finishRequest(delayNanos);
+    }
+
+    private void recordFailure(RuntimeException error) {
+      passFailure = formatFailure(error);
+      failure = passFailure;
+    }
+
+    private String formatFailure(RuntimeException error) {
+      return "cannot renew %s: %s".formatted(prefix, MonitoredObjectStore.formatFailure(error));
+    }
+
+    private void deferKey(String key) {
+      deferInterval(
+          new KeyInterval(
+              Objects.requireNonNull(batch)
+                  .findPreviousKey(key)
+                  .orElse(Objects.requireNonNull(remaining).startAfter()),
+              key));
+    }
+
+    private void deferInterval(KeyInterval interval) {
+      hasPassFailed = true;
+      nextPass = interval.merge(nextPass);
     }
 
     private void finishStep(Runnable advance) {
       attemptCount = 0;
       advance.run();
-      finishRequest();
+      finishRequest(/* delayNanos= */ 0);
     }
 
-    private void finishRequest() {
+    private void finishRequest(long delayNanos) {
       pendingRequestCount--;
       if (equals(jobsByPrefix.get(prefix))) {
-        if (hasMorePages || !listedObjects.isEmpty()) {
-          readyJobs.add(this);
+        if (delayNanos > 0) {
+          retryTimer = loop.schedule(delayNanos, this::enqueueRequest);
+        } else if (batch != null && batch.isFinished()) {
+          finishBatch(batch.getLastKey());
         } else {
-          finishPass();
+          readyJobs.add(this);
         }
       }
       startNextRequest();
     }
 
+    private void enqueueRequest() {
+      readyJobs.add(this);
+      startNextRequest();
+    }
+
+    private void finishBatch(String batchLastKey) {
+      batch = null;
+      String lastKey = Objects.requireNonNull(remaining).lastKey();
+      if (batchLastKey.equals(lastKey)) {
+        finishPass();
+      } else {
+        remaining = new KeyInterval(batchLastKey, lastKey);
+        readyJobs.add(this);
+      }
+    }
+
     private void finishPass() {
       remaining = null;
-      if (hasPassFailed) {
-        retryTimer = loop.schedule(backoff.increaseDelay(), this::startPass);
-      } else if (nextPass == null) {
+      failure = passFailure;
+      if (nextPass == null) {
         remove();
+      } else if (hasPassFailed) {
+        retryTimer = loop.schedule(backoff.increaseDelay(), this::startPass);
       } else {
-        failure = "";
         backoff.reset();
         startPass();
       }

@@ -120,8 +120,13 @@ public interface ObjectStore {
    * One object of a listing.
    *
    * @param isArchived whether its storage class lets it be read only during a restore
+   * @param modificationMillis the server's {@code LastModified}, or 0 if it is unknown
    */
-  record Summary(String key, long sizeBytes, boolean isArchived) {
+  record Summary(String key, long sizeBytes, boolean isArchived, long modificationMillis) {
+    public Summary(String key, long sizeBytes, boolean isArchived) {
+      this(key, sizeBytes, isArchived, /* modificationMillis= */ 0);
+    }
+
     public Summary(String key, long sizeBytes) {
       this(key, sizeBytes, /* isArchived= */ false);
     }

@@ -1,6 +1,8 @@
 package io.orderbus.archive;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
@@ -141,6 +143,57 @@ final class OriginCopyStore implements ObjectStore {
                 _ -> copy.run(),
                 onError);
           }
+        },
+        onFailure);
+  }
+
+  /** Like {@link #renewObject}, but with a get and a put. Any server may supply the content. */
+  void reuploadObject(Summary object, Runnable onStored, Consumer<RuntimeException> onFailure) {
+    String key = object.key();
+    get(
+        object,
+        content -> {
+          byte[] bytes = ByteBufUtil.getBytes(content);
+          verifyContent(key, content);
+          if (SnapshotObjects.parseSnapshotId(key).isPresent()
+              && SnapshotObjects.parsePart(key).isEmpty()) {
+            SnapshotObjects.decodeManifest(content);
+          }
+          return bytes;
+        },
+        bytes ->
+            store.put(
+                listDirectories(key).getLast() + key,
+                () -> Unpooled.wrappedBuffer(bytes),
+                onStored,
+                onFailure),
+        onFailure);
+  }
+
+  /** Like {@link #listProven}, for the objects that {@link #renewObject} writes. */
+  void listRenewedObjects(
+      String prefix,
+      String startAfter,
+      Consumer<Page> onPage,
+      Consumer<RuntimeException> onFailure) {
+    String directory = listDirectories(prefix).getLast();
+    store.listProven(
+        directory + prefix.substring(0, prefix.lastIndexOf('/') + 1),
+        directory + startAfter,
+        page -> {
+          List<Summary> objects =
+              page.objects().stream()
+                  .filter(object -> object.key().startsWith(directory + prefix))
+                  .map(
+                      object ->
+                          new Summary(
+                              object.key().substring(directory.length()),
+                              object.sizeBytes(),
+                              object.isArchived(),
+                              object.modificationMillis()))
+                  .toList();
+          onPage.accept(
+              new Page(objects, page.isTruncated() && objects.size() == page.objects().size()));
         },
         onFailure);
   }

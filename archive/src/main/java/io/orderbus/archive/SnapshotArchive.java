@@ -212,7 +212,10 @@ public final class SnapshotArchive {
         page -> {
           int partCount = firstIndex;
           for (Summary object : page.objects()) {
-            if (!object.equals(SnapshotObjects.describePart(streamId, snapshot, partCount))) {
+            Summary expected = SnapshotObjects.describePart(streamId, snapshot, partCount);
+            if (!object.key().equals(expected.key())
+                || object.sizeBytes() != expected.sizeBytes()
+                || object.isArchived()) {
               onCounted.accept(partCount);
               return;
             }

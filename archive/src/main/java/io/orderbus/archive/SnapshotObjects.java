@@ -73,8 +73,12 @@ public final class SnapshotObjects {
   }
 
   public static String formatPartKey(String clusterId, SnapshotPart part) {
-    return formatPartPrefix(clusterId, part.streamId(), part.snapshotId())
-        + String.format(Locale.ROOT, "%05d", part.partIndex());
+    return formatPartKey(
+        formatPartPrefix(clusterId, part.streamId(), part.snapshotId()), part.partIndex());
+  }
+
+  static String formatPartKey(String partPrefix, int partIndex) {
+    return partPrefix + String.format(Locale.ROOT, "%05d", partIndex);
   }
 
   /**

@@ -10,10 +10,12 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -58,6 +60,10 @@ public final class InMemoryObjectStore {
   private final NavigableMap<String, byte[]> objects = new TreeMap<>();
   private final Set<String> archivedKeys = new HashSet<>();
   private final IdentityHashMap<byte[], byte[]> originalsByCorruptContent = new IdentityHashMap<>();
+
+  /** Each put or copy stores a new array, and arrays are compared by identity. */
+  private final Map<Object, Long> modificationMillisByContent = new WeakHashMap<>();
+
   private String location = "in-memory";
   private Fault fault = Fault.NONE;
   private Consumer<String> deletionObserver = _ -> {};
@@ -177,7 +183,7 @@ public final class InMemoryObjectStore {
   }
 
   private String storeObject(String key, byte[] content) {
-    byte[] previous = objects.put(key, content);
+    byte[] previous = writeObject(key, content);
     if (previous != null
         && !Arrays.equals(originalsByCorruptContent.getOrDefault(previous, previous), content)) {
       throw new InvariantViolationError("different contents were stored under key=" + key);
@@ -187,8 +193,15 @@ public final class InMemoryObjectStore {
   }
 
   private String copyObject(String sourceKey, String key) {
-    objects.put(key, readObject(new ObjectStore.Summary(sourceKey, Long.MAX_VALUE)));
+    writeObject(key, readObject(new ObjectStore.Summary(sourceKey, Long.MAX_VALUE)));
     return key;
+  }
+
+  /** Returns the previous content. As in S3, modification times have a resolution of 1 s. */
+  private byte[] writeObject(String key, byte[] content) {
+    long seconds = TimeUnit.NANOSECONDS.toSeconds(storeLoop.getTimeNanos());
+    modificationMillisByContent.put(content, TimeUnit.SECONDS.toMillis(seconds));
+    return objects.put(key, content);
   }
 
   private String deleteObject(String key) {
@@ -226,7 +239,8 @@ public final class InMemoryObjectStore {
                             new ObjectStore.Summary(
                                 object.getKey(),
                                 object.getValue().length,
-                                archivedKeys.contains(object.getKey()))))
+                                archivedKeys.contains(object.getKey()),
+                                modificationMillisByContent.getOrDefault(object.getValue(), 0L))))
             .filter(object -> object.key().startsWith(prefix))
             .limit(maxKeyCount + 1L)
             .toList();

@@ -78,7 +78,10 @@ class S3ObjectStoreIT {
     }
 
     Summary summary = new Summary("same/1/key", content.length);
-    assertThat(listKeys("same/", "same/", 9)).isEqualTo(new Page(List.of(summary), false));
+    assertThat(listKeys("same/", "same/", 9))
+        .usingRecursiveComparison()
+        .ignoringFields("objects.modificationMillis")
+        .isEqualTo(new Page(List.of(summary), false));
     assertThat(getObject(summary).get()).isEqualTo(content);
   }
 
@@ -89,10 +92,35 @@ class S3ObjectStoreIT {
     }
 
     assertThat(listKeys("list/1/", "list/1/1z", 2))
+        .usingRecursiveComparison()
+        .ignoringFields("objects.modificationMillis")
         .isEqualTo(
             new Page(List.of(new Summary("list/1/2-0", 1), new Summary("list/1/3-0", 1)), true));
     assertThat(listKeys("list/1/", "list/1/3-0", 2))
+        .usingRecursiveComparison()
+        .ignoringFields("objects.modificationMillis")
         .isEqualTo(new Page(List.of(new Summary("list/1/4-0", 1)), false));
+  }
+
+  @Test
+  void listsALaterModificationTimeAfterACopyOntoItself() throws Exception {
+    putObject(store, "renew/1/key", new byte[1]).get();
+    long initialMillis = listKeys("renew/", "renew/", 9).objects().getFirst().modificationMillis();
+
+    await()
+        .atMost(TIMEOUT)
+        .until(
+            () -> {
+              CompletableFuture<Void> copied = new CompletableFuture<>();
+              store.copy(
+                  "renew/1/key",
+                  "renew/1/key",
+                  () -> copied.complete(null),
+                  copied::completeExceptionally);
+              copied.get();
+              return listKeys("renew/", "renew/", 9).objects().getFirst().modificationMillis()
+                  > initialMillis;
+            });
   }
 
   @Test

@@ -369,7 +369,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                             item.key(),
                             item.size(),
                             item.storageClass() == ObjectStorageClass.GLACIER
-                                || item.storageClass() == ObjectStorageClass.DEEP_ARCHIVE))
+                                || item.storageClass() == ObjectStorageClass.DEEP_ARCHIVE,
+                            item.lastModified() == null ? 0 : item.lastModified().toEpochMilli()))
                 .toList(),
             isTruncated);
       }

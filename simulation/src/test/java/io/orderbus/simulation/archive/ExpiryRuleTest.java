@@ -14,6 +14,7 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
 import java.lang.reflect.Proxy;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -22,6 +23,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -258,7 +260,11 @@ final class ExpiryRuleTest {
     InMemoryObjectStore empty = venue.cluster.createObjectStore();
     for (ServerHost broker : venue.cluster.getServers(Role.BROKER)) {
       broker.setObjectStoreRouter(
-          store -> redirectUnprovenListings(store, empty.connect(broker.getEventLoop())));
+          store ->
+              redirectUnprovenListings(
+                  store,
+                  empty.connect(broker.getEventLoop()),
+                  prefix -> prefix.startsWith("old/snapshots/0000000001/")));
     }
     venue.restartBrokers();
 
@@ -269,9 +275,6 @@ final class ExpiryRuleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "No response to a copy of an object onto itself shows which server made it",
-      withExceptions = AssertionError.class)
   void renewsASnapshotThatASecondServerHasToo() {
     storeSnapshot();
     InMemoryObjectStore copy = venue.cluster.createObjectStore();
@@ -281,6 +284,69 @@ final class ExpiryRuleTest {
     applyRule(venue);
 
     assertThat(new SnapshotCluster(venue).listKeys()).anyMatch(key -> key.contains("/part-"));
+  }
+
+  @Test
+  void reportsARenewalThatReachesOnlyASecondServer() {
+    storeSnapshot();
+    InMemoryObjectStore copy = venue.cluster.createObjectStore();
+    copy.getObjects().putAll(venue.getObjects());
+    AtomicBoolean isMisrouted = new AtomicBoolean(true);
+    venue.redirectRequests(copy, (_, key) -> isMisrouted.get() && key.contains("/part-"));
+
+    venue.setRetention(ofSeconds(RETENTION_SECONDS));
+    venue.cluster.runFor(ofSeconds(20));
+    assertThat(listProblemKinds(venue)).containsExactly("object_store_failing");
+
+    isMisrouted.set(false);
+    venue.cluster.runFor(ofSeconds(15));
+    assertThat(listProblemKinds(venue)).isEmpty();
+  }
+
+  /** A stale copy has only later objects, and gets each listing that requests no proof. */
+  @Test
+  void renewsRecordsThatATruncatedPageOfASecondServerOmits() {
+    venue.appendObjects(storeSnapshot(), 3);
+    InMemoryObjectStore copy = venue.cluster.createObjectStore();
+    venue.listKeys().stream()
+        .filter(key -> key.start().offset() >= 20)
+        .forEach(
+            key -> copy.getObjects().put(key.toString(), venue.getObjects().get(key.toString())));
+    copy.setMaxPageKeyCount(1);
+    for (ServerHost broker : venue.cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store ->
+              redirectUnprovenListings(
+                  store, copy.connect(broker.getEventLoop()), "old/0000000001/"::equals));
+    }
+    venue.restartBrokers();
+
+    applyRule(venue);
+
+    assertThat(venue.restoreAs("new", GapPolicy.FAIL).readRecords(5))
+        .isEqualTo(ArchiveCluster.listRecords("old", 5, 40));
+  }
+
+  /** The first listings under the earlier cluster's prefix reach an empty server. */
+  @ParameterizedTest
+  @ValueSource(strings = {"old/0000000001/", "old/snapshots/0000000001/part-"})
+  void copiesOriginObjectsThatAListingOfASecondServerOmits(String misroutedPrefix) {
+    ArchiveCluster restored = restoreWithSnapshot();
+    AtomicBoolean isMisrouted = new AtomicBoolean(true);
+    restored.redirectRequests(
+        restored.cluster.createObjectStore(),
+        (method, key) ->
+            isMisrouted.get() && method.equals("list") && key.startsWith(misroutedPrefix));
+
+    restored.setRetention(Duration.ofHours(1));
+    restored.cluster.runFor(ofSeconds(5));
+    isMisrouted.set(false);
+    restored.cluster.runFor(ofSeconds(20));
+
+    restored.getObjects().keySet().removeIf(key -> key.startsWith("old/"));
+    restored.restartBrokers();
+    assertThat(new SnapshotCluster(restored).loadContent()).isEqualTo(CONTENT);
+    assertThat(restored.readRecords(5)).isEqualTo(ArchiveCluster.listRecords("old", 5, 20));
   }
 
   @Test
@@ -300,7 +366,8 @@ final class ExpiryRuleTest {
   }
 
   /** The {@code startAfter} of a proven listing ends with the id of its marker's copy. */
-  private static ObjectStore redirectUnprovenListings(ObjectStore store, ObjectStore destination) {
+  private static ObjectStore redirectUnprovenListings(
+      ObjectStore store, ObjectStore destination, Predicate<String> prefixFilter) {
     return (ObjectStore)
         Proxy.newProxyInstance(
             ObjectStore.class.getClassLoader(),
@@ -308,7 +375,7 @@ final class ExpiryRuleTest {
             (_, method, arguments) -> {
               boolean isRedirected =
                   method.getName().equals("list")
-                      && arguments[0].toString().startsWith("old/snapshots/0000000001/")
+                      && prefixFilter.test(arguments[0].toString())
                       && !arguments[1].toString().matches(".*\\.[0-9a-f]{32}");
               return method.invoke(isRedirected ? destination : store, arguments);
             });
