@@ -1,17 +1,21 @@
 # A renewal trusted any server behind the endpoint
 
-A model found it by reading, and the simulation confirmed it: an expiry rule deleted a snapshot while an empty second server answered half of the requests.
+A model found it by reading, and the simulation confirmed it: an expiry rule deleted a snapshot while a second server answered some of the requests. On real processes, a proxy sent
+seven of eight renewals to a copy of the bucket. The snapshot was lost under a rule of 30 s, and survived with the fix.
 
-**Cause.** `ObjectRenewal` skipped a key after one "no such key", and ended a pass after any last page.
+**Cause.** `ObjectRenewal` took each response for the bucket's. An empty server answers "no such key", or with a last page. A copy of the bucket acknowledges the renewal, and can omit keys from a full page.
 
-**Fix.** A missing key is retried, and then left to another pass, which lists it again. The last page of the cluster's own prefixes needs a proven listing.
+**Fix.** Each page is a [proven listing](bug-alternating-copy.md). After a round of copies, a second one must show another `LastModified` for each key (`RenewalBatch`). The other keys get further rounds, 1 s apart,
+which is that field's resolution. After two rounds without progress, the third downloads, verifies and uploads the objects. If that changes nothing either, the keys are reported as `object_store_failing` and deferred.
 
-**Cost.** A copy, a listing and a deletion for each prefix and pass.
+A proof writes a key, so an earlier cluster's prefix has none. Its copies under `origins/` are proven, and its own listing must be contiguous, in entries or in parts. A gap is listed again, with a backoff.
 
-**Still open.** If the second server has the object too, it can take the copy, and the bucket's object keeps its age. It can also give a full page that omits keys, and any page under
-an earlier cluster's prefix. No fix was built, for lack of time. There are two candidates:
+**Rejected by reasoning.** Copying each object to a new key, proving that key, and copying it back. That doubles the data of every pass, and leaves it behind while deletions are refused.
 
-- Copy each object to a new key, prove that key, and copy it back. That doubles the data that a pass copies and triples its round trips, so long histories can miss their deadline.
-- Compare modification times in proven listings before and after the copies.
+**Cost.** Two proven listings for up to 256 objects. A renewal needs the generation marker. An object from the current second is copied twice.
 
-**Test.** `ExpiryRuleTest.renewsASnapshotThatAnEmptyServerLacks`. `renewsASnapshotThatASecondServerHasToo` is expected to fail.
+**What remains**, by reading. A server that lists one key at a time cannot show a time together with the proof, so a copy behind its endpoint can still pass. And a second server's answer that an object is
+archived skips that object for one pass.
+
+**Tests.** In `ExpiryRuleTest`: `renewsASnapshotThatASecondServerHasToo`, `reportsARenewalThatReachesOnlyASecondServer`, `renewsRecordsThatATruncatedPageOfASecondServerOmits` and
+`copiesOriginObjectsThatAListingOfASecondServerOmits`, which all failed before, and `renewsASnapshotThatAnEmptyServerLacks`.
