@@ -1,5 +1,6 @@
 package io.orderbus.broker.follower;
 
+import io.orderbus.broker.targets.ProbeWindow;
 import io.orderbus.broker.targets.SyncTimeouts;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.TickClock;
@@ -105,7 +106,10 @@ final class PeerComparison {
 
   private void startTestIfDue() {
     if (slow) {
-      startTest(testBytesPerSecond, requested);
+      // A delay already shows that the path is still slow, and padding would displace appends.
+      if (!isDelayed()) {
+        startTest(testBytesPerSecond, requested);
+      }
     } else if (requestedBytesPerSecond > 0
         && !clock.hasElapsed(timeouts.failedNanos(), requestNanos)) {
       startTest(requestedBytesPerSecond, /* isRequested= */ true);
@@ -153,27 +157,38 @@ final class PeerComparison {
     }
     testBytesPerSecond = Math.max(MIN_BYTES_PER_SECOND, bytesPerSecond);
     requested = isRequested;
-    if (!slow) {
-      Peer reference = findReference.apply(peer);
-      if (reference == null) {
-        return;
-      }
-      referenceProbe = createProbe(reference, RATE_RATIO * testBytesPerSecond);
+    if (slow) {
+      probe = createProbe(peer, testBytesPerSecond, peer.getMonitor().getProbeWindow());
+      return;
     }
-    probe = createProbe(peer, testBytesPerSecond);
+    Peer reference = findReference.apply(peer);
+    if (reference != null) {
+      referenceProbe =
+          createProbe(
+              reference, RATE_RATIO * testBytesPerSecond, reference.getMonitor().getProbeWindow());
+      // A queue of other traffic must not make the path slow, so this window includes its delay.
+      probe = createProbe(peer, testBytesPerSecond, new ProbeWindow(clock));
+    }
   }
 
-  private PeerProbe createProbe(Peer destination, long bytesPerSecond) {
-    return new PeerProbe(destination.openLink(), (long) (bytesPerSecond * (tickNanos / 1e9)));
+  private PeerProbe createProbe(Peer destination, long bytesPerSecond, ProbeWindow window) {
+    return new PeerProbe(destination.openLink(), clock, window, tickNanos, bytesPerSecond);
   }
 
+  /** The reference paces the test, so that an overload of all links gets little padding. */
   private void continueTest(PeerProbe currentProbe) {
-    currentProbe.sendRound();
-    if (referenceProbe != null) {
+    if (referenceProbe != null && !referenceProbe.isFinished()) {
       referenceProbe.sendRound();
+      if (referenceProbe.hasFailed()) {
+        finishTest(/* passed= */ false, /* referencePassed= */ false);
+      } else if (referenceProbe.isAheadOf(currentProbe)) {
+        currentProbe.sendRound();
+      }
+      return;
     }
+    currentProbe.sendRound();
     if (currentProbe.isFinished()) {
-      finishTest(currentProbe.hasPassed(), referenceProbe != null && referenceProbe.hasPassed());
+      finishTest(!currentProbe.hasFailed(), /* referencePassed= */ referenceProbe != null);
     }
   }
 

@@ -2,6 +2,7 @@ package io.orderbus.broker.follower;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.orderbus.broker.targets.ProbeWindow;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.message.Command.PingBroker;
 import io.orderbus.protocol.message.PathStatus;
@@ -35,6 +36,7 @@ final class PeerMonitor {
   private final Link link;
   private final TickClock clock;
   private final LongSupplier timeoutNanos;
+  private final ProbeWindow probeWindow;
 
   /** The send times of the pending pings, which are answered in order. */
   private final Queue<Long> pingStartNanos = new ArrayDeque<>();
@@ -56,6 +58,7 @@ final class PeerMonitor {
     this.link = link;
     this.clock = clock;
     this.timeoutNanos = timeoutNanos;
+    this.probeWindow = new ProbeWindow(clock);
     this.progressNanos = clock.getTimeNanos();
   }
 
@@ -68,6 +71,10 @@ final class PeerMonitor {
     return pingStartNanos.isEmpty()
         ? roundTripNanos
         : Math.max(roundTripNanos, clock.getTimeNanos() - pingStartNanos.element());
+  }
+
+  ProbeWindow getProbeWindow() {
+    return probeWindow;
   }
 
   /** Returns whether the link has a recent fault, so that it must not be in standby. */
@@ -142,6 +149,7 @@ final class PeerMonitor {
     if (result instanceof Result.PathReported(PathStatus status)) {
       pathStatus = status;
       roundTripNanos = clock.getTimeNanos() - pingStartNanos.element();
+      probeWindow.recordRoundTrip(roundTripNanos);
       recovering = isStalled();
       verified = true;
       restartTimeout();

@@ -2,6 +2,8 @@ package io.orderbus.broker.follower;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.orderbus.broker.targets.ProbeWindow;
+import io.orderbus.node.TickClock;
 import io.orderbus.protocol.message.Command.PingBroker;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.Link;
@@ -9,14 +11,15 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Sends padding to another broker at a fixed rate, on a connection of its own so that no append
- * waits behind it. Only the total counts: a path that catches up after a short delay passes.
+ * waits behind it. A path that catches up after a short delay passes. The padding shares the path
+ * with the load, so it has a window, and stops as soon as the probe has failed.
  */
 final class PeerProbe {
   /** One round for each tick, so 1 s by default. */
   private static final int ROUND_COUNT = 40;
 
-  /** The fraction of the padding that must have arrived at the end. */
-  private static final double MIN_DELIVERED_FRACTION = 0.7;
+  /** The probe fails if more rounds than this are due and have not arrived. */
+  private static final int MAX_LAG_ROUND_COUNT = 12;
 
   private static final ByteBuf PADDING = Unpooled.wrappedBuffer(new byte[64 << 10]);
 
@@ -24,43 +27,74 @@ final class PeerProbe {
   private static final long CALL_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(10);
 
   private final Link link;
+  private final TickClock clock;
+  private final ProbeWindow window;
+  private final long roundNanos;
   private final long bytesPerRound;
-  private final long totalBytes;
+  private boolean sampledRoundTrip;
+  private boolean failed;
   private int roundCount;
   private long sentBytes;
   private long deliveredBytes;
 
-  /** Takes ownership of {@code link}. */
-  PeerProbe(Link link, long bytesPerRound) {
+  /** Takes ownership of {@code link}, and adds its first round-trip time to {@code window}. */
+  PeerProbe(Link link, TickClock clock, ProbeWindow window, long roundNanos, long bytesPerSecond) {
     this.link = link;
-    this.bytesPerRound = bytesPerRound;
-    this.totalBytes = ROUND_COUNT * bytesPerRound;
+    this.clock = clock;
+    this.window = window;
+    this.roundNanos = roundNanos;
+    this.bytesPerRound = (long) (bytesPerSecond * (roundNanos / 1e9));
   }
 
   void sendRound() {
+    if (isFinished()) {
+      return;
+    }
+    failed = deliveredBytes < (roundCount - MAX_LAG_ROUND_COUNT) * bytesPerRound;
     roundCount++;
+    if (!sampledRoundTrip && link.isWritable()) {
+      sampleRoundTrip();
+    }
     sendPadding();
   }
 
   boolean isFinished() {
-    return roundCount > ROUND_COUNT;
+    return failed || roundCount > ROUND_COUNT;
   }
 
-  boolean hasPassed() {
-    return deliveredBytes >= MIN_DELIVERED_FRACTION * totalBytes;
+  boolean hasFailed() {
+    return failed;
+  }
+
+  /** Returns whether the rounds that have arrived outnumber those that {@code other} has sent. */
+  boolean isAheadOf(PeerProbe other) {
+    return deliveredBytes > other.roundCount * bytesPerRound;
   }
 
   void close() {
     link.close();
   }
 
-  /** Limits the bytes in flight, which a slow path would still carry after the probe's end. */
+  private void sampleRoundTrip() {
+    sampledRoundTrip = true;
+    long startNanos = clock.getTimeNanos();
+    link.call(
+        new PingBroker(Unpooled.EMPTY_BUFFER),
+        CALL_TIMEOUT_NANOS,
+        result -> {
+          if (!(result instanceof Result.Failure)) {
+            window.recordRoundTrip(clock.getTimeNanos() - startNanos);
+          }
+        });
+  }
+
   private void sendPadding() {
-    long dueBytes = Math.min(totalBytes, roundCount * bytesPerRound);
-    while (sentBytes < dueBytes
-        && sentBytes - deliveredBytes < (1 - MIN_DELIVERED_FRACTION) * totalBytes
-        && link.isWritable()) {
-      int byteCount = (int) Math.min(dueBytes - sentBytes, PADDING.capacity());
+    long sendLimit =
+        Math.min(
+            roundCount * bytesPerRound,
+            deliveredBytes + window.getRoundCount(roundNanos) * bytesPerRound);
+    while (!isFinished() && sentBytes < sendLimit && link.isWritable()) {
+      int byteCount = (int) Math.min(sendLimit - sentBytes, PADDING.capacity());
       sentBytes += byteCount;
       link.call(
           new PingBroker(PADDING.slice(0, byteCount)),

@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -38,12 +39,6 @@ public final class PathMonitor {
 
   /** Any more is taken for local traffic. */
   private static final int MAX_SENT_PER_CONFIRMED_BYTE = 4;
-
-  /**
-   * A requested test may share its bottleneck with the congested broker's entries. With little
-   * padding in flight, it slows down as the queue grows, instead of displacing them.
-   */
-  private static final int REQUESTED_TEST_PENDING_ROUND_COUNT = 1;
 
   private final EventLoop eventLoop;
   private final Network network;
@@ -172,8 +167,9 @@ public final class PathMonitor {
 
   /** Tests the path at {@code bytesPerSecond} for a congested broker. */
   public void handleTestRequest(long bytesPerSecond, Consumer<Result> callback) {
+    // The test may share its bottleneck with the congested broker's entries.
     ThroughputProbe requestedProbe =
-        createProbe(bytesPerSecond, REQUESTED_TEST_PENDING_ROUND_COUNT);
+        createProbe(bytesPerSecond, target -> target.getProbeWindow().getRoundCount(tickNanos));
     if (requestedProbe == null || requestedTest != null || congested || loopMonitor.isSaturated()) {
       callback.accept(Failure.createUnavailable("the broker cannot test its path now"));
     } else {
@@ -274,12 +270,13 @@ public final class PathMonitor {
       // Real traffic is as good a proof, and padding would add to it.
       finishTest(/* passed= */ true);
     } else {
-      probe = createProbe(testBytesPerSecond, ThroughputProbe.ROUND_COUNT);
+      probe = createProbe(testBytesPerSecond, _ -> ThroughputProbe.ROUND_COUNT);
     }
   }
 
   /** Returns null if no quorum of the members is connected. */
-  private @Nullable ThroughputProbe createProbe(long bytesPerSecond, int maxPendingRoundCount) {
+  private @Nullable ThroughputProbe createProbe(
+      long bytesPerSecond, ToLongFunction<Target> getMaxPendingRoundCount) {
     List<Target> connected =
         targets.getMembers().stream()
             .filter(target -> target.getBackgroundLink().isConnected())
@@ -287,7 +284,8 @@ public final class PathMonitor {
     long bytesPerRound = (long) (bytesPerSecond * (tickNanos / 1e9) / Segment.MAX_ENSEMBLE_SIZE);
     return connected.size() < Segment.QUORUM
         ? null
-        : new ThroughputProbe(connected, bytesPerRound, maxPendingRoundCount, timeouts.slowNanos());
+        : new ThroughputProbe(
+            connected, bytesPerRound, getMaxPendingRoundCount, timeouts.slowNanos());
   }
 
   private void finishTest(boolean passed) {

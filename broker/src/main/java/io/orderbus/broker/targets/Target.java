@@ -67,6 +67,7 @@ public final class Target {
   private final Link link;
   private final Link backgroundLink;
   private final TargetHealth health;
+  private final ProbeWindow probeWindow;
 
   private NodeMetadata node;
   private @Nullable TargetStatus status;
@@ -94,6 +95,7 @@ public final class Target {
     this.listener = listener;
     this.onHealthChange = onHealthChange;
     this.health = new TargetHealth(clock, timeouts);
+    this.probeWindow = new ProbeWindow(clock);
     var peer = new ExpectedPeer(Role.STORAGE, node.info().nodeId());
     this.link = new Link(eventLoop, network, node.info().address(), peer, new LinkListener());
     this.backgroundLink = new Link(eventLoop, network, node.info().address(), peer);
@@ -228,6 +230,10 @@ public final class Target {
     return health;
   }
 
+  ProbeWindow getProbeWindow() {
+    return probeWindow;
+  }
+
   Suitability getSuitability() {
     if (status == null) {
       return Suitability.UNREACHABLE;
@@ -333,6 +339,7 @@ public final class Target {
         health.recordRecovery();
       }
       health.recordProgress();
+      probeWindow.recordRoundTrip(probeLatencyNanos);
       freeBytes = probed.freeBytes();
       uptimeMillis = probed.uptimeMillis();
       spaceLowSinceProbe = false;
@@ -361,9 +368,12 @@ public final class Target {
       link.call(
           new PingTarget(Unpooled.EMPTY_BUFFER),
           timeouts.failedNanos(),
-          _ -> {
+          result -> {
             pinging = false;
             roundTripNanos = eventLoop.getTimeNanos() - pingStartNanos;
+            if (!(result instanceof Result.Failure)) {
+              probeWindow.recordRoundTrip(roundTripNanos);
+            }
           });
     }
   }

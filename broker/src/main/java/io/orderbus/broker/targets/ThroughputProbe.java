@@ -7,6 +7,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.ToLongFunction;
 
 /**
  * Sends padded pings to some targets at a fixed rate, as an owner would send entries. It uses no
@@ -15,11 +16,13 @@ import java.util.List;
 final class ThroughputProbe {
   private static final class TargetProgress {
     final Target target;
+    final long maxPendingBytes;
     long sentBytes;
     long deliveredBytes;
 
-    TargetProgress(Target target) {
+    TargetProgress(Target target, long maxPendingBytes) {
       this.target = target;
+      this.maxPendingBytes = maxPendingBytes;
     }
   }
 
@@ -33,7 +36,6 @@ final class ThroughputProbe {
 
   private final List<TargetProgress> timelyTargets = new ArrayList<>();
   private final long bytesPerRound;
-  private final long maxPendingBytes;
   private final long timeoutNanos;
   private int roundCount;
 
@@ -41,14 +43,19 @@ final class ThroughputProbe {
    * Prepares a probe.
    *
    * @param bytesPerRound what each of {@code targets} gets
-   * @param maxPendingRoundCount limits the unanswered padding of each target
+   * @param getMaxPendingRoundCount limits the unanswered padding of each target
    * @param timeoutNanos a target fails if one of its pings takes this long
    */
   ThroughputProbe(
-      List<Target> targets, long bytesPerRound, int maxPendingRoundCount, long timeoutNanos) {
-    targets.forEach(target -> timelyTargets.add(new TargetProgress(target)));
+      List<Target> targets,
+      long bytesPerRound,
+      ToLongFunction<Target> getMaxPendingRoundCount,
+      long timeoutNanos) {
+    for (Target target : targets) {
+      long maxPendingBytes = getMaxPendingRoundCount.applyAsLong(target) * bytesPerRound;
+      timelyTargets.add(new TargetProgress(target, maxPendingBytes));
+    }
     this.bytesPerRound = bytesPerRound;
-    this.maxPendingBytes = maxPendingRoundCount * bytesPerRound;
     this.timeoutNanos = timeoutNanos;
   }
 
@@ -81,7 +88,7 @@ final class ThroughputProbe {
 
   private void sendPings(TargetProgress progress) {
     long sendLimit =
-        Math.min(roundCount * bytesPerRound, progress.deliveredBytes + maxPendingBytes);
+        Math.min(roundCount * bytesPerRound, progress.deliveredBytes + progress.maxPendingBytes);
     while (progress.sentBytes < sendLimit) {
       int byteCount = (int) Math.min(sendLimit - progress.sentBytes, PADDING.capacity());
       progress.sentBytes += byteCount;
