@@ -10,9 +10,9 @@ The owner's confirmed rate then fell, by the tester's reading to below the 1.5 M
 
 **Result.** The tester's script commits 1,550 to 1,813 records in 2 s, has no unknown result, and keeps the owner. An owner with a slow uplink still hands over on real processes.
 
-**Cost.** By calculation, a requested test fails if a round trip to the targets takes over about 35 ms at the default heartbeat interval. An owner whose uplink carries a part of the load then keeps its streams.
+**Cost.** The fixed window [failed every test on long round trips](bug-path-test-fails-on-long-round-trip.md), until it followed the round-trip time.
 Each test still takes some of a shared link: about a tenth in the first 6 s of the script's overload, and less as the interval grows.
 
-**Not examined.** `PeerProbe` has up to 12 rounds in flight, and may displace forwarded appends in the same way.
+**Other instances.** `PeerProbe` [displaced forwarded appends](bug-peer-test-displaces-appends.md) in the same way.
 
 **Test.** `TargetLinkOverloadTest` uses 86% of the links, and 65% without the fix. The simulation did not show the change of owner.
