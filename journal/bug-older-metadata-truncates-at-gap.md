@@ -20,8 +20,7 @@ current. An older watermark is followed by everything that was offloaded since.
 **A crash with the same cause.** If the object at the retained start was gone too, the stream ended before its first retained checkpoint. `ArchiveRecovery` then recursed until each broker
 exited with a `StackOverflowError`. The stream now continues after that gap. If no later object has a checkpoint, its producers are unknown, so it waits for the object.
 
-**Remains.** An object that is lost, was offloaded after the stream's last checkpoint was ordered, and has fewer than 16 successors, is indistinguishable from an unfinished upload. The stream ends there. Nor can anything show that a
-stream's last object is lost, as a second model tester found: `reusesNoOffsetOfALostLastObject` is expected to fail.
+Neither proof covers a stream's last objects. [A marker does](bug-older-metadata-reuses-lost-tail.md).
 
 **Cost.** 8 bytes in each checkpoint.
 

@@ -1,34 +1,26 @@
 # `verify` reported a pending upload as a gap
 
-A model tester delayed one PUT until its timeout. `verify` exited with 11 beside a healthy cluster.
+A model tester delayed one PUT until its timeout. `verify` exited with 11 beside a healthy cluster. Listing the gap again for 12 s covered one timeout, but no longer failure.
 
-**Cause.** It listed a gap again once, after 2 s, and a PUT is repeated only after 4 s or more.
+**Cause.** Uploads finish out of order. A bucket with the objects 1 and 3 was the same whether 2 was pending or lost.
 
-**Fix.** It lists again six times. That covers one timeout. An upload that fails for over 12 s is still reported, because the bucket does not show the watermark.
+**Fix.** The bucket now bounds the watermark. After its adjoining uploads, the owner stores an empty marker whose key is their end (`WatermarkWriter`), concurrently with their confirmation.
+It proposes no watermark beyond a stored marker, so the marker cannot lag. `verify` ends a stream at the first missing object after the last marker: the targets still have those entries.
+It reports every gap if there is no marker, as in a bucket of a release, or if a checkpoint, the retained start or an origin shows that the last marker is outdated.
+Each owner stores a marker at its start, and has one upload at a time until then.
 
-**Cost.** A real gap is reported after 12 s.
+**Cost.** One PUT and one deletion for each advance of the adjoining uploads, and one PUT for each takeover. Refused deletions keep every marker. A stopped cluster's unfinished upload is
+no finding of `verify`, while `restore` still asks for `--on-gap`.
 
-**Test.** `DamagedStreamRestoreTest.verifiesUploadThatEndsAfterTheFirstRecheck`.
+**Remains.** If an endpoint alternates between servers, a marker can reach the other one, and the bucket's last marker is then too low until the next offload or takeover.
 
-**Still open.** A bucket with the objects 1 and 3 is the same whether 2 is pending or was lost, so `verify` cannot be right in both cases without more evidence. These were considered, and not built:
-
-| Evidence | Why not |
+| Rejected | Why |
 |---|---|
-| The owner stores a marker for a failing upload | It fails with the upload if all PUTs fail, and a stale one hides a loss. |
-| The watermark as an object | It lags, so `verify` would miss the loss of a recent object. |
-| Each object names the end of the stored objects before it | It is exact enough, but changes the documented format, and equal keys would differ. S3 user metadata could carry it. |
+| One upload at a time | Tried: `BacklogReadTest`'s backlog did not drain. |
+| One marker PUT at a time | Tried: a PUT that hung delayed all later watermarks, and `SlowStoreTest` failed. |
+| The checkpoints' `offloadedIndex` alone | After a burst it is older than the last objects, so their loss would go unreported. |
+| A marker for a failing upload | It fails with the upload if all PUTs fail, and a stale one hides a loss. |
+| One key that is overwritten | A delayed PUT would lower it, and a versioned bucket would get millions of versions of one key. |
 
-No such evidence suffices for a stopped cluster. If it stops while 2 is pending, the gap is permanent and `restore` refuses it, but the bucket, with any marker or
-metadata, is that of the running cluster. So only the owner can fix this, by making objects visible in log order.
-
-**A failed attempt.** A model limited each stream to one upload at a time (`Offloader.MAX_UPLOAD_COUNT = 1`). The false gap was gone, but
-`BacklogReadTest.offloadDrainsBacklogUnderLoad` failed: the backlog did not drain in time. A stream could then offload only 4 MiB for each round trip. It was reverted.
-These variants were rejected by reasoning:
-
-| Variant | Why not |
-|---|---|
-| Start no upload while an earlier one has failed | It should pass the test, but a busy stream starts the later uploads before the earlier one times out. |
-| Delete the objects after a failing one | A delayed deletion could remove the repeated upload, below the watermark. |
-| Concurrent multipart uploads, completed in order | It is exact, but takes three requests for each object and a cleanup of abandoned uploads, and the completions are still serial. |
-
-`FailingUploadTest.reportsNoGapAboveTheWatermark` is expected to fail.
+**Tests.** `FailingUploadTest.reportsNoGapAboveTheWatermark` fails without the fix. `WatermarkMarkerTest` has the first object, real losses with and without markers, and a refused marker.
+`DamagedStreamRestoreTest.verifiesUploadThatEndsAfterTheFirstRecheck` covers the repeated listing.

@@ -27,6 +27,7 @@ public final class Archive {
   private final String clusterId;
   private final EventLoop loop;
   private final MonitoredObjectStore store;
+  private final ObjectStore unmonitoredStore;
   private final OriginCopyStore storeWithCopies;
   private final RetryScheduler retries;
   private final ObjectCatalog catalog;
@@ -45,6 +46,7 @@ public final class Archive {
     this.clusterId = clusterId;
     this.loop = loop;
     this.store = new MonitoredObjectStore(objectStore, clusterId, loop);
+    this.unmonitoredStore = objectStore;
     IntFunction<OriginCopies> copies =
         streamId -> OriginCopies.of(clusterId, streamId, origins.apply(streamId));
     this.storeWithCopies = new OriginCopyStore(store, copies);
@@ -89,6 +91,22 @@ public final class Archive {
     ArchiveUpload upload = new ArchiveUpload(store, retries, key, entries, onStored);
     upload.startAttempt();
     return upload;
+  }
+
+  /** Returns a writer that runs {@code onStored} after each marker that it has stored. */
+  public WatermarkWriter createWatermarkWriter(int streamId, Runnable onStored) {
+    return new WatermarkWriter(
+        new WatermarkMarkers(clusterId, streamId), store, unmonitoredStore, retries, onStored);
+  }
+
+  /** Passes on the position of the last watermark marker, or {@code start} if none is later. */
+  public Cancellable findMarkedEnd(int streamId, LogPosition start, Consumer<LogPosition> onFound) {
+    var markers = new WatermarkMarkers(clusterId, streamId);
+    return retries.retryRequest(
+        "listing",
+        streamId,
+        (onResult, onFailure) -> markers.findLastPosition(store, start, onResult, onFailure),
+        onFound);
   }
 
   /**

@@ -16,7 +16,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
- * Stores descriptors, and deletes objects. It deletes only under its own cluster's prefix, and only
+ * Stores descriptors, and deletes objects. It deletes only its own cluster's objects, and only
  * after the bucket says that the objects are not needed, so an interruption leaves no gap.
  */
 final class ArchiveCleaner {
@@ -138,6 +138,7 @@ final class ArchiveCleaner {
     progressByStreamId.remove(streamId);
     String prefix = ObjectKey.formatPrefix(clusterId, streamId);
     String tombstoneKey = StreamDescriptor.formatTombstoneKey(clusterId, streamId);
+    String markerPrefix = new WatermarkMarkers(clusterId, streamId).formatPrefix();
     return new StepSequence(
         List.of(
             storeTombstone,
@@ -145,7 +146,10 @@ final class ArchiveCleaner {
                 streamId, Selection.ofDirectory(prefix, key -> ObjectKey.parse(key).isPresent())),
             archive.getSnapshots().createDeletedStreamSweep(streamId),
             createSweep(streamId, OriginCopies.selectCopies(clusterId, streamId, _ -> true)),
-            createDescriptorSweep(streamId, Optional.empty(), tombstoneKey)),
+            createDescriptorSweep(streamId, Optional.empty(), tombstoneKey),
+            createSweep(
+                streamId,
+                new Selection(markerPrefix, markerPrefix, markerPrefix + "~", _ -> true))),
         onFinished);
   }
 

@@ -123,6 +123,8 @@ final class StreamRegistry {
       if (stream.getRole() instanceof Owner owner) {
         owner.reportUnreadableTargets(sink);
         stream.getMonitor().reportProblems(sink);
+      } else if (stream.getRole() instanceof LossAssessment assessment) {
+        assessment.reportProblems(sink);
       }
     }
     if (streamsById.values().stream().anyMatch(StreamRegistry::isLaggingFollower)) {

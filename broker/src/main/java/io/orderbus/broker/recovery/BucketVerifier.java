@@ -6,6 +6,7 @@ import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.StreamDescriptor;
+import io.orderbus.archive.WatermarkMarkers;
 import io.orderbus.broker.recovery.StoredStream.StoredObject;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Checkpoint;
@@ -14,6 +15,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.RecordReader;
+import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -34,7 +36,8 @@ public final class BucketVerifier {
    * The result for one stream.
    *
    * @param name empty if the bucket has no intact descriptor of the stream
-   * @param endOffset the offset after the last record that the bucket has or had
+   * @param endOffset the offset after the last record that the bucket has or had, without the
+   *     objects that follow an unfinished upload
    */
   public record StreamReport(
       String name,
@@ -45,8 +48,17 @@ public final class BucketVerifier {
       long sizeBytes,
       List<Problem> problems) {}
 
-  /** An object that was read, unless it has been deleted since the listing. */
-  private record ObjectResult(StoredObject object, boolean isPresent, Optional<Problem> problem) {}
+  /**
+   * An object that was read, unless it has been deleted since the listing.
+   *
+   * @param offloadedIndex the highest watermark that one of its checkpoints names, or 0
+   */
+  private record ObjectResult(
+      StoredObject object, boolean isPresent, Optional<Problem> problem, long offloadedIndex) {
+    ObjectResult(StoredObject object, boolean isPresent, Optional<Problem> problem) {
+      this(object, isPresent, problem, /* offloadedIndex= */ 0);
+    }
+  }
 
   /** At intervals of 2 s, these cover an upload that times out and is then repeated. */
   private static final int MAX_RECHECK_COUNT = 6;
@@ -63,7 +75,7 @@ public final class BucketVerifier {
    *
    * @param parallelism the most downloads at once
    * @param recheckDelay the time after which a gap is listed again. In the bucket of a running
-   *     cluster, a pending upload or an expiry looks like one.
+   *     cluster, an expiry looks like one, and so does a pending upload without a watermark marker.
    */
   public BucketVerifier(Bucket bucket, int parallelism, Duration recheckDelay) {
     this.bucket = bucket;
@@ -109,8 +121,10 @@ public final class BucketVerifier {
     downloadPermits.acquireUninterruptibly();
     try {
       ArchivedObject.checkSize(object.summary().sizeBytes());
-      streamBucket.readObject(object.summary(), content -> verifyContent(object.key(), content));
-      return new ObjectResult(object, /* isPresent= */ true, Optional.empty());
+      long offloadedIndex =
+          streamBucket.readObject(
+              object.summary(), content -> verifyContent(object.key(), content));
+      return new ObjectResult(object, /* isPresent= */ true, Optional.empty(), offloadedIndex);
     } catch (MalformedDataException e) {
       return new ObjectResult(
           object, /* isPresent= */ true, Optional.of(Problem.createCorruption(object.key(), e)));
@@ -125,14 +139,18 @@ public final class BucketVerifier {
     }
   }
 
-  private static ObjectKey verifyContent(ObjectKey key, ByteBuf content) {
+  /** Returns the highest watermark that a checkpoint in {@code content} names, or 0. */
+  private static long verifyContent(ObjectKey key, ByteBuf content) {
+    long offloadedIndex = 0;
     RecordReader records = new RecordReader();
     for (ByteBuf entries = ArchivedObject.decodeEntries(key, content); entries.isReadable(); ) {
       Entry entry = Entry.read(entries);
       switch (entry.getType()) {
         case DATA -> records.verifyEntry(entry, key.streamId());
         case PRODUCER_OPENED, PRODUCER_CLOSED -> ProducerState.CODEC.decode(entry.getBody());
-        case CHECKPOINT -> Checkpoint.CODEC.decode(entry.getBody());
+        case CHECKPOINT ->
+            offloadedIndex =
+                Math.max(offloadedIndex, Checkpoint.CODEC.decode(entry.getBody()).offloadedIndex());
         case PRODUCER_PAGING -> PagingChange.CODEC.decode(entry.getBody());
         case BARRIER -> {}
         case SELECTION ->
@@ -140,7 +158,7 @@ public final class BucketVerifier {
                 "entry index=%d has a type that no log holds".formatted(entry.getIndex()));
       }
     }
-    return key;
+    return offloadedIndex;
   }
 
   /** The verification of one stream. Confined to one thread. */
@@ -150,6 +168,10 @@ public final class BucketVerifier {
     private final SortedMap<String, Problem> problemsByKey = new TreeMap<>();
     private StoredStream stream;
     private LogPosition end;
+
+    /** A lower bound of the watermark. */
+    private long offloadedIndex;
+
     private long objectCount;
     private long sizeBytes;
 
@@ -168,6 +190,7 @@ public final class BucketVerifier {
     /** Returns nothing if the stream was deleted meanwhile. */
     Optional<StreamReport> createReport() {
       verifyObjects(stream.listObjects(streamBucket).map(this::extendEnd));
+      excludeUnfinishedUploads();
       for (int recheck = 0;
           recheck < MAX_RECHECK_COUNT && findProblems().size() > problemsByKey.size();
           recheck++) {
@@ -202,6 +225,30 @@ public final class BucketVerifier {
       return object;
     }
 
+    /**
+     * Uploads finish out of order, so this moves {@code end} to the first gap that starts at or
+     * after the last watermark marker. Without a current marker, any gap can be a lost object.
+     */
+    private void excludeUnfinishedUploads() {
+      StreamDescriptor descriptor = stream.descriptor();
+      if (coverage.findEnd(descriptor.start()).index() >= end.index()) {
+        return;
+      }
+      // A retained start and an origin's end are never above the watermark.
+      long minIndex = Math.max(offloadedIndex + 1, descriptor.start().index());
+      for (Origin origin : descriptor.origins()) {
+        minIndex = Math.max(minIndex, origin.end().index());
+      }
+      var markers = new WatermarkMarkers(descriptor.clusterId(), descriptor.streamId());
+      bucket
+          .listObjects(markers.formatPrefix(), markers.formatStartAfter(minIndex))
+          .flatMap(object -> WatermarkMarkers.parseKey(object.key()).stream())
+          .reduce(Coverage::getLater)
+          .map(coverage::findEnd)
+          .filter(gapStart -> gapStart.index() < end.index() && !coverage.hasUnknownOrigin())
+          .ifPresent(gapStart -> end = gapStart);
+    }
+
     private boolean canFillGap(StoredObject object) {
       return object.key().start().index() < end.index()
           && !coverage.contains(object.key())
@@ -218,6 +265,7 @@ public final class BucketVerifier {
 
     private void addResult(ObjectResult result) {
       ObjectKey key = result.object.key();
+      offloadedIndex = Math.max(offloadedIndex, result.offloadedIndex);
       objectCount++;
       sizeBytes += result.object.summary().sizeBytes();
       result.problem.ifPresent(problem -> problemsByKey.put(key.toString(), problem));

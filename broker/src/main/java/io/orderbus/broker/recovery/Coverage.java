@@ -64,7 +64,8 @@ final class Coverage {
     List<Problem> problems = new ArrayList<>(conflicts);
     for (LogPosition gap = findEnd(start); gap.index() < end.index(); ) {
       Map.Entry<Long, Span> next = spans.higherEntry(gap.index());
-      LogPosition gapEnd = next == null ? end : next.getValue().start;
+      LogPosition gapEnd =
+          next == null || next.getKey() > end.index() ? end : next.getValue().start;
       problems.add(Problem.createGap(gap, gapEnd));
       gap = findEnd(gapEnd);
     }

@@ -50,7 +50,8 @@ final class EndpointSwitchTest {
     cluster.runFor(ofSeconds(15));
 
     assertThat(archive.listWrongBucketNodeIds()).containsExactly(owner.getName());
-    assertThat(other.getObjects().keySet()).allMatch(DATA_KEY.or(key -> key.contains(".vote-")));
+    assertThat(other.getObjects().keySet())
+        .allMatch(DATA_KEY.or(key -> key.contains(".vote-") || key.startsWith(".watermarks/")));
   }
 
   @Test

@@ -17,7 +17,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The store refuses some uploads of entries, and serves all other requests. */
 final class FailingUploadTest {
@@ -121,9 +120,6 @@ final class FailingUploadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The bucket does not show the watermark. See journal/bug-verify-pending-upload.md.",
-      withExceptions = AssertionError.class)
   void reportsNoGapAboveTheWatermark() {
     Producer producer = venue.openProducer("gateway");
     venue.appendObjects(producer, 1);

@@ -28,7 +28,6 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An operator accepts older metadata, and the bucket has a gap after that metadata's watermark. */
 class OlderMetadataGapTest {
@@ -43,6 +42,8 @@ class OlderMetadataGapTest {
               .withStorage(32 << 10, StorageConfig.NO_SPILL_LIMIT)
               .withTuning(SMALL_OBJECTS));
 
+  private final Map<String, byte[]> removedObjects = new TreeMap<>();
+
   @Test
   void keepsOffloadedRecordsAfterLostObjects() throws IOException {
     Runnable backup = backUpAndReplaceSegment();
@@ -56,18 +57,14 @@ class OlderMetadataGapTest {
     new Operator(venue.cluster, "a").waitForProblem("history_unreadable");
   }
 
-  /** The last checkpoint precedes the offload, so only the number of later objects shows it. */
+  /**
+   * The last checkpoint precedes the offload, so without a marker only the object count shows it.
+   */
   @Test
   void keepsAnOffloadedBacklogAfterALostObject() throws IOException {
     Runnable backup = backUpAndReplaceSegment();
-    setObjectStorePartitioned(true);
-    Producer producer = venue.openProducer("gateway");
-    for (int count = 0; count < 40; count++) {
-      venue.waitForResult(producer.appendRecordAsync(new byte[4 << 10]));
-    }
-    venue.cluster.runFor(ofSeconds(7));
-    setObjectStorePartitioned(false);
-    venue.cluster.waitUntil("offload", TIMEOUT, () -> venue.getMetadata().offloadedOffset() == 50);
+    offloadBacklog(/* recordCount= */ 40);
+    venue.getObjects().keySet().removeIf(key -> key.startsWith(".watermarks/"));
     removeObjects(key -> key.start().offset() <= 15 && key.end().offset() > 15);
 
     acceptBackup(backup, /* expectedEndOffset= */ 50);
@@ -123,9 +120,6 @@ class OlderMetadataGapTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only the lost watermark shows that a stream's last object is missing",
-      withExceptions = AssertionError.class)
   void reusesNoOffsetOfALostLastObject() throws IOException {
     Runnable backup = backUpAndReplaceSegment();
     venue.appendObjects(venue.openProducer("gateway"), 2);
@@ -135,6 +129,38 @@ class OlderMetadataGapTest {
     venue.cluster.runFor(ofSeconds(15));
 
     assertThat(venue.getMetadata().getOrigins()).noneMatch(origin -> origin.end().offset() < 30);
+    assertThat(venue.waitForResult(venue.client.getAdmin().getClusterStatusAsync()).problems())
+        .anyMatch(problem -> problem.description().contains("records from offset 20 to 29"));
+
+    venue.getObjects().putAll(removedObjects);
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+
+    assertThat(venue.readRecords(0)).isEqualTo(listRecords("old", 0, 40));
+  }
+
+  @Test
+  void endsBeforeALostLastObjectOnceItsMarkersAreDeleted() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    venue.appendObjects(venue.openProducer("gateway"), 2);
+    removeObjects(key -> key.end().offset() == 30);
+    venue.startOnBackup(backup);
+    venue.cluster.runFor(ofSeconds(15));
+    assertThat(venue.getMetadata().isLossAccepted()).isTrue();
+
+    venue.getObjects().keySet().removeIf(key -> key.startsWith(".watermarks/old/0000000001/"));
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+
+    assertThat(venue.getMetadata().getOrigins().getLast().end().offset()).isEqualTo(20);
+  }
+
+  /** The last checkpoint precedes the offload, and fewer than 16 objects follow the lost one. */
+  @Test
+  void keepsAShortOffloadedBacklogAfterALostObject() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    offloadBacklog(/* recordCount= */ 10);
+    removeObjects(key -> key.start().offset() <= 15 && key.end().offset() > 15);
+
+    acceptBackup(backup, /* expectedEndOffset= */ 20);
   }
 
   /** SeaweedFS counts delete markers toward a page, and then reports no truncation. */
@@ -184,6 +210,18 @@ class OlderMetadataGapTest {
     return new Page(page.objects().stream().limit(2).toList(), /* isTruncated= */ false);
   }
 
+  private void offloadBacklog(int recordCount) {
+    setObjectStorePartitioned(true);
+    Producer producer = venue.openProducer("gateway");
+    for (int count = 0; count < recordCount; count++) {
+      venue.waitForResult(producer.appendRecordAsync(new byte[4 << 10]));
+    }
+    venue.cluster.runFor(ofSeconds(7));
+    setObjectStorePartitioned(false);
+    venue.cluster.waitUntil(
+        "offload", TIMEOUT, () -> venue.getMetadata().offloadedOffset() == 10 + recordCount);
+  }
+
   private void expireRecordsUpToOffset20() {
     venue.appendObjects(venue.openProducer("gateway"), 1);
     venue.expireAllRecords();
@@ -215,7 +253,8 @@ class OlderMetadataGapTest {
     List<ObjectKey> keys =
         parseKeys().stream().filter(key -> key.streamId() == 1).filter(filter).toList();
     assertThat(keys).isNotEmpty();
-    keys.forEach(key -> venue.getObjects().remove(key.toString()));
+    keys.forEach(
+        key -> removedObjects.put(key.toString(), venue.getObjects().remove(key.toString())));
   }
 
   private void acceptBackup(Runnable backup, long expectedEndOffset) throws IOException {

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.orderbus.archive.ArchiveUpload;
 import io.orderbus.archive.OffloadConfirmation;
+import io.orderbus.archive.WatermarkWriter;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.read.LogCursor;
 import io.orderbus.broker.role.StreamContext;
@@ -94,14 +95,21 @@ final class Offloader {
   private LogPosition objectStart;
   private LogPosition storedEnd;
 
-  /** The cluster's bucket has shown the objects before this, so the watermark may advance to it. */
+  /** The cluster's bucket has shown the objects before this. */
   private LogPosition confirmedEnd;
+
+  /** An earlier {@code confirmedEnd} that waits for a marker, which may never reach the latest. */
+  private LogPosition candidateEnd;
+
+  /** The last {@code confirmedEnd} that a marker covers, so the watermark may advance to it. */
+  private LogPosition markedEnd;
 
   /** Another bucket may have an object that ends with an entry up to this index; 0 if none. */
   private long repeatedIndex;
 
   private int maxUploadCount = MAX_UPLOAD_COUNT;
   private OffloadConfirmation confirmation;
+  private WatermarkWriter markerWriter;
 
   Offloader(StreamContext stream, ChangeProposer proposer, ArchiveMaintenance maintenance) {
     this.maintenance = maintenance;
@@ -112,8 +120,11 @@ final class Offloader {
     StreamMetadata metadata = stream.getMetadata();
     storedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
     confirmedEnd = storedEnd;
+    candidateEnd = storedEnd;
+    markedEnd = storedEnd;
     objectStart = storedEnd;
     confirmation = createConfirmation();
+    markerWriter = startMarkerWriter();
     searchEndIndex = stream.log().getCommitIndex();
     repeatedIndex = searchEndIndex > metadata.offloadedIndex() ? searchEndIndex : 0;
     cursor = stream.reader().openCursor(WorkClass.OFFLOAD, objectStart, this::addEntry);
@@ -147,6 +158,7 @@ final class Offloader {
 
   void close() {
     confirmation.cancel();
+    markerWriter.cancel();
     cancelUploads();
   }
 
@@ -155,6 +167,21 @@ final class Offloader {
         .broker()
         .bucket()
         .createConfirmation(stream.getStreamId(), confirmedEnd, this::handleConfirmation);
+  }
+
+  private WatermarkWriter startMarkerWriter() {
+    WatermarkWriter writer =
+        stream
+            .broker()
+            .archive()
+            .createWatermarkWriter(stream.getStreamId(), this::handleMarkerStored);
+    writer.storeMarker(storedEnd);
+    return writer;
+  }
+
+  private void handleMarkerStored() {
+    proposeWatermark();
+    requestObject();
   }
 
   private void confirmStoredObjects() {
@@ -177,6 +204,8 @@ final class Offloader {
     repeatedIndex = Math.max(repeatedIndex, objectStart.index() - 1);
     storedEnd = confirmedEnd;
     confirmation = createConfirmation();
+    markerWriter.cancel();
+    markerWriter = startMarkerWriter();
     restartUploads();
   }
 
@@ -202,9 +231,13 @@ final class Offloader {
   }
 
   private void proposeWatermark() {
-    if (confirmedEnd.index() - 1 > stream.getMetadata().offloadedIndex()
+    if (markerWriter.hasMarker(candidateEnd)) {
+      markedEnd = markerWriter.hasMarker(confirmedEnd) ? confirmedEnd : candidateEnd;
+      candidateEnd = confirmedEnd;
+    }
+    if (markedEnd.index() - 1 > stream.getMetadata().offloadedIndex()
         && maintenance.confirmDescriptor()) {
-      proposer.propose(new AdvanceWatermark(confirmedEnd.index() - 1, confirmedEnd.offset()));
+      proposer.propose(new AdvanceWatermark(markedEnd.index() - 1, markedEnd.offset()));
     }
   }
 
@@ -218,8 +251,9 @@ final class Offloader {
   }
 
   private void requestObject() {
+    // Concurrent uploads can leave a gap, which looks like a lost object without any marker.
     if (!building
-        && uploads.size() < maxUploadCount
+        && uploads.size() < (markerWriter.hasMarker(LogPosition.FIRST) ? maxUploadCount : 1)
         && getLastCandidateIndex() >= objectStart.index()
         && (!bufferBackoff.isHeldDown(stream.broker().clock().getTimeNanos())
             || scheduler.hasFreeBuffer(WorkClass.UPLOAD))) {
@@ -301,6 +335,7 @@ final class Offloader {
     while (!uploads.isEmpty() && uploads.getFirst().stored) {
       storedEnd = uploads.removeFirst().end;
     }
+    markerWriter.storeMarker(storedEnd);
     maxUploadCount = MAX_UPLOAD_COUNT;
     bufferBackoff.reset();
     scheduler.releaseBuffers(WorkClass.UPLOAD, 1);

@@ -2,15 +2,21 @@ package io.orderbus.broker.owner.takeover;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.WatermarkMarkers;
 import io.orderbus.broker.owner.offload.BucketRecorder;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.owner.takeover.ChainSurvey.Replica;
+import io.orderbus.broker.owner.takeover.OffloadedGapSearch.LaterObjects;
+import io.orderbus.broker.owner.takeover.OffloadedGapSearch.LostTail;
+import io.orderbus.broker.owner.takeover.OffloadedGapSearch.StreamEnd;
 import io.orderbus.broker.read.SegmentReader;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.node.background.WorkClass;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
@@ -44,7 +50,8 @@ import org.slf4j.LoggerFactory;
  * targets to the object store, up to the first that neither has, and proposes an {@link Origin}
  * that ends there. The stream then continues like a restored one, so no index is reused, and an
  * upload of lost entries is ignored however late it arrives. After a loss of metadata, it passes
- * the gaps that an {@link OffloadedGapSearch} finds to be lost objects.
+ * the gaps that an {@link OffloadedGapSearch} finds to be lost objects, and waits for lost last
+ * ones.
  */
 public final class LossAssessment implements StreamRole {
   private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
@@ -95,6 +102,7 @@ public final class LossAssessment implements StreamRole {
   /** Equals {@link #confirmedEnd}, or else is the end of the gap that starts there. */
   private LogPosition confirmationStart;
 
+  private Optional<ReportedProblem> lostTailProblem = Optional.empty();
   private boolean isCheckpointCopied;
   private Step step = Step.SURVEY;
   private Cancellable request = Cancellable.NONE;
@@ -119,6 +127,10 @@ public final class LossAssessment implements StreamRole {
   /** Returns whether it waits only for failed reads of targets, as any other broker would. */
   public boolean isBlockedByReadErrors() {
     return survey.isBlockedByReadErrors();
+  }
+
+  public void reportProblems(Consumer<ReportedProblem> sink) {
+    lostTailProblem.ifPresent(sink);
   }
 
   @Override
@@ -248,22 +260,44 @@ public final class LossAssessment implements StreamRole {
     search.start();
   }
 
-  private void handleGapEnd(Optional<LogPosition> gapEnd) {
-    if (gapEnd.isEmpty()) {
-      if (end.equals(LogPosition.FIRST) || !end.equals(stream.getMetadata().getRetainedStart())) {
-        finishAssessment();
-      } else {
-        // No checkpoint precedes that end, so the stream waits until its object is put back.
-        request =
-            stream.broker().eventLoop().schedule(LISTING_DELAY_NANOS, this::handleUnconfirmed);
+  private void handleGapEnd(OffloadedGapSearch.Outcome outcome) {
+    lostTailProblem = Optional.empty();
+    switch (outcome) {
+      case LaterObjects(LogPosition gapEnd) -> {
+        LOG.warn("Stream {} has no object from {} to {}", stream.getMetadata().name(), end, gapEnd);
+        end = gapEnd;
+        confirmationStart = end;
+        extendEnd();
       }
-      return;
+      case LostTail(long endOffset) -> {
+        lostTailProblem = Optional.of(createLostTailProblem(endOffset));
+        scheduleSurvey();
+      }
+      case StreamEnd() -> {
+        if (end.equals(LogPosition.FIRST) || !end.equals(stream.getMetadata().getRetainedStart())) {
+          finishAssessment();
+        } else {
+          // No checkpoint precedes that end, so the stream waits until its object is put back.
+          scheduleSurvey();
+        }
+      }
     }
-    LOG.warn(
-        "Stream {} has no object from {} to {}", stream.getMetadata().name(), end, gapEnd.get());
-    end = gapEnd.get();
-    confirmationStart = end;
-    extendEnd();
+  }
+
+  private void scheduleSurvey() {
+    request = stream.broker().eventLoop().schedule(LISTING_DELAY_NANOS, this::handleUnconfirmed);
+  }
+
+  private ReportedProblem createLostTailProblem(long endOffset) {
+    var markers = new WatermarkMarkers(stream.broker().config().clusterId(), getStreamId());
+    return ReportedProblem.ofStream(
+        Problem.Kind.HISTORY_UNREADABLE,
+        getStreamId(),
+        "the stream waits for its last objects, which had the offloaded records from offset %d to %d."
+            .formatted(end.offset(), endOffset - 1),
+        ("Put the objects back from an earlier version or a backup. To lose those records and use"
+                + " their offsets again, delete the keys under %s in the bucket.")
+            .formatted(markers.formatPrefix()));
   }
 
   private void finishAssessment() {

@@ -12,7 +12,6 @@ import io.orderbus.transport.Cancellable;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
 
 /**
@@ -22,11 +21,23 @@ import java.util.function.Consumer;
  * must stay.
  */
 final class OffloadedGapSearch implements Cancellable {
+  /** What follows the entries before the gap. */
+  sealed interface Outcome {}
+
+  /** No later record is known to have been offloaded. */
+  record StreamEnd() implements Outcome {}
+
+  /** The stream continues at {@code gapEnd}. */
+  record LaterObjects(LogPosition gapEnd) implements Outcome {}
+
+  /** The records up to {@code endOffset} were offloaded, and no checkpoint follows them. */
+  record LostTail(long endOffset) implements Outcome {}
+
   private final StreamContext stream;
   private final LogPosition gapStart;
   private final List<ObjectKey> laterKeys;
   private final int maxUploadCount;
-  private final Consumer<Optional<LogPosition>> onResult;
+  private final Consumer<Outcome> onResult;
   private Cancellable request = Cancellable.NONE;
 
   /**
@@ -34,14 +45,13 @@ final class OffloadedGapSearch implements Cancellable {
    *
    * @param laterKeys the objects that start after {@code gapStart}, in the order of their ends
    * @param maxUploadCount the most objects that an owner has from its first unfinished upload on
-   * @param onResult gets the end of the gap, or nothing if the stream ends at {@code gapStart}
    */
   OffloadedGapSearch(
       StreamContext stream,
       LogPosition gapStart,
       Collection<ObjectKey> laterKeys,
       int maxUploadCount,
-      Consumer<Optional<LogPosition>> onResult) {
+      Consumer<Outcome> onResult) {
     this.stream = stream;
     this.gapStart = gapStart;
     // Later keys follow an origin whose descriptor is missing, so their offsets do not continue.
@@ -52,7 +62,7 @@ final class OffloadedGapSearch implements Cancellable {
     this.onResult = onResult;
   }
 
-  /** Reads the objects from the last one, until one has a checkpoint. Can call back at once. */
+  /** Reads the objects from the last one, until one has a checkpoint. */
   void start() {
     readObject(laterKeys.size() - 1);
   }
@@ -65,7 +75,12 @@ final class OffloadedGapSearch implements Cancellable {
   private void readObject(int keyIndex) {
     if (keyIndex < 0) {
       // Without a checkpoint after the gap, the producers are unknown.
-      onResult.accept(Optional.empty());
+      findMarkedEnd(
+          markedEnd ->
+              onResult.accept(
+                  markedEnd.offset() > gapStart.offset()
+                      ? new LostTail(markedEnd.offset())
+                      : new StreamEnd()));
     } else {
       readEntries(keyIndex, laterKeys.get(keyIndex).start(), /* offloadedIndex= */ -1);
     }
@@ -87,13 +102,24 @@ final class OffloadedGapSearch implements Cancellable {
     } else if (offloadedIndex < 0) {
       readObject(keyIndex - 1);
     } else if (gapStart.index() <= offloadedIndex || laterKeys.size() >= maxUploadCount) {
-      onResult.accept(
-          laterKeys.stream()
-              .map(ObjectKey::start)
-              .min(Comparator.comparingLong(LogPosition::index)));
+      onResult.accept(findLaterObjects());
     } else {
-      onResult.accept(Optional.empty());
+      findMarkedEnd(
+          markedEnd ->
+              onResult.accept(markedEnd.equals(gapStart) ? new StreamEnd() : findLaterObjects()));
     }
+  }
+
+  private void findMarkedEnd(Consumer<LogPosition> onFound) {
+    request = stream.broker().archive().findMarkedEnd(stream.getStreamId(), gapStart, onFound);
+  }
+
+  private LaterObjects findLaterObjects() {
+    return new LaterObjects(
+        laterKeys.stream()
+            .map(ObjectKey::start)
+            .min(Comparator.comparingLong(LogPosition::index))
+            .orElseThrow());
   }
 
   private void handleEntries(int keyIndex, ByteBuf entries, long earlierOffloadedIndex) {

@@ -1,0 +1,64 @@
+package io.orderbus.archive;
+
+import io.orderbus.protocol.log.LogPosition;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * The empty objects whose keys bound one stream's watermark. Every entry before a marker's position
+ * was stored, and the watermark never passes the last marker. So a gap before that marker is a lost
+ * object, and the targets have trimmed no entry after it.
+ */
+public record WatermarkMarkers(String clusterId, int streamId) {
+  private static final Pattern KEY_SYNTAX = Pattern.compile(".+/([0-8][0-9]{18})-([0-8][0-9]{18})");
+
+  /** It is outside the cluster's prefix, whose listings would pass each marker's delete marker. */
+  public String formatPrefix() {
+    return ".watermarks/" + ObjectKey.formatPrefix(clusterId, streamId);
+  }
+
+  /** Returns the text after which the keys of the markers from {@code index} on sort. */
+  public String formatStartAfter(long index) {
+    return formatPrefix() + String.format(Locale.ROOT, "%019d", index);
+  }
+
+  /** Returns the position of the marker {@code key}, or empty if it has another form. */
+  public static Optional<LogPosition> parseKey(String key) {
+    Matcher fields = KEY_SYNTAX.matcher(key);
+    return fields.matches()
+        ? Optional.of(
+            new LogPosition(Long.parseLong(fields.group(1)), Long.parseLong(fields.group(2))))
+        : Optional.empty();
+  }
+
+  String formatKey(LogPosition position) {
+    return formatStartAfter(position.index())
+        + String.format(Locale.ROOT, "-%019d", position.offset());
+  }
+
+  /** Passes on the position of the last marker, or {@code start} if none is later. One attempt. */
+  void findLastPosition(
+      ObjectStore store,
+      LogPosition start,
+      Consumer<LogPosition> onFound,
+      Consumer<RuntimeException> onFailure) {
+    store.listProven(
+        formatPrefix(),
+        formatKey(start),
+        page -> {
+          LogPosition last =
+              page.objects().stream()
+                  .flatMap(object -> parseKey(object.key()).stream())
+                  .reduce(start, (_, later) -> later);
+          if (last.equals(start)) {
+            onFound.accept(start);
+          } else {
+            findLastPosition(store, last, onFound, onFailure);
+          }
+        },
+        onFailure);
+  }
+}
