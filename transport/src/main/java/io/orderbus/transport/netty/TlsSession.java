@@ -18,6 +18,7 @@ import io.orderbus.transport.Identity;
 import io.orderbus.transport.tls.CredentialStore;
 import io.orderbus.transport.tls.Credentials;
 import io.orderbus.transport.tls.IdentityUri;
+import java.io.IOException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
 import java.time.Duration;
@@ -103,6 +104,10 @@ final class TlsSession {
   static Optional<String> findRefusal(Throwable error) {
     Throwable failure = error instanceof DecoderException ? error.getCause() : error;
     if (!(failure instanceof SSLException) || failure instanceof SslClosedEngineException) {
+      return Optional.empty();
+    }
+    // SslHandler wraps the failure of a socket write, as after a reset.
+    if (failure.getCause() instanceof IOException wrapped && !(wrapped instanceof SSLException)) {
       return Optional.empty();
     }
     // The message of this exception quotes the input.
