@@ -6,6 +6,7 @@ import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Network;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -38,7 +39,7 @@ final class BrokerPool {
     this.bootstrap = bootstrap;
     this.sessions = sessions;
     bootstrap.forEach(this::getOrCreateLink);
-    bootstrap.forEach(this::linkAllAddresses);
+    bootstrap.forEach(name -> linkAllAddresses(name, new HashSet<>()));
   }
 
   /** Returns all links, those of the bootstrap addresses first. */
@@ -71,20 +72,26 @@ final class BrokerPool {
     links.clear();
   }
 
-  /** The link to a name stays with one broker, which names no others while it is cut off. */
-  private void linkAllAddresses(Address name) {
+  /**
+   * The link to a name stays with one broker, which names no others while it is cut off. A name can
+   * gain addresses, so the lookup repeats. The JVM caches its result.
+   *
+   * @param seenAddresses all addresses that {@code name} has had
+   */
+  private void linkAllAddresses(Address name, Set<Address> seenAddresses) {
     network.listAddresses(
         name,
         addresses -> {
-          if (isClosed) {
+          if (isClosed || addresses.contains(name)) {
             return;
           }
-          if (addresses.isEmpty()) {
-            lookupTimers.put(
-                name, eventLoop.schedule(LOOKUP_DELAY_NANOS, () -> linkAllAddresses(name)));
-          } else if (addresses.size() > 1) {
+          seenAddresses.addAll(addresses);
+          if (seenAddresses.size() > 1) {
             addresses.forEach(this::getOrCreateLink);
           }
+          lookupTimers.put(
+              name,
+              eventLoop.schedule(LOOKUP_DELAY_NANOS, () -> linkAllAddresses(name, seenAddresses)));
         });
   }
 

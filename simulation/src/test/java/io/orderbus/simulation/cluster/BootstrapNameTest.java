@@ -15,27 +15,60 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A client's only bootstrap address is a name with the addresses of all brokers. */
 class BootstrapNameTest {
   private static final Address NAME = new Address("brokers", 7100);
 
   private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterConfig.DEFAULT);
+  private List<Address> listedAddresses;
+
+  @BeforeEach
+  void resolveNameToAllBrokers() {
+    cluster.createStream("orders");
+    cluster.getNetwork().redirectAddress(NAME, cluster.getServer("broker-a1").getAddress());
+    listedAddresses = cluster.getServers(Role.BROKER).stream().map(ServerHost::getAddress).toList();
+  }
 
   @Test
   void commitsWhileTheFirstAddressLeadsToABrokerThatIsCutOff() {
-    cluster.createStream("orders");
-    cluster.getNetwork().redirectAddress(NAME, cluster.getServer("broker-a1").getAddress());
+    cutOffZoneA();
+
+    assertCommits(createClient(cluster.startClient("b")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"broker-a1 broker-b1 broker-c1", "broker-b1"})
+  void triesAddressesThatTheNameGainsLater(String laterBrokers) {
+    listedAddresses = getAddresses("broker-a1");
+    OrderbusClient client = createClient(cluster.startClient("b"));
+    cluster.runFor(Duration.ofSeconds(3));
+
+    listedAddresses = getAddresses(laterBrokers.split(" "));
+    cutOffZoneA();
+
+    assertCommits(client);
+  }
+
+  private List<Address> getAddresses(String... nodeIds) {
+    return Stream.of(nodeIds).map(nodeId -> cluster.getServer(nodeId).getAddress()).toList();
+  }
+
+  private void cutOffZoneA() {
     cluster
         .getNetworkFaults()
         .cutBothWays(
             host -> host.getZone().equals("a"),
             host -> !host.getZone().equals("a") && host.getRole() != Role.CLIENT);
     cluster.runFor(Duration.ofSeconds(6));
+  }
 
-    OrderbusClient client = createClient(cluster.startClient("b"));
-
+  private void assertCommits(OrderbusClient client) {
     waitForResult(client.getAdmin().createStreamAsync("quotes"));
     Producer producer = waitForResult(client.openProducerAsync("quotes", "gateway"));
     assertThat(waitForResult(producer.appendRecordAsync(new byte[1])))
@@ -48,8 +81,6 @@ class BootstrapNameTest {
 
   @SuppressWarnings("unchecked")
   private OrderbusClient createClient(ClientHost host) {
-    List<Address> brokers =
-        cluster.getServers(Role.BROKER).stream().map(ServerHost::getAddress).toList();
     Network network =
         host.createNetwork(
             DefaultClient.IDENTITY, Duration.ofNanos(DefaultClient.IDLE_TIMEOUT_NANOS));
@@ -63,7 +94,7 @@ class BootstrapNameTest {
                     return method.invoke(network, arguments);
                   }
                   var callback = (Consumer<List<Address>>) arguments[1];
-                  host.getEventLoop().execute(() -> callback.accept(brokers));
+                  host.getEventLoop().execute(() -> callback.accept(listedAddresses));
                   return null;
                 });
     return new DefaultClient(
