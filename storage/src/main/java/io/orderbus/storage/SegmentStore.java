@@ -263,8 +263,11 @@ final class SegmentStore implements Closeable {
     catalog.getDamageTable().recordBootId(bootId);
   }
 
+  /** Ignores a delayed request, whose space no later metadata might release. */
   void reserveSessions(ReserveSessions request) {
-    sessionReserve.applyRequest(request);
+    if (!index.getOrCreateStream(request.streamId()).isObsolete(request.segmentId())) {
+      sessionReserve.applyRequest(request);
+    }
   }
 
   void discardSegment(int streamId, long segmentId) {

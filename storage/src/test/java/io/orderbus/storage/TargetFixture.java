@@ -33,6 +33,7 @@ import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
 import io.orderbus.protocol.metadata.StreamAttribute.RetainedStart;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
@@ -306,6 +307,16 @@ final class TargetFixture {
         new StreamMetadata(
             streamId, "s" + streamId, epoch, "broker", 1, segments, offloadedIndex, 0, version);
     publishMetadata(stream);
+  }
+
+  /** Publishes the tombstone of the stream whose last segment is {@code segment}. */
+  void publishDeletion(TestSegment segment) {
+    long version = metadata.getVersion() + 1;
+    int streamId = segment.streamId();
+    publishMetadata(
+        new StreamMetadata(
+                streamId, "s" + streamId, segment.getEpoch() + 1, "", 0, List.of(), 0, 0, version)
+            .withAttribute(new Deleted(/* objectDeletionPending= */ false), version));
   }
 
   void waitForMetadata() {

@@ -155,8 +155,8 @@ public final class ChainWriter {
   public void reserveSessions(int sessionCount) {
     if (current != null) {
       hadSessions |= sessionCount > 0;
-      // A count of 0 is needed only to replace an earlier one.
-      if (hadSessions) {
+      // A count of 0 is needed only to replace an earlier one, which may be an earlier owner's.
+      if (hadSessions || stream.getMetadata().epoch() > 1) {
         current.reserveSessions(sessionCount);
       }
     }
