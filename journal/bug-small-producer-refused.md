@@ -18,11 +18,22 @@ were refused. It also came too late until `GroupSizeLimit` followed a loss of th
 
 **Cost.** A message of wire version 3, at most 20 times a second on a connection. A map update for each late batch.
 
-**Limits.** The share is an estimate: a producer at 87% of it was still refused in three of five seeds, and one at 70% in none. A broker
-does not see a stream for which it has no late producer.
+**Limits.** A broker does not see a stream for which it has no late producer.
 
 **Test.** `OverloadTest.refusesNoSlowProducerAtTheStartOfAnOverload`, `refusesNoSlowProducerWhileOtherZonesCauseAnOverload`,
 `refusesNoSmallProducerWhileAllSyncsAreSlow`, and `FairShareMeterTest`.
+
+## A producer slightly below its share (open)
+
+Four of twelve producers appended at a fraction of an equal share, and the others at 2 to 4 times that share. At 80%, none of six runs refused them; at 87% and at 95%, two of six each.
+In one run at each of these rates, the refusals continued from the third to the sixth second, while the others committed more than the four had offered.
+
+**Cause.** The first estimates of the share are low, so a limit can start. From then on it follows the producer's own commit rate, and the shares converge slowly.
+
+**Tried and failed.** A limit from the larger of that rate and the share, and a floor of the share times the latency. Each ended the refusals at 87% in those runs, and
+left two of six at 95%. The floor also lowered the others' throughput by up to 8%. Neither keeps the promise, so neither was kept.
+
+**Test.** `OverloadTest.refusesNoProducerSlightlyBelowItsShare` is expected to fail.
 
 ## Large producers on disks with a high latency (open)
 

@@ -19,3 +19,12 @@ after the object store returned.
 One target must have space for a second copy of the tail, which its reserve provides. If a member is damaged, the tail must still fit on two targets, since one copy would hide that damage from the next takeover.
 
 **Test.** `RecoveryReserveTest`: `resumesWithTailOfMostOfTheWalBeforeCheckpoint`, `resumesWithTailThatExceedsTheSpaceOfTwoTargets` and `waitsForHolderOfTailInPartialSegment`.
+
+## With a damaged member (open)
+
+After a restart of all targets, one of them with an empty disk, a tail of 4 MiB on one target blocks the stream if the others have 3.75 MiB, also once the object store works.
+
+**Tried and failed.** A partial segment in spite of the damage resumes the stream, but lists the new disk as intact. When the holder's disk was lost next, the takeover silently dropped
+38 of the tail's 48 writes, which the first lost disk might have acknowledged. Without the partial segment it waits for an operator. A safe fix must record in the segment that its holder is indispensable, which changes the metadata and the model.
+
+**Test.** `RecoveryReserveTest.resumesWithTailThatExceedsTheSpaceOfTwoTargetsAfterLossOfOneDisk` is expected to fail.

@@ -12,4 +12,8 @@ Found by seed 3000317 of the random simulation, during the work on other stalls,
 **Not fixed.** In seed 1100841 at `875261d6`, and in one of 901 runs that all ended with a limit on bandwidth, a throttled zone delayed offload for seconds, and a spill limit of some 100 kB filled up.
 The writes were then refused as `NO_SPACE`. In the second, full targets had also put the throttled zone's target into the other brokers' quorums, so that all were congested.
 The random runs omit the faults of the object store with such a limit, but not this one.
-It has no test: a directed scenario with the same spill limit, three streams and uplinks of 20 to 72 kB/s stalled no producer beyond the first 3 s.
+
+A directed scenario shows it with an uplink of 150 kB/s, which carries the owner's commits, so that it keeps its stream. Its offload and the leader's commits are late, and
+targets with 1 MiB of WAL and 72 KiB of spill are full 0.5 s later. The other zones get `NO_SPACE` at intervals for over 6 s. With 4 MiB of spill they get none after 5 s.
+[Sizing](../docs/sizing.md#wal-and-spill) asks for 30 s of WAL. No fix was built: a handover for slow offload needs a comparison of the brokers' upload rates, or a slow object store would move every stream.
+`ThrottledOffloadTest.refusesNothingWithSmallSpill` is expected to fail.

@@ -104,6 +104,30 @@ final class OverloadTest {
     assertThat(WriteStatistics.of(slowProducers).backpressureCount()).isZero();
   }
 
+  /** Zone a has only slow producers, each at 87% or 95% of an equal share. */
+  @Test
+  @ExpectedToFail(
+      value = "The share is an estimate, and a limit that has started does not depend on it",
+      withExceptions = AssertionError.class)
+  void refusesNoProducerSlightlyBelowItsShare() {
+    // Whether the limit starts depends on the trace, and each pair of rates has its own.
+    for (int sharePercent : List.of(95, 87)) {
+      for (long fastRate : List.of(CAPACITY / 3, CAPACITY / 2, CAPACITY / 4, CAPACITY / 5)) {
+        var load = new OverloadCluster(CONFIG, 1, 12);
+        load.setDiskThroughput(CAPACITY);
+        List<RecordingProducer> slowProducers =
+            load.producers.stream().filter(each -> each.getHost().getZone().equals("a")).toList();
+        long slowRate = CAPACITY / 12 * sharePercent / 100;
+        for (RecordingProducer producer : load.producers) {
+          OverloadCluster.setRate(producer, slowProducers.contains(producer) ? slowRate : fastRate);
+        }
+        load.runForSeconds(4);
+
+        assertThat(WriteStatistics.of(slowProducers).backpressureCount()).isZero();
+      }
+    }
+  }
+
   /** Each write waits for up to two syncs, but in no queue. */
   @ParameterizedTest
   @ValueSource(ints = {3, 30})

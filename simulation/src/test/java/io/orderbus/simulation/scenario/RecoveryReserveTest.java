@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Full file systems block neither a takeover nor the offload that frees them. */
 final class RecoveryReserveTest {
@@ -117,6 +118,24 @@ final class RecoveryReserveTest {
     resumesWithTailThatOnlyOneTargetHolds(producerCount, /* restartsTargets= */ true);
   }
 
+  /** The same tail commits in parts if no member is damaged. */
+  @Test
+  @ExpectedToFail(
+      value = "A partial segment would hide the lost disk from the next takeover",
+      withExceptions = AssertionError.class)
+  void resumesWithTailThatExceedsTheSpaceOfTwoTargetsAfterLossOfOneDisk() {
+    commitBacklog(/* freeFileCount= */ 6);
+    sendTailAndFailOver(
+        /* producerCount= */ 64,
+        () -> {
+          cluster.getServers(Role.STORAGE).forEach(ServerHost::kill);
+          cluster.getServer("target-c1").getDisk().erase();
+          cluster.getServers(Role.STORAGE).forEach(ServerHost::start);
+        });
+
+    verifyWritesResumeWithObjectStore();
+  }
+
   /** After a rollback of another member, the entries with one copy could be acknowledged ones. */
   @Test
   void waitsForHolderOfTailInPartialSegment() {
@@ -182,8 +201,13 @@ final class RecoveryReserveTest {
     sendTailAndFailOver(producerCount, restartsTargets);
   }
 
-  /** Each producer adds 64 KiB to the tail. */
   private void sendTailAndFailOver(int producerCount, boolean restartsTargets) {
+    List<ServerHost> targets = restartsTargets ? cluster.getServers(Role.STORAGE) : List.of();
+    sendTailAndFailOver(producerCount, () -> targets.forEach(LoadedCluster::restartHost));
+  }
+
+  /** Each producer adds 64 KiB to the tail. {@code targetFault} runs while the owner is down. */
+  private void sendTailAndFailOver(int producerCount, Runnable targetFault) {
     List<RecordingProducer> burstProducers =
         IntStream.range(0, producerCount)
             .mapToObj(index -> client.openProducer(stream, "burst-" + index))
@@ -208,9 +232,7 @@ final class RecoveryReserveTest {
         .isGreaterThanOrEqualTo(producerCount * (64L << 10));
     owner.kill();
     cut.cancel();
-    if (restartsTargets) {
-      cluster.getServers(Role.STORAGE).forEach(LoadedCluster::restartHost);
-    }
+    targetFault.run();
     owner.start();
     cluster.runFor(ofSeconds(30));
   }
