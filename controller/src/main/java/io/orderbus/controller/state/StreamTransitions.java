@@ -18,6 +18,7 @@ import io.orderbus.protocol.message.StreamChange.RecordBucket;
 import io.orderbus.protocol.message.StreamChange.RecordGap;
 import io.orderbus.protocol.message.StreamChange.RecordGapIfUnchanged;
 import io.orderbus.protocol.message.StreamChange.ReplaceSegment;
+import io.orderbus.protocol.message.StreamChange.ReplaceSegmentIfCovered;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Segment;
@@ -56,8 +57,11 @@ final class StreamTransitions {
               : Optional.empty();
       case MergeSegments merge ->
           mergeSegments(stream, merge).map(chain -> updateLog(stream, chain, watermark, version));
-      case ReplaceSegment replace ->
+      case ReplaceSegmentIfCovered replace ->
           replaceSegment(stream, replace)
+              .map(chain -> updateLog(stream, chain, watermark, version));
+      case ReplaceSegment(long segmentId, Segment copy) ->
+          replaceSegment(stream, new ReplaceSegmentIfCovered(segmentId, copy, Long.MAX_VALUE))
               .map(chain -> updateLog(stream, chain, watermark, version));
       case AdvanceCopy advance ->
           advanceCopy(stream, advance).map(chain -> updateLog(stream, chain, watermark, version));
@@ -161,7 +165,7 @@ final class StreamTransitions {
   }
 
   private static Optional<List<Segment>> replaceSegment(
-      StreamMetadata stream, ReplaceSegment change) {
+      StreamMetadata stream, ReplaceSegmentIfCovered change) {
     List<Segment> chain = new ArrayList<>(stream.chain());
     int index = chain.stream().map(Segment::segmentId).toList().indexOf(change.replacedSegmentId());
     if (index < 0 || index == chain.size() - 1 || !hasValidId(stream, change.copy())) {
@@ -170,8 +174,11 @@ final class StreamTransitions {
     long replacedStartIndex = chain.get(index).startIndex();
     long firstRequiredIndex = Math.max(replacedStartIndex, stream.offloadedIndex() + 1);
     long copyStartIndex = change.copy().startIndex();
+    // An AdvanceCopy may have extended the segment since it was copied.
+    long replacedEndIndex = chain.get(index + 1).startIndex();
     if (copyStartIndex < replacedStartIndex
-        || copyStartIndex >= chain.get(index + 1).startIndex()) {
+        || copyStartIndex >= replacedEndIndex
+        || change.endIndex() < replacedEndIndex) {
       return Optional.empty();
     }
     if (copyStartIndex > firstRequiredIndex) {

@@ -13,12 +13,15 @@ import io.orderbus.protocol.message.StreamChange;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
 import io.orderbus.protocol.message.StreamChange.ReplaceSegment;
+import io.orderbus.protocol.message.StreamChange.ReplaceSegmentIfCovered;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class ClusterStateTest {
   private static final List<Member> ENSEMBLE =
@@ -102,6 +105,16 @@ class ClusterStateTest {
     state.applyChange(replacement);
     assertThat(getChainIds()).containsExactly("1.1", "1.6", "1.5");
     assertIgnored(replacement);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, '1.6,1.5'", "52, '1.1,1.6,1.5'"})
+  void replacesOnlyWithCopyThatReachesEndOfSegment(long startIndex, String expectedIds) {
+    long segmentId = Segment.createId(1, 1);
+    Segment copy = createSegment(1, 6, startIndex);
+    assertIgnored(createProposal(1, new ReplaceSegmentIfCovered(segmentId, copy, 100)));
+    state.applyChange(createProposal(1, new ReplaceSegmentIfCovered(segmentId, copy, 101)));
+    assertThat(getChainIds()).containsExactly(expectedIds.split(","));
   }
 
   @Test

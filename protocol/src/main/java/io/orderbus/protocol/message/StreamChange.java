@@ -32,16 +32,22 @@ public sealed interface StreamChange {
   /**
    * Replaces the closed segment {@code replacedSegmentId} with a repaired copy, which may omit
    * entries that are offloaded. A copy that starts later replaces only the entries from its start.
-   * Requires that the chain has that closed segment, and that the copy's id is of the stream's
-   * epoch and higher than the open segment's.
+   * Requires that the chain has that closed segment, that it has no entry from the copy's {@code
+   * endIndex} on, and that the copy's id is of the stream's epoch and higher than the open
+   * segment's.
    */
+  @TypeId(7)
+  record ReplaceSegmentIfCovered(long replacedSegmentId, Segment copy, long endIndex)
+      implements StreamChange {}
+
+  /** Replaces the segment wherever it ends. Only controller logs of earlier releases hold it. */
   @TypeId(2)
   record ReplaceSegment(long replacedSegmentId, Segment copy) implements StreamChange {}
 
   /**
    * Moves the entries before {@code end} from the closed segment {@code replacedSegmentId} to
    * {@code copy}, which joins the chain before it. Requires that the segment has such entries, and
-   * that the copy precedes it already, or could replace it as in {@link ReplaceSegment}.
+   * that the copy precedes it already, or could replace it as in {@link ReplaceSegmentIfCovered}.
    */
   @TypeId(6)
   record AdvanceCopy(long replacedSegmentId, Segment copy, LogPosition end)
@@ -50,7 +56,7 @@ public sealed interface StreamChange {
   /**
    * Replaces the closed segments from the start of {@code copy} to {@code endIndex}, exclusive.
    * Requires that segments start at both, with another between them, and that the copy's id is as
-   * for {@link ReplaceSegment}.
+   * for {@link ReplaceSegmentIfCovered}.
    */
   @TypeId(4)
   record MergeSegments(Segment copy, long endIndex) implements StreamChange {}

@@ -33,7 +33,7 @@ enum RarePath {
     return Optional.ofNullable(
         switch (message) {
           case ReplicationMessage.InstallCheckpoint _ -> FOLLOWER_SKIP;
-          case ProposeChange(_, _, StreamChange.ReplaceSegment _) -> CHAIN_REPAIR;
+          case ProposeChange(_, _, StreamChange.ReplaceSegmentIfCovered _) -> CHAIN_REPAIR;
           case ProducerSuspended(_, _, var reason) when reason == SuspendReason.OVERLOADED ->
               OVERLOAD;
           case ProducerSuspended(_, _, var reason) when reason == SuspendReason.NO_SPACE ->

@@ -8,7 +8,7 @@ import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
-import io.orderbus.protocol.message.StreamChange.ReplaceSegment;
+import io.orderbus.protocol.message.StreamChange.ReplaceSegmentIfCovered;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
@@ -181,7 +181,9 @@ public final class ChainRepair {
     } else if (proposed != null) {
       proposed.proposeSyncedPart();
     } else {
-      proposer.propose(new ReplaceSegment(replacedSegmentId, running.getSegment()));
+      proposer.propose(
+          new ReplaceSegmentIfCovered(
+              replacedSegmentId, running.getSegment(), running.getEndIndex()));
     }
   }
 

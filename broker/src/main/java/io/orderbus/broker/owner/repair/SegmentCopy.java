@@ -61,6 +61,11 @@ final class SegmentCopy {
     return segment;
   }
 
+  /** Returns the index after the last entry to copy. */
+  long getEndIndex() {
+    return lastIndex + 1;
+  }
+
   /** Returns whether it takes more than one fetch of the space that a full member has left. */
   boolean exceedsSpace() {
     return sentIndex < lastIndex
