@@ -14,3 +14,6 @@ versioned bucket each such listing passes the delete markers of all earlier copi
 That is worse than the bug, so it was undone. An object proof for every upload would write all records twice.
 
 **Test.** `BlockedDeletionTest.leavesNoKeyAmongTheClaimsOrDescriptorsWhileDeletionsAreRefused`. `storesNoTemporaryKeyAmongAStreamsObjects` is expected to fail.
+
+**The readers of 68925da.** A model added such keys before and after each object of a bucket of that release. Its `verify`, its `restore`, and reads from an offset and from a time gave complete results.
+Its `verify` reports a copy among a stream's snapshot manifests as `corrupt`. But that release cannot read this one's checkpoints either. Its documented procedure does not say to ignore other keys, so a strict parser still fails.

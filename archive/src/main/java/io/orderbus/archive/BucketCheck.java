@@ -2,6 +2,7 @@ package io.orderbus.archive;
 
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
+import io.orderbus.protocol.metadata.StreamAttribute.MetadataLoss;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayList;
 import java.util.List;
@@ -124,6 +125,9 @@ final class BucketCheck {
   private void checkHistory() {
     StreamMetadata stream = identity.latestStream();
     if (stream == null || isAdopted() || (hasClaim() && identity.offloadVersion() == 0)) {
+      checkLocation();
+    } else if (generationKey.isPresent() && stream.findAttribute(MetadataLoss.class).isPresent()) {
+      // The lost changes may have expired the object at this watermark.
       checkLocation();
     } else {
       findLatestObject(stream, this::checkLocation, () -> findOffloadMarker(stream));

@@ -588,7 +588,10 @@ public final class BucketGate implements ObjectStore {
       return checked != null
           && metadata
               .findStream(checked.streamId())
-              .filter(stream -> stream.getRetainedStart().index() <= checked.offloadedIndex())
+              .filter(
+                  stream ->
+                      stream.getRetainedStart().index() <= checked.offloadedIndex()
+                          || stream.getRetainedStart().equals(checked.getRetainedStart()))
               .isEmpty();
     }
   }

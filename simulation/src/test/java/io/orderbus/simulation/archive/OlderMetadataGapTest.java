@@ -101,6 +101,33 @@ class OlderMetadataGapTest {
     acceptBackup(backup, /* expectedEndOffset= */ 40);
   }
 
+  /**
+   * A busy cluster stores no offload marker, and retention has deleted the backup's latest object.
+   */
+  @Test
+  void acceptsTheBucketOfASoleStreamWithoutAnObjectAtEitherWatermark() throws IOException {
+    startSoleStreamWithoutItsFirstObjects();
+    venue.cluster.runFor(ofSeconds(15));
+
+    assertThat(venue.listWrongBucketNodeIds()).isEmpty();
+    assertThat(venue.readRecords(30)).isEqualTo(listRecords("old", 30, 40));
+  }
+
+  @Test
+  void refusesABucketWithoutAGenerationMarkerUntilThatIsPutBack() throws IOException {
+    startSoleStreamWithoutItsFirstObjects();
+    Map<String, byte[]> objects = new TreeMap<>(venue.getObjects());
+    venue.getObjects().keySet().removeIf(key -> key.contains("generations/"));
+    venue.cluster.runFor(ofSeconds(15));
+    venue.restartBrokers();
+
+    assertThat(venue.getMetadata().isLossAccepted()).isTrue();
+    assertThat(venue.listWrongBucketNodeIds()).hasSize(3);
+
+    venue.getObjects().putAll(objects);
+    assertThat(venue.readRecords(30)).isEqualTo(listRecords("old", 30, 40));
+  }
+
   @Test
   void waitsForTheOnlyCheckpointUntilItsObjectIsPutBack() throws IOException {
     Runnable backup = backUpAndReplaceSegment();
@@ -208,6 +235,17 @@ class OlderMetadataGapTest {
 
   private static Page endEarly(Page page) {
     return new Page(page.objects().stream().limit(2).toList(), /* isTruncated= */ false);
+  }
+
+  private void startSoleStreamWithoutItsFirstObjects() throws IOException {
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+    Runnable backup = backUpControllers(venue.cluster);
+    venue.restartBrokers();
+    expireRecordsUpToOffset20();
+    venue.appendObjects(venue.openProducer("gateway"), 2);
+    venue.startOnBackup(backup);
+    removeObjects(key -> key.end().offset() <= 30);
+    venue.getObjects().keySet().removeIf(key -> key.startsWith(".offloads/"));
   }
 
   private void offloadBacklog(int recordCount) {
