@@ -2,14 +2,18 @@
 
 A model tester found it on real processes, also in 68925da. The store answered 403 to the puts of 60 streams, and a healthy stream changed its owner 7 times in 70 s. No record was lost.
 
-**Cause.** The upload state is per broker. One that has given up the refused streams passes the probe, whose key is allowed, and gets them back: a handover ignored every hold-down.
+**Cause.** The upload state is per broker. One that has given up the refused streams passes the probe, whose key is allowed, and gets them back.
 
-**Fix.** `UploadHoldDowns` records which owners have lost a stream at its current watermark. Once one has lost it twice, a return to any of them waits for 30 s, doubling up to 16 minutes.
-A broker that has not failed the stream is never delayed, and any offload clears the record. The refused streams therefore stay, and the others move away from them.
+**Undone.** A first fix delayed a stream's return to an earlier owner by 30 s to 16 minutes. That broke the promise of a handover after 8 s, if only an earlier owner recovered.
 
-**Rejected.** The broker's own hold-down would delay a needed handover to a broker that has merely restarted, while the targets fill. A probe under the stream's prefix would add keys that listings must skip.
+**Fix for the other streams.** While uploads of entries fail, the broker also stores the probe, without counting its result. If that succeeds, and so do listings and puts of other kinds, its heartbeat
+names its streams without a failed upload, and the leader leaves those with it. In any other failure all streams move, as before. No handover of a failing stream is delayed.
 
-**Cost.** If uploads of a stream have failed on several brokers, and only an earlier owner recovers, the handover waits for the rest of the hold-down. Healthy streams still move when the refused ones do.
-Only the leader has the record, so a new leader starts without it.
+**Open.** The refused streams themselves still move every 10 s, as in 68925da. Only a real upload shows that a broker can store a stream, and only an owner has its entries, so a move is that test.
+A probe under the stream's prefix would add keys that every parser must skip, and would miss a refusal by size. An earlier owner that kept retrying its upload would hold an object in memory for each stream.
+Neither was built.
 
-**Test.** `FailingUploadTest.movesStreamsRarelyWhileAllBrokersAreRefusedSomeUploads`. The case was not repeated on real processes.
+**Cost.** One more empty put each second from a broker whose uploads of entries fail, and a field of the heartbeat in wire version 3.
+
+**Tests.** `FailingUploadTest.keepsOwnerOfAStreamWhileOthersOfItsBrokerCannotUpload` and `returnsStreamsToEarlierOwnerThatCanUploadAgain`, and `SelectiveUploadFailureTest`.
+`movesStreamsRarelyWhileAllBrokersAreRefusedSomeUploads` is expected to fail.

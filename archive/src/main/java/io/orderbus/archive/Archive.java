@@ -251,6 +251,11 @@ public final class Archive {
     return store.getUploadOutageNanos();
   }
 
+  /** Returns whether uploads fail, but only those of other streams than {@code streamId}. */
+  public boolean isUnaffectedByUploadOutage(int streamId) {
+    return store.isUnaffectedByOutage(streamId);
+  }
+
   /** Returns the time since an upload succeeded, or {@link Long#MAX_VALUE} if none has. */
   public long getNanosSinceUpload() {
     return store.getNanosSinceUpload();

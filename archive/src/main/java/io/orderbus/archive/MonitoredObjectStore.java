@@ -3,9 +3,11 @@ package io.orderbus.archive;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.transport.EventLoop;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.OptionalLong;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -103,6 +105,14 @@ final class MonitoredObjectStore implements ObjectStore {
   private String lastDeletedKey = "";
   private OptionalLong uploadNanos = OptionalLong.empty();
 
+  /** The streams whose last upload of entries has failed. */
+  private final Set<Integer> failingStreamIds = new HashSet<>();
+
+  /** Whether {@link #sendScopeProbe} has succeeded since the last failed put of no entries. */
+  private boolean isFailureSelective;
+
+  private boolean isScopeProbePending;
+
   MonitoredObjectStore(ObjectStore store, String clusterId, EventLoop loop) {
     this.store = store;
     this.loop = loop;
@@ -125,6 +135,14 @@ final class MonitoredObjectStore implements ObjectStore {
     return Math.max(puts.getOutageNanos(), lists.getOutageNanos());
   }
 
+  /** Returns whether puts fail, but only those of the entries of other streams. */
+  boolean isUnaffectedByOutage(int streamId) {
+    return puts.isFailing()
+        && isFailureSelective
+        && !lists.isFailing()
+        && !failingStreamIds.contains(streamId);
+  }
+
   long getNanosSinceUpload() {
     return uploadNanos.isEmpty() ? Long.MAX_VALUE : loop.getTimeNanos() - uploadNanos.getAsLong();
   }
@@ -135,7 +153,7 @@ final class MonitoredObjectStore implements ObjectStore {
    */
   void probeUpload() {
     if (puts.isIdleFor(RetryScheduler.MAX_DELAY_NANOS)) {
-      put(probeKey, () -> Unpooled.EMPTY_BUFFER, () -> {}, _ -> {});
+      put(probeKey, () -> Unpooled.EMPTY_BUFFER, failingStreamIds::clear, _ -> {});
     }
   }
 
@@ -154,9 +172,18 @@ final class MonitoredObjectStore implements ObjectStore {
         (onResult, onError) -> store.put(key, encoder, () -> onResult.accept(true), onError),
         _ -> {
           uploadNanos = OptionalLong.of(loop.getTimeNanos());
+          if (!failingStreamIds.isEmpty()) {
+            ObjectKey.parse(key).ifPresent(object -> failingStreamIds.remove(object.streamId()));
+          }
           onStored.run();
         },
-        onFailure);
+        failure -> {
+          ObjectKey.parse(key)
+              .ifPresentOrElse(
+                  object -> failingStreamIds.add(object.streamId()),
+                  () -> isFailureSelective = false);
+          onFailure.accept(failure);
+        });
   }
 
   @Override
@@ -238,6 +265,7 @@ final class MonitoredObjectStore implements ObjectStore {
   private void sendProbes() {
     if (puts.isFailing()) {
       probeUpload();
+      sendScopeProbe();
     }
     if (gets.isFailing() && gets.pendingCount == 0) {
       get(lastReadObject, ByteBuf::readableBytes, _ -> {}, _ -> {});
@@ -249,6 +277,26 @@ final class MonitoredObjectStore implements ObjectStore {
       // No key sorts after '~', so the store has nothing to scan.
       list(clusterPrefix, clusterPrefix + "~", /* maxKeyCount= */ 1, _ -> {}, _ -> {});
     }
+  }
+
+  /**
+   * Tests whether the store accepts other puts while it refuses entries. It bypasses {@link #puts},
+   * so that its success does not hide the failure.
+   */
+  private void sendScopeProbe() {
+    if (!failingStreamIds.isEmpty() && !isScopeProbePending) {
+      isScopeProbePending = true;
+      store.put(
+          probeKey,
+          () -> Unpooled.EMPTY_BUFFER,
+          () -> handleScopeProbe(/* isStored= */ true),
+          _ -> handleScopeProbe(/* isStored= */ false));
+    }
+  }
+
+  private void handleScopeProbe(boolean isStored) {
+    isScopeProbePending = false;
+    isFailureSelective = isStored;
   }
 
   static String formatFailure(RuntimeException failure) {

@@ -316,6 +316,10 @@ public final class BrokerNode implements Node {
           streams.getBlockedStreamIds(),
           streams.getPeers().getUnreachableBrokerIds(),
           getUploadState(),
+          streams.getOwners().stream()
+              .map(Owner::getStreamId)
+              .filter(context.archive()::isUnaffectedByUploadOutage)
+              .toList(),
           pathMonitor.getStatus());
     }
 

@@ -73,6 +73,7 @@ final class FakeNode implements ControllerClient.Listener {
         /* blockedStreamIds= */ List.of(),
         /* unreachableBrokerIds= */ List.of(),
         UploadState.IDLE,
+        /* unaffectedStreamIds= */ List.of(),
         pathStatus);
   }
 

@@ -233,6 +233,7 @@ public final class StorageNode implements Node, AutoCloseable {
           List.of(),
           List.of(),
           UploadState.IDLE,
+          /* unaffectedStreamIds= */ List.of(),
           PathStatus.IDLE);
     }
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,8 +22,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class BrokerStability {
   static final long MIN_HOLD_DOWN_NANOS = Duration.ofSeconds(30).toNanos();
-  static final long MAX_HOLD_DOWN_NANOS = Duration.ofMinutes(16).toNanos();
 
+  private static final long MAX_HOLD_DOWN_NANOS = Duration.ofMinutes(16).toNanos();
   private static final long STARTUP_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
 
   /** A failure after a shorter healthy period belongs to the previous failure. */
@@ -86,8 +87,13 @@ final class BrokerStability {
 
   /** Returns a duty for which {@code broker} should give up its streams. */
   Optional<BrokerDuty> findFailedDuty(NodeHealth broker) {
+    return findFailedDuty(broker, _ -> true);
+  }
+
+  /** The same, among the duties that satisfy {@code filter}. */
+  Optional<BrokerDuty> findFailedDuty(NodeHealth broker, Predicate<BrokerDuty> filter) {
     for (BrokerComparison comparison : comparisons) {
-      if (comparison.isFaulty(broker)) {
+      if (comparison.isFaulty(broker) && filter.test(comparison.getDuty())) {
         return Optional.of(comparison.getDuty());
       }
     }

@@ -40,7 +40,6 @@ public final class OwnershipPlanner {
   private final ClusterMetadata metadata;
   private final long failureTimeoutNanos;
   private final BrokerComparison uploads;
-  private final UploadHoldDowns uploadHoldDowns = new UploadHoldDowns();
   private final BrokerStability stability;
   private final StreamRates rates = new StreamRates();
   private final Balancer balancer;
@@ -168,9 +167,9 @@ public final class OwnershipPlanner {
 
   private void planAssignments(AssignmentRound round) {
     Map<String, Set<Integer>> unavailableIdsByOwner = new HashMap<>();
+    Map<String, Set<Integer>> unaffectedIdsByOwner = new HashMap<>();
     List<StreamMetadata> ownerlessStreams = new ArrayList<>();
     boolean takeoverRunning = false;
-    uploadHoldDowns.applyMetadata(metadata);
     for (StreamMetadata stream : metadata.getStreams()) {
       NodeHealth owner = round.findUpOwner(stream).orElse(null);
       if (owner == null) {
@@ -182,8 +181,12 @@ public final class OwnershipPlanner {
         takeoverRunning |= handleUnavailableStream(round, stream, owner);
       } else {
         outagesByStreamId.remove(stream.streamId());
+        boolean isUnaffected =
+            unaffectedIdsByOwner
+                .computeIfAbsent(owner.getNodeId(), _ -> getUnaffectedStreamIds(owner))
+                .contains(stream.streamId());
         stability
-            .findFailedDuty(owner)
+            .findFailedDuty(owner, duty -> duty != BrokerDuty.UPLOAD || !isUnaffected)
             .ifPresentOrElse(
                 duty -> moveToBetterBroker(round, stream, duty),
                 () -> PinnedMoves.planMove(round, stability, stream));
@@ -208,19 +211,16 @@ public final class OwnershipPlanner {
             // A broker that fails at another duty still commits, unlike an unreachable one.
             .filter(
                 broker -> duty == BrokerDuty.RECEIVE || stability.findFailedDuty(broker).isEmpty())
-            .filter(
-                broker ->
-                    duty != BrokerDuty.UPLOAD
-                        || !uploadHoldDowns.isHeldDown(stream, broker, nowNanos))
             .toList();
-    if (duty == BrokerDuty.UPLOAD && !candidates.isEmpty()) {
-      uploadHoldDowns.recordFailure(stream, nowNanos);
-    }
     replaceOwner(round, stream, candidates, stream.ownerId() + " " + duty.getFaultDescription());
   }
 
   private static Set<Integer> getUnavailableStreamIds(NodeHealth owner) {
     return new HashSet<>(owner.heartbeat().map(Heartbeat::unavailableStreamIds).orElse(List.of()));
+  }
+
+  private static Set<Integer> getUnaffectedStreamIds(NodeHealth owner) {
+    return new HashSet<>(owner.heartbeat().map(Heartbeat::unaffectedStreamIds).orElse(List.of()));
   }
 
   private static boolean isBlockedByTargets(StreamMetadata stream, NodeHealth owner) {

@@ -31,6 +31,8 @@ public sealed interface ControllerMessage extends Message {
    * @param blockedStreamIds those of them whose takeover waits only for failed reads of targets, so
    *     that another owner would wait too
    * @param unreachableBrokerIds the running brokers to which this broker cannot forward appends
+   * @param unaffectedStreamIds while the store refuses only the entries of some streams, the other
+   *     streams that this broker owns
    */
   @TypeId(50)
   record Heartbeat(
@@ -44,6 +46,7 @@ public sealed interface ControllerMessage extends Message {
       List<Integer> blockedStreamIds,
       List<String> unreachableBrokerIds,
       UploadState uploadState,
+      List<Integer> unaffectedStreamIds,
       PathStatus pathStatus)
       implements ControllerMessage {
     /** Creates the heartbeat of a node that has recorded no version and uploads nothing. */
@@ -64,6 +67,7 @@ public sealed interface ControllerMessage extends Message {
           /* blockedStreamIds= */ List.of(),
           /* unreachableBrokerIds= */ List.of(),
           UploadState.IDLE,
+          /* unaffectedStreamIds= */ List.of(),
           PathStatus.IDLE);
     }
 
@@ -79,6 +83,7 @@ public sealed interface ControllerMessage extends Message {
           blockedStreamIds,
           unreachableBrokerIds,
           uploadState,
+          unaffectedStreamIds,
           pathStatus);
     }
   }
