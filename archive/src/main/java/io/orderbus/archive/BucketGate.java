@@ -192,12 +192,24 @@ public final class BucketGate implements ObjectStore {
       LogPosition end,
       Consumer<LogPosition> onConfirmed,
       Consumer<RuntimeException> onFailure) {
+    confirmObjects(streamId, start, /* isStartExact= */ false, end, onConfirmed, onFailure);
+  }
+
+  /** The same. With {@code isStartExact}, the first object must not start before {@code start}. */
+  public void confirmObjects(
+      int streamId,
+      LogPosition start,
+      boolean isStartExact,
+      LogPosition end,
+      Consumer<LogPosition> onConfirmed,
+      Consumer<RuntimeException> onFailure) {
     new OffloadConfirmation(
             this,
             loop,
             clusterId,
             streamId,
             start,
+            isStartExact,
             (_, listedEnd) -> onConfirmed.accept(listedEnd),
             onFailure)
         .confirmObjects(end);
@@ -212,7 +224,14 @@ public final class BucketGate implements ObjectStore {
   public OffloadConfirmation createConfirmation(
       int streamId, LogPosition start, BiConsumer<LogPosition, LogPosition> onConfirmed) {
     return new OffloadConfirmation(
-        this, loop, clusterId, streamId, start, onConfirmed, /* onFailure= */ null);
+        this,
+        loop,
+        clusterId,
+        streamId,
+        start,
+        /* isStartExact= */ false,
+        onConfirmed,
+        /* onFailure= */ null);
   }
 
   /**

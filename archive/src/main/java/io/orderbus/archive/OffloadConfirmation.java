@@ -81,6 +81,9 @@ public final class OffloadConfirmation implements Cancellable {
   /** The last end that {@code onConfirmed} got. */
   private LogPosition confirmedEnd;
 
+  /** The lowest start index of the next object; 0 once any overlap counts. */
+  private long minStartIndex;
+
   private boolean isCancelled;
 
   OffloadConfirmation(
@@ -89,6 +92,7 @@ public final class OffloadConfirmation implements Cancellable {
       String clusterId,
       int streamId,
       LogPosition start,
+      boolean isStartExact,
       BiConsumer<LogPosition, LogPosition> onConfirmed,
       @Nullable Consumer<RuntimeException> onFailure) {
     this.gate = gate;
@@ -97,6 +101,7 @@ public final class OffloadConfirmation implements Cancellable {
     this.prefix = ObjectKey.formatPrefix(clusterId, streamId);
     this.storedEnd = start;
     this.listedEnd = start;
+    this.minStartIndex = isStartExact ? start.index() : 0;
     this.confirmedEnd = start;
     this.onConfirmed = onConfirmed;
     this.onFailure = onFailure;
@@ -158,10 +163,15 @@ public final class OffloadConfirmation implements Cancellable {
       ObjectKey.parse(object.key())
           .filter(
               key ->
-                  key.start().index() <= listedEnd.index()
+                  key.start().index() >= minStartIndex
+                      && key.start().index() <= listedEnd.index()
                       && listedEnd.index() < key.end().index()
                       && key.end().index() <= end.index())
-          .ifPresent(key -> listedEnd = key.end());
+          .ifPresent(
+              key -> {
+                listedEnd = key.end();
+                minStartIndex = 0;
+              });
     }
     if (page.isTruncated()
         && !isCancelled

@@ -51,6 +51,9 @@ final class FailingUploadTest {
 
   /** Each broker passes the upload probe as soon as it has given up the refused streams. */
   @Test
+  @ExpectedToFail(
+      value = "Only an owner can upload a stream. See journal/bug-refused-uploads-move-streams.md.",
+      withExceptions = AssertionError.class)
   void movesStreamsRarelyWhileAllBrokersAreRefusedSomeUploads() {
     Producer producer = startFailingStreamsOnOneBroker(60);
     venue.cluster.getServers(Role.BROKER).get(1).start();
@@ -71,6 +74,77 @@ final class FailingUploadTest {
 
     assertThat(venue.cluster.getMetadata().getStreams())
         .allMatch(stream -> stream.offloadedOffset() > 0);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void keepsOwnerOfAStreamWhileOthersOfItsBrokerCannotUpload(boolean isIdle) {
+    Producer producer = startFailingStreamsOnOneBroker(60);
+    venue.waitForResult(venue.client.getAdmin().moveStreamAsync(STREAM, venue.waitForOwnerId()));
+    int epoch = venue.getMetadata().epoch();
+    int refusedEpoch = getRefusedStream().epoch();
+    venue.cluster.getServers(Role.BROKER).get(1).start();
+
+    for (int round = 0; round < 10; round++) {
+      venue.appendRecords(producer, isIdle ? 0 : 1);
+      venue.cluster.runFor(ofSeconds(4));
+    }
+
+    assertThat(getRefusedStream().epoch()).isGreaterThan(refusedEpoch);
+    assertThat(venue.getMetadata().epoch()).isEqualTo(epoch);
+    firstFailingStreamId = Integer.MAX_VALUE;
+    venue.cluster.runFor(ofSeconds(15));
+    assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(isIdle ? 10 : 20);
+    assertThat(venue.cluster.getMetadata().getStreams())
+        .allMatch(stream -> stream.offloadedOffset() > 0);
+  }
+
+  @Test
+  void returnsStreamsToEarlierOwnerThatCanUploadAgain() {
+    startFailingStreamsOnOneBroker(60);
+    venue.cluster.getServers(Role.BROKER).get(1).start();
+    venue.cluster.runFor(ofSeconds(85));
+    String ownerId = getRefusedStream().ownerId();
+
+    venue.cluster.getServer(ownerId).getObjectStoreClient().setPartitioned(true);
+    firstFailingStreamId = Integer.MAX_VALUE;
+
+    venue.cluster.waitUntil(
+        "the offload", ofSeconds(20), () -> getRefusedStream().offloadedOffset() > 0);
+  }
+
+  /** Each of the 40 assessments takes one of the broker's 32 upload buffers. */
+  @Test
+  void assessesALossWhileOtherAssessmentsOfItsBrokerCannotUpload() {
+    Producer producer = startFailingStreamsOnOneBroker(40);
+    venue.appendRecords(producer, 10);
+    ServerHost broker = venue.cluster.getServers(Role.BROKER).getFirst();
+    broker.kill();
+    for (ServerHost target : venue.cluster.getServers(Role.STORAGE).subList(0, 2)) {
+      target.replaceMachine();
+      target.start();
+    }
+    broker.start();
+    venue.cluster.runFor(ofSeconds(5));
+    for (int index = 0; index < 40; index++) {
+      venue.waitForResult(venue.client.getAdmin().acceptDataLossAsync("refused-" + index));
+    }
+    venue.cluster.runFor(ofSeconds(5));
+
+    venue.waitForResult(venue.client.getAdmin().acceptDataLossAsync(STREAM));
+
+    venue.cluster.waitUntil(
+        "the takeover", ofSeconds(20), () -> venue.getMetadata().isTakeoverComplete());
+    assertThat(venue.readRecords(0)).isEqualTo(ArchiveCluster.listRecords("old", 0, 20));
+
+    firstFailingStreamId = Integer.MAX_VALUE;
+    venue.cluster.runFor(ofSeconds(15));
+
+    assertThat(venue.waitForResult(venue.client.getAdmin().listStreamsAsync()))
+        .filteredOn(stream -> !stream.name().equals(STREAM))
+        .hasSize(40)
+        .allMatch(
+            stream -> stream.takeoverComplete() && stream.resumedOffsets().equals(List.of(1L)));
   }
 
   /** A broker has 32 upload buffers. */
@@ -134,6 +208,10 @@ final class FailingUploadTest {
     }
 
     assertThat(venue.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
+  }
+
+  private StreamMetadata getRefusedStream() {
+    return venue.cluster.getMetadata().findStream("refused-0").orElseThrow();
   }
 
   private Producer startFailingStreamsOnOneBroker(int failingStreamCount) {

@@ -16,8 +16,6 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.metadata.StreamMetadata;
-import io.orderbus.transport.Backoff;
-import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -39,21 +37,12 @@ final class Offloader {
       this.end = end;
     }
 
-    boolean isFailing() {
-      return !stored && operation != null && operation.getFailureCount() >= MAX_FAILURE_COUNT;
-    }
-
     void cancel() {
       if (operation != null) {
         operation.cancel();
       }
     }
   }
-
-  private static final int MAX_UPLOAD_COUNT = 16;
-
-  /** After this many failures of an upload, the stream leaves its buffers to others. */
-  private static final int MAX_FAILURE_COUNT = 3;
 
   private static final int CHUNK_BYTES = 128 << 10;
 
@@ -63,12 +52,7 @@ final class Offloader {
   private final BackgroundScheduler scheduler;
   private final ByteBufAllocator allocator;
   private final BackgroundScheduler.Task startTask = this::startObject;
-
-  /**
-   * During a hold-down the stream takes only a free buffer. Otherwise failing streams would take
-   * the buffers from each other without pause, and read an object from the targets each time.
-   */
-  private final Backoff bufferBackoff = new Backoff(Duration.ofSeconds(1), Duration.ofMinutes(1));
+  private final UploadBufferPolicy bufferPolicy;
 
   /** The objects after {@code storedEnd} in log order, without the one being built. */
   private final Deque<Upload> uploads = new ArrayDeque<>();
@@ -107,7 +91,6 @@ final class Offloader {
   /** Another bucket may have an object that ends with an entry up to this index; 0 if none. */
   private long repeatedIndex;
 
-  private int maxUploadCount = MAX_UPLOAD_COUNT;
   private OffloadConfirmation confirmation;
   private WatermarkWriter markerWriter;
 
@@ -116,6 +99,7 @@ final class Offloader {
     this.stream = stream;
     this.proposer = proposer;
     this.scheduler = stream.broker().scheduler();
+    this.bufferPolicy = new UploadBufferPolicy(stream);
     this.allocator = stream.broker().eventLoop().getAllocator();
     StreamMetadata metadata = stream.getMetadata();
     storedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
@@ -209,13 +193,10 @@ final class Offloader {
     restartUploads();
   }
 
-  /** Otherwise streams whose keys the store refuses would hold all buffers of the broker. */
   private void releaseBuffersIfFailing() {
-    if (!uploads.isEmpty()
-        && uploads.getFirst().isFailing()
-        && scheduler.isBufferNeededByOthers(WorkClass.UPLOAD, startTask)) {
-      maxUploadCount = 1;
-      bufferBackoff.startHoldDown(stream.broker().clock().getTimeNanos());
+    ArchiveUpload firstUpload = uploads.isEmpty() ? null : uploads.getFirst().operation;
+    if (firstUpload != null && bufferPolicy.mustReleaseBuffers(firstUpload, startTask)) {
+      bufferPolicy.recordRelease();
       restartUploads();
     }
   }
@@ -253,10 +234,9 @@ final class Offloader {
   private void requestObject() {
     // Concurrent uploads can leave a gap, which looks like a lost object without any marker.
     if (!building
-        && uploads.size() < (markerWriter.hasMarker(LogPosition.FIRST) ? maxUploadCount : 1)
+        && (uploads.isEmpty() || markerWriter.hasMarker(LogPosition.FIRST))
         && getLastCandidateIndex() >= objectStart.index()
-        && (!bufferBackoff.isHeldDown(stream.broker().clock().getTimeNanos())
-            || scheduler.hasFreeBuffer(WorkClass.UPLOAD))) {
+        && bufferPolicy.mayRequestBuffer(uploads.size())) {
       scheduler.submitTask(WorkClass.UPLOAD, startTask);
     }
   }
@@ -336,8 +316,7 @@ final class Offloader {
       storedEnd = uploads.removeFirst().end;
     }
     markerWriter.storeMarker(storedEnd);
-    maxUploadCount = MAX_UPLOAD_COUNT;
-    bufferBackoff.reset();
+    bufferPolicy.recordSuccess();
     scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
     confirmStoredObjects();
     requestObject();

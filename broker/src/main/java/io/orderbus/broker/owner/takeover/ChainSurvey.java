@@ -38,6 +38,9 @@ final class ChainSurvey {
   /** The replicas whose latest reply was that they cannot read their end. */
   private final Set<Replica> unreadableReplicas = new HashSet<>();
 
+  /** Whether each replica's last failed read of the next entry was a timeout, not an error. */
+  private final Map<Replica, Boolean> isTimeoutByFailedReplica = new LinkedHashMap<>();
+
   /** The highest commit index in any reply. */
   private long commitIndex = -1;
 
@@ -59,10 +62,23 @@ final class ChainSurvey {
     List<Replica> missing = listMissingReplicas();
     return !missing.isEmpty()
         && unreadableReplicas.containsAll(missing)
-        && missing.stream()
-            .allMatch(
-                replica ->
-                    stream.broker().targets().getTarget(replica.member.targetId()).isReachable());
+        && missing.stream().allMatch(this::isReachable);
+  }
+
+  /**
+   * Returns whether it waits only for reachable replicas that answer a read of the next entry with
+   * an error. A timeout does not count, since this broker's path can cause it.
+   */
+  boolean isBlockedByUnreadableEntry() {
+    return !isTimeoutByFailedReplica.isEmpty()
+        && !isTimeoutByFailedReplica.containsValue(true)
+        && Stream.concat(isTimeoutByFailedReplica.keySet().stream(), listMissingReplicas().stream())
+            .allMatch(this::isReachable);
+  }
+
+  /** Forgets the failed reads of an entry that is no longer needed. */
+  void clearReadErrors() {
+    isTimeoutByFailedReplica.clear();
   }
 
   /**
@@ -106,11 +122,13 @@ final class ChainSurvey {
 
   /** Records that {@code replica} could not return the entry at {@code index}. */
   void markMissing(Replica replica, long index) {
+    isTimeoutByFailedReplica.remove(replica);
     missingIndexes.computeIfAbsent(replica, _ -> new HashSet<>()).add(index);
   }
 
   /** Makes {@link #update} ask {@code replica} again, after a read from it has failed. */
-  void forgetReply(Replica replica) {
+  void forgetReply(Replica replica, boolean isTimeout) {
+    isTimeoutByFailedReplica.put(replica, isTimeout);
     failedReadCounts.merge(replica, 1, Integer::sum);
     lastIndexes.remove(replica);
     copies.forgetReply(replica.member.targetId());
@@ -119,6 +137,10 @@ final class ChainSurvey {
   void cancel() {
     pendingFences.values().forEach(Cancellable::cancel);
     copies.cancel();
+  }
+
+  private boolean isReachable(Replica replica) {
+    return stream.broker().targets().getTarget(replica.member.targetId()).isReachable();
   }
 
   private List<Replica> listMissingReplicas() {

@@ -1,9 +1,13 @@
 package io.orderbus.broker.owner.takeover;
 
+import static io.orderbus.broker.owner.offload.UploadBufferPolicy.MAX_UPLOAD_COUNT;
+
 import io.netty.buffer.ByteBuf;
+import io.orderbus.archive.ArchiveUpload;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.WatermarkMarkers;
 import io.orderbus.broker.owner.offload.BucketRecorder;
+import io.orderbus.broker.owner.offload.UploadBufferPolicy;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.owner.takeover.ChainSurvey.Replica;
 import io.orderbus.broker.owner.takeover.OffloadedGapSearch.LaterObjects;
@@ -35,7 +39,7 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import java.util.ArrayDeque;
 import java.util.List;
-import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.TreeMap;
@@ -56,7 +60,6 @@ import org.slf4j.LoggerFactory;
 public final class LossAssessment implements StreamRole {
   private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
   private static final int FETCHES_PER_OBJECT = 4;
-  private static final int MAX_UPLOAD_COUNT = 16;
   private static final long LISTING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private enum Step {
@@ -81,6 +84,7 @@ public final class LossAssessment implements StreamRole {
   private final BucketRecorder bucketRecorder;
   private final @Nullable ArchiveAdoption adoption;
   private final BackgroundScheduler scheduler;
+  private final UploadBufferPolicy bufferPolicy;
   private final BackgroundScheduler.Task readTask =
       () -> {
         readEntries();
@@ -91,7 +95,7 @@ public final class LossAssessment implements StreamRole {
   private final Queue<ObjectKey> laterKeys = new ArrayDeque<>();
 
   /** The running uploads by start index. Each holds an upload buffer, as does a running read. */
-  private final Map<Long, Cancellable> uploads = new TreeMap<>();
+  private final NavigableMap<Long, ArchiveUpload> uploads = new TreeMap<>();
 
   /** Every entry before this position is in an object or in one of {@link #uploads}. */
   private LogPosition end;
@@ -99,7 +103,10 @@ public final class LossAssessment implements StreamRole {
   /** The cluster's bucket has shown the objects before this position. */
   private LogPosition confirmedEnd;
 
-  /** Equals {@link #confirmedEnd}, or else is the end of the gap that starts there. */
+  /**
+   * Equals {@link #confirmedEnd}, or else is the end of the gap that starts there, or the start of
+   * the checkpoint's copy.
+   */
   private LogPosition confirmationStart;
 
   private Optional<ReportedProblem> lostTailProblem = Optional.empty();
@@ -113,6 +120,7 @@ public final class LossAssessment implements StreamRole {
     this.proposer = new ChangeProposer(stream);
     this.bucketRecorder = new BucketRecorder(stream, proposer);
     this.scheduler = stream.broker().scheduler();
+    this.bufferPolicy = new UploadBufferPolicy(stream);
     StreamMetadata metadata = stream.getMetadata();
     this.end = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
     this.confirmedEnd = end;
@@ -126,7 +134,10 @@ public final class LossAssessment implements StreamRole {
 
   /** Returns whether it waits only for failed reads of targets, as any other broker would. */
   public boolean isBlockedByReadErrors() {
-    return survey.isBlockedByReadErrors();
+    return survey.isBlockedByReadErrors()
+        // Each attempt to read the entry follows a listing, which another broker may complete.
+        || (survey.isBlockedByUnreadableEntry()
+            && stream.broker().archive().getUploadOutageNanos() == 0);
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
@@ -136,8 +147,11 @@ public final class LossAssessment implements StreamRole {
   @Override
   public void update() {
     bucketRecorder.update();
+    releaseBuffersIfFailing();
     if (adoption != null) {
       adoption.update();
+    } else if (step == Step.WAITING) {
+      scheduleRead();
     } else if (step == Step.UPLOADING && uploads.isEmpty()) {
       confirmObjects();
     } else if (step == Step.CONFIRMED) {
@@ -156,10 +170,7 @@ public final class LossAssessment implements StreamRole {
       adoption.cancel();
     }
     survey.cancel();
-    request.cancel();
-    uploads.values().forEach(Cancellable::cancel);
-    scheduler.cancelTask(WorkClass.UPLOAD, readTask);
-    scheduler.releaseBuffers(WorkClass.UPLOAD, uploads.size() + (step == Step.READING ? 1 : 0));
+    cancelCopying();
   }
 
   @Override
@@ -182,6 +193,24 @@ public final class LossAssessment implements StreamRole {
 
   @Override
   public void handleTargetConnect(Target target) {}
+
+  private void cancelCopying() {
+    request.cancel();
+    uploads.values().forEach(Cancellable::cancel);
+    scheduler.cancelTask(WorkClass.UPLOAD, readTask);
+    scheduler.releaseBuffers(WorkClass.UPLOAD, uploads.size() + (step == Step.READING ? 1 : 0));
+    uploads.clear();
+  }
+
+  /** The next listing shows the objects that are stored, so only the others are copied again. */
+  private void releaseBuffersIfFailing() {
+    if (!uploads.isEmpty()
+        && bufferPolicy.mustReleaseBuffers(uploads.firstEntry().getValue(), readTask)) {
+      bufferPolicy.recordRelease();
+      cancelCopying();
+      handleUnconfirmed();
+    }
+  }
 
   private void handleKeys(List<ObjectKey> keys) {
     laterKeys.clear();
@@ -218,12 +247,14 @@ public final class LossAssessment implements StreamRole {
       step = Step.WAITING;
       scheduleRead();
     } else {
+      survey.clearReadErrors();
       step = Step.UPLOADING;
     }
   }
 
   private void confirmObjects() {
-    if (end.equals(confirmedEnd)) {
+    boolean startsWithCheckpointCopy = confirmationStart.index() < confirmedEnd.index();
+    if (end.equals(confirmedEnd) && !startsWithCheckpointCopy) {
       handleConfirmation(end);
       return;
     }
@@ -234,6 +265,8 @@ public final class LossAssessment implements StreamRole {
         .confirmObjects(
             stream.getStreamId(),
             confirmationStart,
+            // The unreadable object at the watermark must not confirm the copy that replaces it.
+            /* isStartExact= */ startsWithCheckpointCopy,
             end,
             this::handleConfirmation,
             _ -> handleUnconfirmed());
@@ -309,11 +342,12 @@ public final class LossAssessment implements StreamRole {
   private void handleUnconfirmed() {
     end = confirmedEnd;
     confirmationStart = end;
+    isCheckpointCopied = false;
     step = Step.SURVEY;
   }
 
   private void scheduleRead() {
-    if (step == Step.WAITING && uploads.size() < MAX_UPLOAD_COUNT) {
+    if (step == Step.WAITING && bufferPolicy.mayRequestBuffer(uploads.size())) {
       scheduler.submitTask(WorkClass.UPLOAD, readTask);
     }
   }
@@ -332,11 +366,14 @@ public final class LossAssessment implements StreamRole {
             FETCHES_PER_OBJECT * stream.broker().tuning().fetchBytes(),
             /* urgent= */ true);
     Target target = stream.broker().targets().getTarget(holder.member().targetId());
-    request = SegmentReader.read(target, read, answer -> handleRead(holder, start, answer));
+    long startNanos = stream.broker().eventLoop().getTimeNanos();
+    request =
+        SegmentReader.read(target, read, answer -> handleRead(holder, start, startNanos, answer));
   }
 
-  private void handleRead(Replica holder, LogPosition start, Result answer) {
+  private void handleRead(Replica holder, LogPosition start, long startNanos, Result answer) {
     if (answer instanceof EntriesRead(ByteBuf entries)) {
+      survey.clearReadErrors();
       isCheckpointCopied = true;
       // An object can also end at a segment's header, after an entry of another type.
       if (start.equals(end) || Entry.read(entries.duplicate()).getType() == EntryType.CHECKPOINT) {
@@ -348,7 +385,8 @@ public final class LossAssessment implements StreamRole {
       survey.markMissing(holder, start.index());
     } else {
       // The survey waits for its target again, unless an operator declares that lost.
-      survey.forgetReply(holder);
+      long elapsedNanos = stream.broker().eventLoop().getTimeNanos() - startNanos;
+      survey.forgetReply(holder, /* isTimeout= */ elapsedNanos >= Target.REQUEST_TIMEOUT_NANOS);
     }
     step = Step.SURVEY;
     scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
@@ -357,10 +395,14 @@ public final class LossAssessment implements StreamRole {
   private void uploadEntries(LogPosition start, ByteBuf entries) {
     ByteBuf copy = stream.broker().eventLoop().getAllocator().buffer(entries.readableBytes());
     copy.writeBytes(entries.duplicate());
+    if (start.index() < end.index()) {
+      confirmationStart = start;
+    }
     end = readEnd(entries);
     Runnable onStored =
         () -> {
           uploads.remove(start.index());
+          bufferPolicy.recordSuccess();
           scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
           scheduleRead();
         };
