@@ -4,6 +4,6 @@ A model found it by reading, and a simulation confirmed it. The object at the wa
 
 **Cause.** The confirmation covered only the entries after the watermark, so an idle stream had none at all. A failed confirmation also did not repeat the copy.
 
-**Fix.** The confirmed range starts at the copy. Its first object must start exactly there, so a corrupt object that ends at the watermark does not count. Each repetition from the watermark copies the checkpoint again.
+**Fix.** The confirmed range starts at the copy. Its first object must start exactly there, so a corrupt object that ends at the watermark does not count. A copy that is not confirmed is made again.
 
 **Test.** `AssessmentFaultTest.repeatsMisroutedCopyOfCheckpoint`.

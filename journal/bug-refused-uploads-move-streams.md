@@ -16,4 +16,4 @@ Neither was built.
 **Cost.** One more empty put each second from a broker whose uploads of entries fail, and a field of the heartbeat in wire version 3.
 
 **Tests.** `FailingUploadTest.keepsOwnerOfAStreamWhileOthersOfItsBrokerCannotUpload` and `returnsStreamsToEarlierOwnerThatCanUploadAgain`, and `SelectiveUploadFailureTest`.
-`movesStreamsRarelyWhileAllBrokersAreRefusedSomeUploads` is expected to fail.
+`movesStreamsRarelyWhileAllBrokersAreRefusedSomeUploads` is expected to fail. On real processes, the tester's script then counted no move of the healthy stream in 40 s.

@@ -252,9 +252,12 @@ public final class LossAssessment implements StreamRole {
     }
   }
 
+  private boolean isCheckpointCopyUnconfirmed() {
+    return confirmationStart.index() < confirmedEnd.index();
+  }
+
   private void confirmObjects() {
-    boolean startsWithCheckpointCopy = confirmationStart.index() < confirmedEnd.index();
-    if (end.equals(confirmedEnd) && !startsWithCheckpointCopy) {
+    if (end.equals(confirmedEnd) && !isCheckpointCopyUnconfirmed()) {
       handleConfirmation(end);
       return;
     }
@@ -266,7 +269,7 @@ public final class LossAssessment implements StreamRole {
             stream.getStreamId(),
             confirmationStart,
             // The unreadable object at the watermark must not confirm the copy that replaces it.
-            /* isStartExact= */ startsWithCheckpointCopy,
+            /* isStartExact= */ isCheckpointCopyUnconfirmed(),
             end,
             this::handleConfirmation,
             _ -> handleUnconfirmed());
@@ -275,6 +278,7 @@ public final class LossAssessment implements StreamRole {
   private void handleConfirmation(LogPosition listedEnd) {
     if (!listedEnd.equals(confirmationStart)) {
       confirmedEnd = listedEnd;
+      confirmationStart = listedEnd;
     }
     if (!listedEnd.equals(end)) {
       handleUnconfirmed();
@@ -340,9 +344,9 @@ public final class LossAssessment implements StreamRole {
 
   /** The listing or an upload may have reached another bucket, so both are repeated. */
   private void handleUnconfirmed() {
+    isCheckpointCopied &= !isCheckpointCopyUnconfirmed();
     end = confirmedEnd;
     confirmationStart = end;
-    isCheckpointCopied = false;
     step = Step.SURVEY;
   }
 
