@@ -11,7 +11,7 @@ names its streams without a failed upload, and the leader leaves those with it. 
 
 **Open.** The refused streams themselves still move every 10 s, as in 68925da. Only a real upload shows that a broker can store a stream, and only an owner has its entries, so a move is that test.
 A probe under the stream's prefix would add keys that every parser must skip, and would miss a refusal by size. An earlier owner that kept retrying its upload would hold an object in memory for each stream.
-Neither was built.
+Neither was built. As before, a successful upload of another stream can end the broker's period of failure, so beside a busy stream the refused ones may not move at all.
 
 **Cost.** One more empty put each second from a broker whose uploads of entries fail, and a field of the heartbeat in wire version 3.
 

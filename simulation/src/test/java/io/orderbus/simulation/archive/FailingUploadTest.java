@@ -86,9 +86,12 @@ final class FailingUploadTest {
     int refusedEpoch = getRefusedStream().epoch();
     venue.cluster.getServers(Role.BROKER).get(1).start();
 
-    for (int round = 0; round < 10; round++) {
-      venue.appendRecords(producer, isIdle ? 0 : 1);
-      venue.cluster.runFor(ofSeconds(4));
+    // Any upload can end the broker's period of failure, so the interval exceeds its 8 s.
+    for (int round = 0; round < 2; round++) {
+      if (!isIdle) {
+        venue.appendRecords(producer, 5);
+      }
+      venue.cluster.runFor(ofSeconds(20));
     }
 
     assertThat(getRefusedStream().epoch()).isGreaterThan(refusedEpoch);
