@@ -92,7 +92,7 @@ final class EntryLocator implements AutoCloseable {
       return;
     }
     DataFile file = extent.getFile();
-    FileAccess access = file.getReadAccess();
+    FileAccess access = extent.getReadAccess();
     EntrySource source = extent.createSource();
     LogPosition nextStart = LogPosition.atIndex(extent.getLastIndex() + 1);
     FirstEntry first = new FirstEntry();

@@ -26,6 +26,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -34,7 +35,8 @@ import org.slf4j.LoggerFactory;
  * backlog, so that responses cannot pile up in front of sync notices.
  */
 final class ReadQueue implements AutoCloseable {
-  private record PendingRead(Connection connection, long requestId, ReadEntries request) {
+  private record PendingRead(
+      Connection connection, long requestId, ReadEntries request, long arrivalNanos) {
     void respond(Result result) {
       connection.send(new Response(requestId, result));
     }
@@ -46,8 +48,15 @@ final class ReadQueue implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(ReadQueue.class);
   private static final int MAX_PENDING_READS = 4096;
 
+  /**
+   * The rest of the broker's timeout is for the read and its response. A queue that served older
+   * reads would, once it is long, serve only those that their brokers have already repeated.
+   */
+  private static final long MAX_QUEUE_DELAY_NANOS = ReadEntries.TIMEOUT_NANOS / 2;
+
   private final List<Worker> workers = new ArrayList<>();
   private final Deque<Worker> idleWorkers = new ArrayDeque<>();
+  private final EventLoop eventLoop;
   private final SegmentIndex index;
   private final Runnable onFileUnused;
   private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
@@ -65,12 +74,13 @@ final class ReadQueue implements AutoCloseable {
       workers.add(new Worker(thread, new FileWindow(disk), Unpooled.buffer()));
     }
     idleWorkers.addAll(workers);
+    this.eventLoop = eventLoop;
     this.index = index;
     this.onFileUnused = onFileUnused;
   }
 
   void submitRead(Connection connection, long requestId, ReadEntries request) {
-    PendingRead read = new PendingRead(connection, requestId, request);
+    PendingRead read = new PendingRead(connection, requestId, request, eventLoop.getTimeNanos());
     if (pendingReads.size() >= MAX_PENDING_READS) {
       read.respond(Failure.createUnavailable(MAX_PENDING_READS + " reads are already queued"));
     } else {
@@ -90,7 +100,8 @@ final class ReadQueue implements AutoCloseable {
       if (read.connection().isWritable()) {
         reads.remove();
         findExtent(read.request())
-            .ifPresentOrElse(extent -> startRead(read, extent), () -> respondNotFound(read));
+            .ifPresentOrElse(
+                extent -> startReadUnlessLate(read, extent), () -> respondNotFound(read));
       }
     }
   }
@@ -113,12 +124,24 @@ final class ReadQueue implements AutoCloseable {
             : new Failure(ErrorCode.ENTRY_NOT_FOUND, "the target has no entry for " + request));
   }
 
+  private void startReadUnlessLate(PendingRead read, Extent extent) {
+    long delayNanos = eventLoop.getTimeNanos() - read.arrivalNanos();
+    if (delayNanos > MAX_QUEUE_DELAY_NANOS) {
+      read.respond(
+          Failure.createUnavailable(
+              "the read was queued for %d ms"
+                  .formatted(TimeUnit.NANOSECONDS.toMillis(delayNanos))));
+    } else {
+      startRead(read, extent);
+    }
+  }
+
   private void startRead(PendingRead read, Extent extent) {
     Worker worker = idleWorkers.pop();
     ByteBuf entries = worker.entries();
     DataFile file = extent.getFile();
     file.pin();
-    FileAccess access = file.getReadAccess();
+    FileAccess access = extent.getReadAccess();
     EntrySource source = extent.createSource();
     EntryCollector collector = new EntryCollector(read.request(), entries.clear());
     worker

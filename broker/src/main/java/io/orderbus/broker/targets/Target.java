@@ -56,7 +56,7 @@ public final class Target {
   private static final Logger LOG = LoggerFactory.getLogger(Target.class);
 
   /** For every fence and read. The caller then repeats it, or asks another member. */
-  public static final long REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  public static final long REQUEST_TIMEOUT_NANOS = ReadEntries.TIMEOUT_NANOS;
 
   private static final long SUBSTITUTE_DELAY_NANOS = TimeUnit.SECONDS.toNanos(2);
 

@@ -8,6 +8,7 @@ import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
+import java.util.concurrent.TimeUnit;
 
 /** The body of a request. Every command is idempotent, and any can end in a failure result. */
 public sealed interface Command {
@@ -245,7 +246,10 @@ public sealed interface Command {
       long lastIndex,
       int maxBytes,
       boolean urgent)
-      implements TargetCommand {}
+      implements TargetCommand {
+    /** How long a broker waits for the result. */
+    public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+  }
 
   /**
    * Finds the first valid entry that the target has of a segment, at or after {@code position}.

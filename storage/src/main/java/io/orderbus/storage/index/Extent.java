@@ -1,5 +1,7 @@
 package io.orderbus.storage.index;
 
+import io.orderbus.storage.file.FileAccess;
+
 /** Consecutive synced entries of one segment in one file. */
 public interface Extent {
   DataFile getFile();
@@ -19,6 +21,10 @@ public interface Extent {
 
   /** Returns an immutable description of the extent, for use on an I/O thread. */
   EntrySource createSource();
+
+  default FileAccess getReadAccess() {
+    return getFile().getReadAccess();
+  }
 
   /** Returns whether no entry of the extent is needed any more. */
   default boolean isTrimmed() {

@@ -3,6 +3,7 @@ package io.orderbus.storage.wal;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.storage.file.FileAccess;
 import io.orderbus.storage.file.FileWindow;
 import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.EntrySource;
@@ -76,6 +77,11 @@ final class WalExtent implements Extent {
   public int getUntrimmedBytes() {
     int trimmedCount = (int) (getFirstUntrimmedIndex() - firstIndex);
     return cumulativeBytes[entryCount] - cumulativeBytes[trimmedCount];
+  }
+
+  @Override
+  public FileAccess getReadAccess() {
+    return file.getReadAccess((framePositions[entryCount - 1] - framePositions[0]) / entryCount);
   }
 
   @Override

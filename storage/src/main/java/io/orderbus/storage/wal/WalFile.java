@@ -19,6 +19,9 @@ final class WalFile extends DataFile {
   private static final int PREFETCH_BYTES = 256 << 10;
   private static final int CACHED_READ_BYTES = 8 << 10;
 
+  /** The read of a chunk takes about as long as this many reads of one block. */
+  private static final int MIN_ENTRIES_PER_CHUNK = 4;
+
   /** A copy of more entries than this reads the whole file once, instead of each entry. */
   private static final int MAX_RANDOM_READ_COUNT = 64;
 
@@ -105,6 +108,16 @@ final class WalFile extends DataFile {
     return record.isSealed()
         ? new FileAccess(getPath(), Disk.Mode.READ, this::chooseWindowBytes)
         : new FileAccess(getPath(), Disk.Mode.DIRECT_READ, _ -> getChunkBytes());
+  }
+
+  /**
+   * The same, for entries that are {@code meanDistanceBytes} apart. Without the cache, each of many
+   * streams would read the whole file.
+   */
+  FileAccess getReadAccess(int meanDistanceBytes) {
+    return !record.isSealed() && meanDistanceBytes > PREFETCH_BYTES / MIN_ENTRIES_PER_CHUNK
+        ? new FileAccess(getPath(), Disk.Mode.DIRECT_READ, _ -> BLOCK_BYTES)
+        : getReadAccess();
   }
 
   @Override
