@@ -15,8 +15,6 @@ record DescriptorLookup(
     StreamDescriptor known,
     Consumer<Optional<StreamDescriptor>> onFound,
     Consumer<RuntimeException> onFailure) {
-  private static final int PAGE_KEY_COUNT = 512;
-
   void startListing() {
     listPage(known.formatKey(), Optional.empty());
   }
@@ -25,7 +23,7 @@ record DescriptorLookup(
     store.list(
         StreamDescriptor.formatPrefix(known.clusterId(), known.streamId()),
         startAfter,
-        PAGE_KEY_COUNT,
+        ObjectStore.ALL_KEYS,
         page -> {
           Optional<Summary> last =
               page.objects().reversed().stream()

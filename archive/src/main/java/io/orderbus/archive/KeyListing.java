@@ -30,7 +30,7 @@ final class KeyListing implements Cancellable {
     this.streamId = streamId;
     this.prefix = ObjectKey.formatPrefix(clusterId, streamId);
     this.onListed = onListed;
-    listPage(ObjectKey.formatStartAfter(prefix, position));
+    listPage(ObjectKey.formatStartAfter(prefix, position), PAGE_KEY_COUNT);
   }
 
   @Override
@@ -38,22 +38,23 @@ final class KeyListing implements Cancellable {
     request.cancel();
   }
 
-  private void listPage(String startAfter) {
+  private void listPage(String startAfter, int maxKeyCount) {
     request =
         retries.<ObjectStore.Page>retryRequest(
             "listing",
             streamId,
-            (onPage, onFailure) ->
-                store.list(prefix, startAfter, PAGE_KEY_COUNT, onPage, onFailure),
-            this::handlePage);
+            (onPage, onFailure) -> store.list(prefix, startAfter, maxKeyCount, onPage, onFailure),
+            page -> handlePage(page, startAfter, maxKeyCount));
   }
 
-  private void handlePage(ObjectStore.Page page) {
+  private void handlePage(ObjectStore.Page page, String startAfter, int maxKeyCount) {
     page.objects().forEach(object -> ObjectKey.parse(object.key()).ifPresent(keys::add));
     // A page with delete markers can falsely be complete. See
     // journal/bug-falsely-complete-listing.md.
     if (!page.objects().isEmpty()) {
-      listPage(page.objects().getLast().key());
+      listPage(page.objects().getLast().key(), PAGE_KEY_COUNT);
+    } else if (maxKeyCount != ObjectStore.ALL_KEYS) {
+      listPage(startAfter, ObjectStore.ALL_KEYS);
     } else {
       onListed.accept(keys);
     }

@@ -27,8 +27,6 @@ import org.jspecify.annotations.Nullable;
  * fails is retried after the others, so neither a long history nor a refusal blocks any object.
  */
 final class ObjectRenewal {
-  private static final int PAGE_KEY_COUNT = 256;
-
   /** Each is for another prefix. */
   private static final int MAX_REQUEST_COUNT = 4;
 
@@ -58,7 +56,8 @@ final class ObjectRenewal {
     int streamId = stream.streamId();
     // This request covers each deferred key that is still retained.
     listJobs(streamId).forEach(job -> job.nextPass = null);
-    renewPrefix(streamId, SnapshotObjects.formatPrefix(clusterId, streamId));
+    String snapshotPrefix = SnapshotObjects.formatPrefix(clusterId, streamId);
+    renewSuffix(streamId, snapshotPrefix, snapshotPrefix, snapshotPrefix + "~");
     for (Snapshot snapshot : stream.getSnapshots().committed()) {
       if (!snapshot.clusterId().equals(clusterId) && snapshot.getPartCount() > 0) {
         String prefix =
@@ -88,7 +87,13 @@ final class ObjectRenewal {
         }
       }
     }
-    renewPrefix(streamId, ObjectKey.formatPrefix(clusterId, streamId));
+    String entryPrefix = ObjectKey.formatPrefix(clusterId, streamId);
+    var watermark = new LogPosition(stream.offloadedIndex() + 1, stream.offloadedOffset());
+    renewSuffix(
+        streamId,
+        entryPrefix,
+        ObjectKey.formatStartAfter(entryPrefix, stream.getRetainedStart()),
+        ObjectKey.formatStartAfter(entryPrefix, watermark));
     listJobs(streamId).stream().filter(job -> job.remaining == null).forEach(Job::remove);
   }
 
@@ -111,8 +116,11 @@ final class ObjectRenewal {
     return jobsByPrefix.values().stream().filter(job -> job.streamId == streamId).toList();
   }
 
-  private void renewPrefix(int streamId, String prefix) {
-    renewInterval(streamId, prefix, new KeyInterval(prefix, prefix + "~"));
+  /** Renews all keys of one of the cluster's own prefixes after {@code startAfter}. */
+  private void renewSuffix(int streamId, String prefix, String startAfter, String maxExpectedKey) {
+    jobsByPrefix.computeIfAbsent(prefix, _ -> new Job(streamId, prefix)).maxExpectedKey =
+        maxExpectedKey;
+    renewInterval(streamId, prefix, new KeyInterval(startAfter, prefix + "~"));
   }
 
   private void renewInterval(int streamId, String prefix, KeyInterval interval) {
@@ -121,6 +129,10 @@ final class ObjectRenewal {
     if (job.remaining == null) {
       job.startPass();
     }
+  }
+
+  private static String selectLater(String firstKey, String secondKey) {
+    return firstKey.compareTo(secondKey) >= 0 ? firstKey : secondKey;
   }
 
   private void startNextRequest() {
@@ -140,6 +152,9 @@ final class ObjectRenewal {
 
     /** What has failed, or was requested, during the running pass. */
     @Nullable KeyInterval nextPass;
+
+    /** Later keys are new uploads, which must not prolong a pass without a bound. */
+    String maxExpectedKey = "";
 
     String failure = "";
     String listingFailure = "";
@@ -189,12 +204,49 @@ final class ObjectRenewal {
               finishRound(current, page);
             } else if (isOrigin) {
               listOrigin(interval, page);
+            } else if (page.isTruncated()) {
+              startBatch(page, interval.lastKey());
             } else {
-              batch = new RenewalBatch(page, page, interval.lastKey(), /* isOrigin= */ false);
-              finishListing(/* delayNanos= */ 0);
+              findLaterKey(interval, page);
             }
           },
           this::handleListingFailure);
+    }
+
+    /** Delete markers can end a proven listing early. The next one then starts after them. */
+    private void findLaterKey(KeyInterval interval, Page page) {
+      String listedKey =
+          page.objects().isEmpty()
+              ? interval.startAfter()
+              : selectLater(interval.startAfter(), page.objects().getLast().key());
+      FilteredListing.listObjects(
+          store,
+          prefix,
+          listedKey,
+          ObjectStore.ALL_KEYS,
+          later -> {
+            String key =
+                later.objects().stream()
+                    .map(Summary::key)
+                    .filter(text -> text.compareTo(listedKey) > 0)
+                    .findFirst()
+                    .orElse("");
+            if (key.isEmpty()
+                || key.compareTo(interval.lastKey()) > 0
+                || key.compareTo(maxExpectedKey) > 0) {
+              startBatch(page, interval.lastKey());
+              return;
+            }
+            String position = selectLater(listedKey, ProvenListing.formatPrecedingPosition(key));
+            // If the proven listing started directly before the key, only another server has it.
+            startBatch(page, position.equals(interval.startAfter()) ? key : position);
+          },
+          this::handleListingFailure);
+    }
+
+    private void startBatch(Page page, String maxKey) {
+      batch = new RenewalBatch(page, page, maxKey, /* isOrigin= */ false);
+      finishListing(/* delayNanos= */ 0);
     }
 
     /** A proof would write under the earlier cluster's prefix, so each gap is listed again. */
@@ -203,7 +255,7 @@ final class ObjectRenewal {
           store,
           prefix,
           interval.startAfter(),
-          PAGE_KEY_COUNT,
+          ObjectStore.ALL_KEYS,
           originals -> {
             Page sources = OriginCopies.mergePages(List.of("", ""), List.of(originals, copies));
             batch = new RenewalBatch(sources, copies, interval.lastKey(), /* isOrigin= */ true);

@@ -17,6 +17,12 @@ import java.util.function.Supplier;
  * not delay the event loop. A {@link RuntimeException} from it fails the request.
  */
 public interface ObjectStore {
+  /**
+   * The {@code maxKeyCount} of a caller that must not miss a key. The store selects the page size,
+   * and may truncate the last nonempty page. Some servers need a slow request to confirm the end.
+   */
+  int ALL_KEYS = Integer.MAX_VALUE;
+
   /** Returns the bucket's endpoint and name. A store that is within the process has neither. */
   default String getLocation() {
     return "in-memory";

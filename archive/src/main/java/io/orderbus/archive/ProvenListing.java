@@ -60,6 +60,13 @@ final class ProvenListing {
     return fields.matches() ? Optional.of(fields.group(1)) : Optional.empty();
   }
 
+  /** Returns a position whose copies sort directly before {@code key}. */
+  static String formatPrecedingPosition(String key) {
+    // The keys of a directory have a fixed length and end in a digit, and '.' sorts before '0'.
+    char lastDigit = key.charAt(key.length() - 1);
+    return removeSuffix(key, 1) + (lastDigit == '0' ? "" : (char) (lastDigit - 1));
+  }
+
   static List<Summary> removeCopies(Page page) {
     return page.objects().stream()
         .filter(object -> !object.key().endsWith(PAGE_CLAIM_SUFFIX))
@@ -135,11 +142,8 @@ final class ProvenListing {
   /** Lists again, with a copy directly before the sole object of {@code page}. */
   private void proveNoEarlierObject(String startAfter, Page page) {
     String key = page.objects().getFirst().key();
-    // The keys of a directory have a fixed length and end in a digit, and '.' sorts before '0'.
-    char lastDigit = key.charAt(key.length() - 1);
-    String position = removeSuffix(key, 1) + (lastDigit == '0' ? "" : (char) (lastDigit - 1));
     listWithCopy(
-        formatCopyKey(position, ~marker.generationNumber(), marker.nonce()),
+        formatCopyKey(formatPrecedingPosition(key), ~marker.generationNumber(), marker.nonce()),
         startAfter,
         proof -> {
           List<Summary> objects = removeCopies(proof);

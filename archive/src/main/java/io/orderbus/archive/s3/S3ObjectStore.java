@@ -76,6 +76,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /** The empty object that shows whether the server applies SSE-KMS. */
   private static final String ENCRYPTION_PROBE_KEY = ".encryption-probe";
 
+  private static final int MAX_PAGE_KEY_COUNT = 1000;
   private static final int STATUS_NO_CONTENT = 204;
   private static final int STATUS_RANGE_NOT_SATISFIABLE = 416;
   private static final int PAGE_BYTES = 8 << 10;
@@ -351,12 +352,18 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .bucket(bucket)
             .prefix(prefix)
             .startAfter(startAfter)
-            .maxKeys(maxKeyCount)
+            .maxKeys(maxKeyCount == ALL_KEYS ? MAX_PAGE_KEY_COUNT : maxKeyCount)
             .overrideConfiguration(createTimeout(BASE_REQUEST_TIMEOUT))
             .build();
     // S3 may return an empty page that is truncated, which only a continuation token can pass.
     for (ListObjectsV2Response page : client.listObjectsV2Paginator(request)) {
       boolean isTruncated = requireField("ListObjectsV2", "IsTruncated", page.isTruncated());
+      if (!isTruncated && maxKeyCount == ALL_KEYS && VersionListing.canEndEarly(page)) {
+        if (page.contents().stream().noneMatch(item -> item.key().compareTo(startAfter) > 0)) {
+          return VersionListing.listObjects(client, bucket, prefix, startAfter);
+        }
+        isTruncated = true;
+      }
       if (!page.contents().isEmpty()) {
         // In a versioned bucket, SeaweedFS also lists startAfter. A truncated page needs a key.
         boolean keepsStartAfter = isTruncated && page.contents().size() == 1;
@@ -382,7 +389,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
    * The SDK takes any status 200 for a success, also a proxy's maintenance page. That would pass as
    * a stored object, or as an empty listing.
    */
-  private static <T> T requireField(String operation, String fieldName, @Nullable T value) {
+  static <T> T requireField(String operation, String fieldName, @Nullable T value) {
     if (value == null) {
       throw new IllegalStateException(
           "the response to %s has no %s, so it is not from an S3 server"

@@ -13,7 +13,6 @@ import java.util.function.Function;
 
 /** A {@link Bucket} that makes a few attempts at each request to a thread-safe {@code store}. */
 public record RetryingBucket(ObjectStore store) implements Bucket {
-  private static final int PAGE_KEY_COUNT = 1000;
   private static final int MAX_ATTEMPT_COUNT = 6;
   private static final Duration FIRST_RETRY_DELAY = Duration.ofMillis(100);
 
@@ -25,7 +24,7 @@ public record RetryingBucket(ObjectStore store) implements Bucket {
             store.list(
                 prefix,
                 startAfter,
-                PAGE_KEY_COUNT,
+                ObjectStore.ALL_KEYS,
                 result::complete,
                 result::completeExceptionally));
   }

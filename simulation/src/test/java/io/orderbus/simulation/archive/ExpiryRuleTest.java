@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.role.BrokerTuning;
@@ -325,6 +326,45 @@ final class ExpiryRuleTest {
 
     assertThat(venue.restoreAs("new", GapPolicy.FAIL).readRecords(5))
         .isEqualTo(ArchiveCluster.listRecords("old", 5, 40));
+  }
+
+  /** As in a versioned bucket of SeaweedFS, where delete markers fill the rest of the page. */
+  @Test
+  @SuppressWarnings("unchecked")
+  void renewsRecordsAfterAPageThatIsFalselyComplete() {
+    venue.appendObjects(storeSnapshot(), 3);
+    for (ServerHost broker : venue.cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store ->
+              (ObjectStore)
+                  Proxy.newProxyInstance(
+                      ObjectStore.class.getClassLoader(),
+                      new Class<?>[] {ObjectStore.class},
+                      (_, method, arguments) -> {
+                        if (method.getName().equals("list")
+                            && arguments[0].equals("old/0000000001/")
+                            && (int) arguments[2] != ObjectStore.ALL_KEYS) {
+                          var onPage = (Consumer<Page>) arguments[3];
+                          arguments[3] =
+                              (Consumer<Page>)
+                                  page ->
+                                      onPage.accept(
+                                          new Page(
+                                              page.objects().stream().limit(2).toList(),
+                                              /* isTruncated= */ false));
+                        }
+                        return method.invoke(store, arguments);
+                      }));
+    }
+    venue.restartBrokers();
+
+    venue.setRetention(ofSeconds(RETENTION_SECONDS));
+    venue.cluster.runFor(ofSeconds(1));
+    List<ObjectKey> heldKeys =
+        venue.listKeys().stream().filter(key -> key.end().offset() > 5).toList();
+    applyRule(venue, 2 * RETENTION_SECONDS, /* durationSeconds= */ 60);
+
+    assertThat(venue.listKeys()).containsAll(heldKeys);
   }
 
   /** The first listings under the earlier cluster's prefix reach an empty server. */

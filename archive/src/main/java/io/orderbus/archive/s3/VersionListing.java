@@ -1,0 +1,63 @@
+package io.orderbus.archive.s3;
+
+import io.orderbus.archive.ObjectStore.Page;
+import io.orderbus.archive.ObjectStore.Summary;
+import java.time.Duration;
+import java.util.List;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
+import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
+import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
+
+/**
+ * Finds the keys that {@code ListObjectsV2} of SeaweedFS omits after a page of delete markers. See
+ * journal/bug-delete-markers-end-listing.md.
+ */
+final class VersionListing {
+  /** The server scans a whole directory for each request. */
+  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(5);
+
+  private VersionListing() {}
+
+  /** Returns whether {@code response} may omit later keys although it is not truncated. */
+  static boolean canEndEarly(ListObjectsV2Response response) {
+    return response
+        .sdkHttpResponse()
+        .firstMatchingHeader("Server")
+        .filter(server -> server.startsWith("SeaweedFS"))
+        .isPresent();
+  }
+
+  /** Returns the first current objects after {@code startAfter}. Only an empty page is the last. */
+  static Page listObjects(S3Client client, String bucket, String prefix, String startAfter) {
+    for (String keyMarker = startAfter; ; ) {
+      ListObjectVersionsResponse response =
+          client.listObjectVersions(
+              ListObjectVersionsRequest.builder()
+                  .bucket(bucket)
+                  .prefix(prefix)
+                  .keyMarker(keyMarker)
+                  .overrideConfiguration(options -> options.apiCallTimeout(REQUEST_TIMEOUT))
+                  .build());
+      boolean isTruncated =
+          S3ObjectStore.requireField("ListObjectVersions", "IsTruncated", response.isTruncated());
+      List<Summary> objects =
+          response.versions().stream()
+              .filter(version -> Boolean.TRUE.equals(version.isLatest()))
+              .filter(version -> version.key().compareTo(startAfter) > 0)
+              .map(version -> new Summary(version.key(), version.size()))
+              .toList();
+      if (!objects.isEmpty() || !isTruncated) {
+        return new Page(objects, !objects.isEmpty());
+      }
+      // A key's latest version is listed first, so the next request skips its other versions.
+      String nextMarker = response.nextKeyMarker();
+      if (nextMarker == null || nextMarker.compareTo(keyMarker) <= 0) {
+        throw new IllegalStateException(
+            "ListObjectVersions does not advance: key-marker=%s, NextKeyMarker=%s"
+                .formatted(keyMarker, nextMarker));
+      }
+      keyMarker = nextMarker;
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package io.orderbus.archive.s3;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.ObjectStore.Page;
+import io.orderbus.archive.ObjectStore.Summary;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+
+/** The mock has the object venue/a, the deleted key venue/b, and the object venue/c. */
+class VersionListingTest {
+  @Test
+  void marksANonemptyPageOfSeaweedAsTruncated() throws IOException {
+    assertThat(listPage("SeaweedFS 30GB 4.18", "venue/"))
+        .isEqualTo(new Page(List.of(new Summary("venue/a", 1)), /* isTruncated= */ true));
+  }
+
+  @Test
+  void findsAnObjectAfterAPageOfDeleteMarkers() throws IOException {
+    assertThat(listPage("SeaweedFS 30GB 4.18", "venue/a").objects())
+        .containsExactly(new Summary("venue/c", 1));
+  }
+
+  @Test
+  void listsNoVersionsOfAnotherServer() throws IOException {
+    assertThat(listPage("AmazonS3", "venue/a").objects()).isEmpty();
+  }
+
+  private static Page listPage(String serverName, String startAfter) throws IOException {
+    var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
+    server.createContext("/", exchange -> sendResponse(exchange, serverName));
+    server.start();
+    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    Executor directExecutor = Runnable::run;
+    try (var store =
+        new S3ObjectStore(
+            new S3Config("bucket", "us-east-1", endpoint, "test", "test"), directExecutor)) {
+      CompletableFuture<Page> page = new CompletableFuture<>();
+      store.list(
+          "venue/", startAfter, ObjectStore.ALL_KEYS, page::complete, page::completeExceptionally);
+      return page.join();
+    } finally {
+      server.stop(0);
+    }
+  }
+
+  private static void sendResponse(HttpExchange exchange, String serverName) throws IOException {
+    try (exchange) {
+      byte[] body = formatBody(exchange.getRequestURI().getQuery()).getBytes(UTF_8);
+      exchange.getResponseHeaders().add("Server", serverName);
+      exchange.sendResponseHeaders(200, body.length);
+      exchange.getResponseBody().write(body);
+    }
+  }
+
+  private static String formatBody(String query) {
+    if (query.contains("key-marker=venue/a")) {
+      return """
+      <ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>venue/b</NextKeyMarker>
+      <DeleteMarker><Key>venue/b</Key><IsLatest>true</IsLatest></DeleteMarker>
+      <Version><Key>venue/b</Key><IsLatest>false</IsLatest><Size>1</Size></Version>
+      </ListVersionsResult>
+      """;
+    }
+    if (query.contains("key-marker=venue/b")) {
+      return """
+      <ListVersionsResult><IsTruncated>false</IsTruncated>
+      <Version><Key>venue/c</Key><IsLatest>true</IsLatest><Size>1</Size></Version>
+      </ListVersionsResult>
+      """;
+    }
+    return """
+    <ListBucketResult><IsTruncated>false</IsTruncated>
+    <Contents><Key>venue/a</Key><Size>1</Size></Contents></ListBucketResult>
+    """;
+  }
+}
