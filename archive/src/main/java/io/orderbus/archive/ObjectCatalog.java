@@ -83,14 +83,24 @@ final class ObjectCatalog {
       Consumer<RuntimeException> onFailure) {
     // The keys of a restored stream have the prefixes of several clusters.
     String rangeClusterId = startAfter.substring(0, startAfter.indexOf('/'));
-    FilteredListing.listObjects(
-        store,
-        ObjectKey.formatPrefix(rangeClusterId, streamId),
-        startAfter,
-        PAGE_KEY_COUNT,
+    String prefix = ObjectKey.formatPrefix(rangeClusterId, streamId);
+    Consumer<ObjectStore.Page> onPage =
         page -> {
           addPage(page);
           onLoaded.accept(page);
+        };
+    FilteredListing.listObjects(
+        store,
+        prefix,
+        startAfter,
+        PAGE_KEY_COUNT,
+        page -> {
+          if (page.objects().isEmpty()) {
+            FilteredListing.listObjects(
+                store, prefix, startAfter, ObjectStore.ALL_KEYS, onPage, onFailure);
+          } else {
+            onPage.accept(page);
+          }
         },
         onFailure);
   }

@@ -179,7 +179,9 @@ final class OriginCopyStore implements ObjectStore {
     String directory = listDirectories(prefix).getLast();
     store.listProven(
         directory + prefix.substring(0, prefix.lastIndexOf('/') + 1),
-        directory + startAfter,
+        // 'y' selects the same objects as 'z', and keeps the delete markers of repeated proofs
+        // before the start of a reader's listing.
+        directory + startAfter.replaceFirst("z$", "y"),
         page -> {
           List<Summary> objects =
               page.objects().stream()

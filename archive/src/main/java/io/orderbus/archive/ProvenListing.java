@@ -82,7 +82,11 @@ final class ProvenListing {
         copyKey,
         removeSuffix(copyKey, PAGE_CLAIM_SUFFIX.length()),
         page -> {
-          List<Summary> objects = removeCopies(page);
+          // A versioned bucket of SeaweedFS also lists the key that the copy's key extends.
+          List<Summary> objects =
+              removeCopies(page).stream()
+                  .filter(object -> !object.key().equals(startAfter))
+                  .toList();
           if (!page.isTruncated() || !objects.isEmpty()) {
             onPage.accept(new Page(objects, page.isTruncated()));
           } else if (page.objects().size() == 1) {

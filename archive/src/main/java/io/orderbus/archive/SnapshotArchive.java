@@ -221,7 +221,8 @@ public final class SnapshotArchive {
             }
             partCount++;
           }
-          if (page.isTruncated()) {
+          // Delete markers can end a page that is not truncated.
+          if (partCount > firstIndex && partCount < snapshot.getPartCount()) {
             countPartsFrom(partCount, streamId, snapshot, onCounted, onFailure);
           } else {
             onCounted.accept(partCount);
