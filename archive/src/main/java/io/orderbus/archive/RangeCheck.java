@@ -85,7 +85,8 @@ public final class RangeCheck {
     if (isProven) {
       store.listProven(prefix, startAfter, onPage, onFailure);
     } else {
-      FilteredListing.listObjects(store, prefix, startAfter, PAGE_KEY_COUNT, onPage, onFailure);
+      FilteredListing.listObjects(
+          store, prefix, startAfter, ObjectStore.ALL_KEYS, onPage, onFailure);
     }
   }
 

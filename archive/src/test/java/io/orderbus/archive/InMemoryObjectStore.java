@@ -311,9 +311,11 @@ public final class InMemoryObjectStore {
     public void list(
         String prefix,
         String startAfter,
-        int maxKeyCount,
+        int requestedKeyCount,
         Consumer<Page> onPage,
         Consumer<RuntimeException> onFailure) {
+      int maxKeyCount =
+          requestedKeyCount == ALL_KEYS ? OffloadConfirmation.MAX_KEY_COUNT : requestedKeyCount;
       boolean isClaimCheck =
           prefix.startsWith(".")
               || prefix.contains("/-generations/")
