@@ -6,6 +6,7 @@ import io.orderbus.transport.Cancellable;
 import java.util.ArrayDeque;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Predicate;
 
@@ -16,26 +17,37 @@ final class ObjectSweep implements Cancellable {
   /**
    * The objects to delete: those that have {@code prefix}, sort between {@code startAfter} and
    * {@code endKey} and satisfy {@code filter}, and what a {@link ProvenListing} left among them.
+   *
+   * @param next the selection to sweep afterwards
    */
-  record Selection(String prefix, String startAfter, String endKey, Predicate<String> filter) {
-    /** Selects the keys in {@code directory} that satisfy {@code filter}, and its claim. */
+  record Selection(
+      String prefix,
+      String startAfter,
+      String endKey,
+      Predicate<String> filter,
+      Optional<Selection> next) {
+    Selection(String prefix, String startAfter, String endKey, Predicate<String> filter) {
+      this(prefix, startAfter, endKey, filter, Optional.empty());
+    }
+
+    /**
+     * Selects the keys in {@code directory} that satisfy {@code filter}, and its claim. One listing
+     * of both could skip from a page of delete markers to the claim.
+     */
     static Selection ofDirectory(String directory, Predicate<String> filter) {
       String claimKey = BucketMarkers.formatDirectoryClaimKey(directory);
-      return new Selection(
-          directory.substring(0, directory.length() - 1),
-          directory,
-          claimKey + "~",
-          filter.or(key -> key.equals(claimKey)));
+      String claimPrefix = claimKey.substring(0, claimKey.length() - 1);
+      var claim = new Selection(claimPrefix, claimPrefix, claimKey + "~", claimKey::equals);
+      return new Selection(directory, directory, directory + "~", filter, Optional.of(claim));
     }
   }
 
-  private static final int PAGE_KEY_COUNT = 256;
   private static final int MAX_DELETION_COUNT = 16;
 
   private final ObjectStore store;
   private final RetryScheduler retries;
   private final int streamId;
-  private final Selection selection;
+  private Selection selection;
   private final Runnable onFinished;
   private final Queue<String> queuedKeys = new ArrayDeque<>();
   private final Map<String, Cancellable> deletions = new LinkedHashMap<>();
@@ -72,15 +84,20 @@ final class ObjectSweep implements Cancellable {
       return;
     }
     if (!hasMorePages) {
-      onFinished.run();
-      return;
+      if (selection.next().isEmpty()) {
+        onFinished.run();
+        return;
+      }
+      selection = selection.next().get();
+      lastListedKey = selection.startAfter();
     }
     listing =
         retries.<Page>retryRequest(
             "listing",
             streamId,
             (onPage, onFailure) ->
-                store.list(selection.prefix(), lastListedKey, PAGE_KEY_COUNT, onPage, onFailure),
+                store.list(
+                    selection.prefix(), lastListedKey, ObjectStore.ALL_KEYS, onPage, onFailure),
             this::handlePage);
   }
 

@@ -16,7 +16,6 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Listings behave as in a versioned bucket of SeaweedFS, except those for all keys. */
 final class DeleteMarkerTest {
@@ -65,9 +64,6 @@ final class DeleteMarkerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A sweep ends at a page that is not truncated",
-      withExceptions = AssertionError.class)
   void deletesObjectsAfterAPageOfDeleteMarkers() {
     venue.appendObjects(venue.openProducer("gateway"), 2);
     rewritePages((startAfter, page) -> startAfter.equals(ENTRY_PREFIX) ? EMPTY_PAGE : page);
