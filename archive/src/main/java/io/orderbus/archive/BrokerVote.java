@@ -1,23 +1,30 @@
 package io.orderbus.archive;
 
-import io.orderbus.transport.EventLoop;
-import java.util.OptionalLong;
-import java.util.concurrent.TimeUnit;
+import java.util.Optional;
 
 /**
- * Keeps a broker from voting in two servers behind one endpoint, so that only one gets a majority.
- * A vote can also expire, so it is repeated once no check has shown it for a while.
+ * Keeps a broker from voting in two servers behind one endpoint. A vote can also be deleted, so it
+ * is repeated once a burst of listings shows that the endpoint leads to no server that has it. See
+ * journal/bug-deleted-votes-delay-offload.md.
  */
 final class BrokerVote {
-  private static final long EXPIRY_NANOS = TimeUnit.SECONDS.toNanos(15);
+  /** A server that gets half of the requests misses all of them once in 4 billion bursts. */
+  private static final int PROBE_COUNT = 32;
 
   private final String brokerId;
-  private final EventLoop loop;
-  private OptionalLong evidenceNanos = OptionalLong.empty();
 
-  BrokerVote(String brokerId, EventLoop loop) {
+  /** The vote, or the claim once a listing has shown it. Empty if the broker may vote. */
+  private Optional<String> evidenceKey = Optional.empty();
+
+  /** Identifies the latest evidence, so that earlier probes do not count against it. */
+  private long evidenceNumber;
+
+  private boolean isPutPending;
+  private int pendingProbeCount;
+  private int missCount;
+
+  BrokerVote(String brokerId) {
     this.brokerId = brokerId;
-    this.loop = loop;
   }
 
   String getBrokerId() {
@@ -25,16 +32,50 @@ final class BrokerVote {
   }
 
   boolean isCast() {
-    return evidenceNanos.isPresent()
-        && loop.getTimeNanos() - evidenceNanos.getAsLong() < EXPIRY_NANOS;
+    return isPutPending || evidenceKey.isPresent();
   }
 
-  /** Records that the vote is being stored, or that a listing shows it or the claim. */
-  void recordEvidence() {
-    evidenceNanos = OptionalLong.of(loop.getTimeNanos());
+  /** Records that a server has {@code key}, which is the vote or the claim. */
+  void recordEvidence(String key) {
+    evidenceKey = Optional.of(key);
+    evidenceNumber++;
+    missCount = 0;
   }
 
-  void recordFailure() {
-    evidenceNanos = OptionalLong.empty();
+  void recordPutStart() {
+    isPutPending = true;
+  }
+
+  void recordPutEnd() {
+    isPutPending = false;
+  }
+
+  /**
+   * Clears the vote after {@link #PROBE_COUNT} responses without its evidence. The listings are
+   * concurrent, because a load balancer can select a server for each connection.
+   */
+  void probeServers(ObjectStore store) {
+    if (evidenceKey.isEmpty() || isPutPending || pendingProbeCount > 0) {
+      return;
+    }
+    String key = evidenceKey.get();
+    String prefix = key.substring(0, key.length() - 1);
+    long probedNumber = evidenceNumber;
+    pendingProbeCount = PROBE_COUNT - missCount;
+    for (int index = missCount; index < PROBE_COUNT; index++) {
+      store.list(
+          prefix,
+          prefix,
+          OffloadConfirmation.MAX_KEY_COUNT,
+          page -> {
+            pendingProbeCount--;
+            if (page.objects().stream().anyMatch(object -> object.key().equals(key))) {
+              recordEvidence(key);
+            } else if (probedNumber == evidenceNumber && ++missCount == PROBE_COUNT) {
+              evidenceKey = Optional.empty();
+            }
+          },
+          _ -> pendingProbeCount--);
+    }
   }
 }

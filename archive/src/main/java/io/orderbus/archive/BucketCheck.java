@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * One comparison of a bucket with the cluster's {@link BucketIdentity}. The bucket is the cluster's
@@ -112,9 +113,10 @@ final class BucketCheck {
         prefix,
         keys -> {
           markerKeys = keys;
-          if (hasClaim() || keys.contains(markers.formatVoteKey(vote.getBrokerId()))) {
-            vote.recordEvidence();
-          }
+          Stream.of(markers.formatClaimKey(), markers.formatVoteKey(vote.getBrokerId()))
+              .filter(keys::contains)
+              .findFirst()
+              .ifPresent(vote::recordEvidence);
           keys.stream()
               .filter(markers::isForeignClaim)
               .findFirst()
@@ -275,17 +277,22 @@ final class BucketCheck {
 
   private void storeVote() {
     if (vote.isCast() && !hasClaim()) {
+      vote.probeServers(store);
       countVotes();
       return;
     }
-    vote.recordEvidence();
+    vote.recordPutStart();
     String key = markers.formatVoteKey(vote.getBrokerId());
     store.put(
         key,
         () -> BucketMarkers.encodeContent(key),
-        () -> listMarkers(this::countVotes),
+        () -> {
+          vote.recordPutEnd();
+          vote.recordEvidence(key);
+          listMarkers(this::countVotes);
+        },
         failure -> {
-          vote.recordFailure();
+          vote.recordPutEnd();
           listener.handleFailure(failure);
         });
   }

@@ -106,7 +106,7 @@ public final class BucketGate implements ObjectStore {
       Consumer<ProposeChange> proposer) {
     this.store = new CopyMonitor(store);
     this.clusterId = clusterId;
-    this.vote = new BrokerVote(brokerId, loop);
+    this.vote = new BrokerVote(brokerId);
     this.requestId = loop.getRandom().nextLong();
     this.loop = loop;
     this.metadata = metadata;
@@ -456,7 +456,9 @@ public final class BucketGate implements ObjectStore {
   }
 
   private boolean isFullCheckDue() {
+    // Until the record, an owner needs the claim, and only most brokers together can replace it.
     return acceptedIdentity.isEmpty()
+        || !isRecorded()
         || store.findFailure().isPresent()
         || isRefusalOvertaken
         || loop.getTimeNanos() - fullCheckStartNanos >= FULL_CHECK_INTERVAL_NANOS;

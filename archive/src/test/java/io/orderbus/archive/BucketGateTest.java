@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class BucketGateTest {
   private static final int SEED_COUNT = 200;
@@ -82,10 +81,6 @@ class BucketGateTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "A bucket that lost its votes answers as an empty second server, so brokers wait 15 s",
-      withExceptions = AssertionError.class)
   void resumesWithinFiveSecondsOfTheDeletionOfItsVotes() {
     Simulator simulator = new Simulator(1);
     EventLoop loop = createLoop(simulator);

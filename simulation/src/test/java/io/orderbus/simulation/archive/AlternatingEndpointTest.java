@@ -208,6 +208,19 @@ final class AlternatingEndpointTest {
   }
 
   @Test
+  void storesNoVoteInAnEmptyServerThatJoinsTheEndpointAfterTheElection() {
+    ArchiveCluster venue = ArchiveCluster.startWithoutStream();
+    InMemoryObjectStore secondStore = venue.cluster.createObjectStore();
+    routeRequests(venue, secondStore, () -> isAlternating && random.nextBoolean());
+    venue.cluster.runFor(ofSeconds(5));
+
+    isAlternating = true;
+    venue.cluster.runFor(ofSeconds(60));
+
+    assertThat(secondStore.getObjects().keySet()).noneMatch(key -> key.contains(".vote-"));
+  }
+
+  @Test
   void passesNoObjectThatOnlyASecondElectedServerGot() {
     ArchiveCluster venue = ArchiveCluster.startWithoutStream();
     InMemoryObjectStore secondStore = venue.cluster.createObjectStore();

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
@@ -85,6 +86,22 @@ final class FirstOffloadTest {
     archive.restartBrokers();
 
     archive.appendObjects(archive.openProducer("gateway"), 1);
+  }
+
+  /** The keys are the first vote and the claim. */
+  @ParameterizedTest
+  @ValueSource(strings = {".*\\.vote-.*", "\\.incarnations/old/[0-9a-f]+"})
+  void recordsTheBucketWithinFiveSecondsOfADeletionDuringTheElection(String keyPattern) {
+    cluster.waitUntil(
+        "the marker",
+        TIMEOUT,
+        () -> archive.getObjects().keySet().stream().anyMatch(key -> key.matches(keyPattern)));
+    assertThat(archive.getMetadata().findAttribute(RecordedBucket.class)).isEmpty();
+
+    archive.deleteMarkers();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(archive.getMetadata().findAttribute(RecordedBucket.class)).isPresent();
   }
 
   @Test
