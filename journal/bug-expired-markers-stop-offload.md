@@ -5,8 +5,7 @@ A model listed it from the journal. A cluster that is stopped for longer than an
 **No safe fix exists.** Such a bucket gives the same responses as an empty second server. A broker that accepted one would accept the other, and [lose records](bug-alternating-servers.md).
 The status names the cause and the command, and the targets keep the records. A rule that deletes only the markers at the root, or only the cluster's prefix, needs no operator.
 
-**Votes that are deleted before a stream records the bucket** are cast again only after 15 s. In seed 1100474 of 875261d6, offload had not started by then, and writes got `NO_SPACE`.
-The cause is the same: a broker that voted again at once would also elect an empty second server. `BucketGateTest.resumesWithinFiveSecondsOfTheDeletionOfItsVotes` is expected to fail.
+**Votes that are deleted before a stream records the bucket** are [cast again](bug-deleted-votes-delay-offload.md).
 
 **An idle broker whose PUTs are denied** can still get a stream. By reading, that breaks no promise: appends continue, and the stream [moves](upload-handover.md) after its uploads fail.
 

@@ -10,7 +10,7 @@ empty page: those of `verify`, `restore` and an accepted loss.
 
 That alone made them endless on the same server, which also returns the key of `start-after`. `S3ObjectStore` now drops that key.
 
-**Remains.** A page of nothing but delete markers still ends a listing on that server.
+A page of nothing but delete markers needed [another fix](bug-delete-markers-end-listing.md).
 
 **Cost.** One more request for each such listing.
 
