@@ -167,6 +167,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A follower that dropped every batch kept its producers](bug-throttling-follower-keeps-producers.md)
 - [Each new epoch returned to a throttled follower](bug-new-epoch-returns-to-throttled-broker.md)
 - [A producer below its share was refused](bug-small-producer-refused.md)
+- [A follower's test of the owner displaced its forwarded appends](bug-peer-test-displaces-appends.md)
 
 ### Readers
 
@@ -185,6 +186,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [One broker with old rights ended a healthy reader](bug-one-denial-ends-reader.md)
 - [During a DNS outage, a connected client could open no reader](bug-dns-outage-stops-new-reader.md)
 - [One broker with old rights kept a producer recovering](bug-one-denial-stops-reopen.md)
+- [A reset during the TLS handshake was reported as a denial](bug-handshake-reset-reported-as-denial.md)
+- [One broker's denial ended a reader after a reconnect](bug-reconnect-after-one-denial.md)
 
 ### Storage targets
 
@@ -216,6 +219,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [`accept-loss` blocked a stream whose last object was lost](bug-accept-loss-discards-checkpoint.md)
 - [A roll discarded a repair's copy, which then waited for the next audit](bug-roll-discards-repair.md)
 - [Scans of the spill index paused the targets](bug-spill-index-scans-pause-targets.md)
+- [`accept-loss` did not repeat a misrouted copy of the checkpoint](bug-assessment-skips-checkpoint-confirmation.md)
+- [An owner was replaced while its assessment of a loss could not read an entry](bug-assessment-unreadable-entry-replaces-owner.md)
 
 ### The object store, snapshots and restore
 
@@ -272,6 +277,11 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Uploads that the store refused for some streams moved all streams of a broker every 10 s](bug-refused-uploads-move-streams.md)
 - [A snapshot's commit waited for the periodic checkpoint](bug-snapshot-waits-for-periodic-checkpoint.md)
 - [`verify` took a leftover copy of a marker for a corrupt manifest](bug-marker-copy-read-as-manifest.md)
+- [Assessments of a loss held all upload buffers while their uploads failed](bug-assessment-holds-upload-buffers.md)
+- [Delete markers ended listings on a versioned bucket of SeaweedFS](bug-delete-markers-end-listing.md)
+- [Deleted votes delayed a new cluster's offload by 15 s](bug-deleted-votes-delay-offload.md)
+- [A snapshot of over 999 parts could not commit on a versioned bucket of SeaweedFS](bug-large-snapshot-on-versioned-bucket.md)
+- [After `accept-older-metadata`, brokers refused their own bucket](bug-older-metadata-refuses-bucket.md)
 
 ### Controllers, metadata and failover
 
@@ -328,8 +338,17 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Temporary keys break readers of the documented layout](bug-temporary-keys-in-stream-prefix.md)
 - [A descriptor, tombstone or manifest reached only another server](bug-unconfirmed-descriptors.md)
 - [`verify` and `restore` stopped at a listing that was falsely complete](bug-falsely-complete-listing.md)
-- [The status said "no write commits" while writes committed](bug-status-targets-cut-from-controllers.md)
+- [The status said "no write commits" and `UNAVAILABLE` while writes committed](bug-status-targets-cut-from-controllers.md)
 - [The test of another broker's path displaced the load of an overload](bug-path-test-displaces-load.md)
+- [Addresses that a bootstrap name gained later were never tried](bug-later-dns-addresses-not-tried.md)
+- [`accept-older-metadata` used the offsets of a lost last object again](bug-older-metadata-reuses-lost-tail.md)
+- [A throttled owner kept its streams if the zones were over 35 ms apart](bug-path-test-fails-on-long-round-trip.md)
+- [A repair dropped the entries that had joined its segment](bug-replacement-drops-extended-segment.md)
+- [The handover from a zone with a throttled downlink took up to 12 s](bug-slow-handover-from-throttled-downlink.md)
+- [Writes stalled long after a power loss of all servers](bug-slow-restart-of-all-servers.md)
+- [A target with a large spill index starts slowly](bug-slow-start-with-large-index.md)
+- [Targets kept the reserve of sessions that had ended](bug-stale-session-reserve.md)
+- [Takeovers never completed behind a long queue of reads](bug-takeover-reads-never-complete.md)
 
 ### Commands, configuration and examples
 
