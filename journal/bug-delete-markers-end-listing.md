@@ -14,7 +14,7 @@ and offload leave such runs. A model tester showed the renewal and the sweeps wi
 **Cause.** The server reads `max-keys` + 2 entries of a directory, skips the delete markers among them, and answers `IsTruncated=false`. No field of that response shows the omission. A larger `max-keys` only moves the limit.
 
 **Fix.** A caller that must not miss a key passes `ObjectStore.ALL_KEYS`. If the `Server` header names SeaweedFS, `S3ObjectStore` then takes each nonempty page as truncated, and confirms an empty one with
-`ListObjectVersions`, whose flag is right. A renewal's proven listing starts again before the key that such a listing finds.
+`ListObjectVersions`, whose flag is right. The proven listings of a renewal, and of the search for the last watermark marker, start again before the key that such a listing finds.
 
 It is not done for every listing. That request scans its whole directory, which took 0.1 s for 5,000 entries, so offload would slow down with the length of a stream.
 
@@ -24,4 +24,4 @@ stream's past. On all servers: one more listing for a renewal, a deleted directo
 **What remains**, by reading. A proxy that replaces the `Server` header disables the fix. A listing of several directories can still skip the rest of one: `restore` then misses a stream that has no descriptor,
 or copies that `--on-gap truncate` inherits. The sweeps of obsolete generation markers and the listing of `.unreadable/` still end early, which leaves small keys, or delays a report until the scan.
 
-**Tests.** `VersionListingTest`, `DeleteMarkerTest`, and `ExpiryRuleTest.renewsRecordsAfterAPageThatIsFalselyComplete`. They use mocks of that behavior.
+**Tests.** `VersionListingTest`, `DeleteMarkerTest`, `WatermarkMarkersTest`, and `ExpiryRuleTest.renewsRecordsAfterAPageThatIsFalselyComplete`. They use mocks of that behavior.

@@ -14,7 +14,8 @@ A proof writes a key, so an earlier cluster's prefix has none. Its copies under 
 
 **Cost.** Two proven listings for up to 256 objects. A renewal needs the generation marker. An object from the current second is copied twice.
 
-**What remains**, by reading. A server that lists one key at a time cannot show a time together with the proof, so a copy behind its endpoint can still pass. And a second server's answer that an object is
+**What remains.** A server that lists one key at a time cannot show a time together with the proof, so a copy behind its endpoint can still pass:
+`renewsASnapshotThatASecondServerHasTooWithPagesOfOneKey` is expected to fail. The rejected method would cover it, and was not built. And by reading, a second server's answer that an object is
 archived skips that object for one pass.
 
 **Tests.** In `ExpiryRuleTest`: `renewsASnapshotThatASecondServerHasToo`, `reportsARenewalThatReachesOnlyASecondServer`, `renewsRecordsThatATruncatedPageOfASecondServerOmits` and

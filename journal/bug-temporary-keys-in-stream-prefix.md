@@ -17,3 +17,6 @@ That is worse than the bug, so it was undone. An object proof for every upload w
 
 **The readers of 68925da.** A model added such keys before and after each object of a bucket of that release. Its `verify`, its `restore`, and reads from an offset and from a time gave complete results.
 Its `verify` reports a copy among a stream's snapshot manifests as `corrupt`. But that release cannot read this one's checkpoints either. Its documented procedure does not say to ignore other keys, so a strict parser still fails.
+
+The script with denied deletions was run again on real processes. It counted 3, 7, 9, 8, 10, 9 and 9 refused deletions in successive intervals of 18 s, against 1 to 74 before the fix. The status stays healthy,
+since the deletions of markers are not monitored.

@@ -45,20 +45,52 @@ public record WatermarkMarkers(String clusterId, int streamId) {
       LogPosition start,
       Consumer<LogPosition> onFound,
       Consumer<RuntimeException> onFailure) {
+    findLastPositionAfter(store, start, formatKey(start), onFound, onFailure);
+  }
+
+  private void findLastPositionAfter(
+      ObjectStore store,
+      LogPosition start,
+      String startAfter,
+      Consumer<LogPosition> onFound,
+      Consumer<RuntimeException> onFailure) {
     store.listProven(
         formatPrefix(),
-        formatKey(start),
+        startAfter,
         page -> {
           LogPosition last =
               page.objects().stream()
                   .flatMap(object -> parseKey(object.key()).stream())
                   .reduce(start, (_, later) -> later);
           if (last.equals(start)) {
-            onFound.accept(start);
+            skipDeleteMarkers(store, start, startAfter, onFound, onFailure);
           } else {
             findLastPosition(store, last, onFound, onFailure);
           }
         },
+        onFailure);
+  }
+
+  /** A proven page can be falsely empty. The next one starts directly before any later marker. */
+  private void skipDeleteMarkers(
+      ObjectStore store,
+      LogPosition start,
+      String startAfter,
+      Consumer<LogPosition> onFound,
+      Consumer<RuntimeException> onFailure) {
+    FilteredListing.listObjects(
+        store,
+        formatPrefix(),
+        startAfter,
+        ObjectStore.ALL_KEYS,
+        page ->
+            page.objects().stream()
+                .map(object -> ProvenListing.formatPrecedingPosition(object.key()))
+                .filter(position -> position.compareTo(startAfter) > 0)
+                .findFirst()
+                .ifPresentOrElse(
+                    position -> findLastPositionAfter(store, start, position, onFound, onFailure),
+                    () -> onFound.accept(start)),
         onFailure);
   }
 }

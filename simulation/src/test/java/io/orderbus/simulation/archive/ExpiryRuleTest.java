@@ -288,6 +288,44 @@ final class ExpiryRuleTest {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "A page of one key cannot show a modification time together with the proof",
+      withExceptions = AssertionError.class)
+  void renewsASnapshotThatASecondServerHasTooWithPagesOfOneKey() {
+    storeSnapshot();
+    venue.cluster.getObjectStore().setMaxPageKeyCount(1);
+    InMemoryObjectStore copy = venue.cluster.createObjectStore();
+    copy.getObjects().putAll(venue.getObjects());
+    for (ServerHost broker : venue.cluster.getServers(Role.BROKER)) {
+      broker.setObjectStoreRouter(
+          store -> {
+            ObjectStore second = copy.connect(broker.getEventLoop());
+            return (ObjectStore)
+                Proxy.newProxyInstance(
+                    ObjectStore.class.getClassLoader(),
+                    new Class<?>[] {ObjectStore.class},
+                    (_, method, arguments) -> {
+                      boolean isRedirected =
+                          switch (method.getName()) {
+                            case "copy" -> arguments[0].toString().contains("/part-");
+                            case "list" ->
+                                arguments[0].toString().contains("/snapshots/")
+                                    && (int) arguments[2] == 1;
+                            default -> false;
+                          };
+                      return method.invoke(isRedirected ? second : store, arguments);
+                    });
+          });
+    }
+    venue.restartBrokers();
+
+    venue.setRetention(ofSeconds(RETENTION_SECONDS));
+    applyRule(venue, 2 * RETENTION_SECONDS, /* durationSeconds= */ 40);
+
+    assertThat(new SnapshotCluster(venue).listKeys()).anyMatch(key -> key.contains("/part-"));
+  }
+
+  @Test
   void reportsARenewalThatReachesOnlyASecondServer() {
     storeSnapshot();
     InMemoryObjectStore copy = venue.cluster.createObjectStore();
