@@ -349,6 +349,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A target with a large spill index starts slowly](bug-slow-start-with-large-index.md)
 - [Targets kept the reserve of sessions that had ended](bug-stale-session-reserve.md)
 - [Takeovers never completed behind a long queue of reads](bug-takeover-reads-never-complete.md)
+- [Tests that depend on real time](bug-tests-depend-on-real-time.md)
 
 ### Commands, configuration and examples
 
