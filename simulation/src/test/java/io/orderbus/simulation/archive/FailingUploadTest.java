@@ -117,6 +117,35 @@ final class FailingUploadTest {
         "the offload", ofSeconds(20), () -> getRefusedStream().offloadedOffset() > 0);
   }
 
+  @Test
+  @ExpectedToFail(
+      value = "Any upload ends a broker's failure. See journal/bug-busy-stream-hides-refusal.md.",
+      withExceptions = AssertionError.class)
+  void movesAStreamThatOnlyItsOwnerCannotUploadBesideABusyStream() {
+    String brokerId = venue.cluster.getServers(Role.BROKER).getFirst().getName();
+    venue.createStream("refused-0");
+    int refusedId = getRefusedStream().streamId();
+    venue.failRequests(
+        (method, key) ->
+            method.equals("put")
+                && ObjectKey.parse(key).filter(parsed -> parsed.streamId() == refusedId).isPresent()
+                && getRefusedStream().ownerId().equals(brokerId));
+    for (String name : List.of(STREAM, "refused-0")) {
+      venue.waitForResult(venue.client.getAdmin().moveStreamAsync(name, brokerId));
+    }
+    venue.cluster.runFor(ofSeconds(1));
+    Producer producer = venue.openProducer("gateway");
+    Producer refused = venue.waitForResult(venue.client.openProducerAsync("refused-0", "gateway"));
+    venue.waitForResult(refused.appendRecordAsync(new byte[1]));
+
+    for (int second = 0; second < 30; second++) {
+      venue.waitForResult(producer.appendRecordAsync(new byte[4 << 10]));
+      venue.cluster.runFor(ofSeconds(1));
+    }
+
+    assertThat(getRefusedStream().offloadedOffset()).as("offloaded offset").isEqualTo(1);
+  }
+
   /** Each of the 40 assessments takes one of the broker's 32 upload buffers. */
   @Test
   void assessesALossWhileOtherAssessmentsOfItsBrokerCannotUpload() {
