@@ -350,6 +350,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Targets kept the reserve of sessions that had ended](bug-stale-session-reserve.md)
 - [Takeovers never completed behind a long queue of reads](bug-takeover-reads-never-complete.md)
 - [Tests that depend on real time](bug-tests-depend-on-real-time.md)
+- [A busy stream hides that its broker cannot upload another one](bug-busy-stream-hides-refusal.md)
 
 ### Commands, configuration and examples
 
