@@ -16,7 +16,6 @@ import io.orderbus.simulation.history.Write;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -29,13 +28,14 @@ final class BacklogReadTest {
   private static final long STREAM_BYTES_PER_SECOND = 48_000_000;
   private static final long CACHE_BYTES = 4 << 20;
 
-  private final OverloadCluster load =
-      new OverloadCluster(CONFIG.withCacheBytes(CACHE_BYTES), 1, 6);
-  private final SimulatedCluster cluster = load.cluster;
-  private final StreamHistory stream = cluster.getStreams().getFirst();
+  private OverloadCluster load;
+  private SimulatedCluster cluster;
+  private StreamHistory stream;
 
-  @BeforeEach
-  void createBacklog() {
+  private void createBacklog(long seed) {
+    load = new OverloadCluster(seed, CONFIG.withCacheBytes(CACHE_BYTES), 1, 6);
+    cluster = load.cluster;
+    stream = cluster.getStreams().getFirst();
     cluster.getNetwork().setConnectionThroughput(CONNECTION_BYTES_PER_SECOND);
     cluster
         .getNetworkFaults()
@@ -47,6 +47,7 @@ final class BacklogReadTest {
 
   @Test
   void uploadsDrainBacklogUnderLoadAndTheWatermarkFollows() {
+    createBacklog(1);
     cluster.getObjectStore().setFault(Fault.NONE, 0);
 
     long maxLagRecords = STREAM_BYTES_PER_SECOND / 4 / OverloadCluster.RECORD_BYTES;
@@ -65,6 +66,7 @@ final class BacklogReadTest {
 
   @Test
   void watermarkLagFallsBelow900MillisUnderLoad() {
+    createBacklog(1);
     cluster.getObjectStore().setFault(Fault.NONE, 0);
 
     long maxLagRecords = STREAM_BYTES_PER_SECOND * 9 / 10 / OverloadCluster.RECORD_BYTES;
@@ -81,6 +83,14 @@ final class BacklogReadTest {
       value = "A watermark follows its upload by three requests, so it lags by over 0.5 s",
       withExceptions = AssertionError.class)
   void offloadDrainsBacklogUnderLoad() {
+    // The lag depends on the random request latencies, so a single seed can meet the limit.
+    for (long seed = 1; seed <= 10; seed++) {
+      createBacklog(seed);
+      verifyWatermarkLagFallsBelow500Millis();
+    }
+  }
+
+  private void verifyWatermarkLagFallsBelow500Millis() {
     cluster.getObjectStore().setFault(Fault.NONE, 0);
 
     // The watermark advances twice a second.
@@ -97,6 +107,7 @@ final class BacklogReadTest {
 
   @Test
   void stuckReadersReleaseTheirFetchedEntriesAndContinueLater() {
+    createBacklog(1);
     load.producers.forEach(producer -> producer.stopLoad());
     ServerHost owner = cluster.getOwner(stream);
     long initialBytes = owner.getEventLoop().getAllocatedBytes();

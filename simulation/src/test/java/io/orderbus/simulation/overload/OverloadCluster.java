@@ -24,7 +24,11 @@ final class OverloadCluster {
   final List<RecordingProducer> producers = new ArrayList<>();
 
   OverloadCluster(ClusterConfig config, int streamCount, int producersPerStream) {
-    cluster = new SimulatedCluster(1, config);
+    this(1, config, streamCount, producersPerStream);
+  }
+
+  OverloadCluster(long seed, ClusterConfig config, int streamCount, int producersPerStream) {
+    cluster = new SimulatedCluster(seed, config);
     List<ClientHost> clients = SimulatedCluster.ZONES.stream().map(cluster::startClient).toList();
     for (int streamIndex = 0; streamIndex < streamCount; streamIndex++) {
       StreamHistory stream = cluster.createStream("orders-" + streamIndex);
