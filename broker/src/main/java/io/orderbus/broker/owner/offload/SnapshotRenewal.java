@@ -74,12 +74,17 @@ final class SnapshotRenewal {
                         && upload.offset() <= range.end().offset());
   }
 
-  /** The retention's clock can lag without a bound, which the timestamp covers. */
+  /**
+   * The retention's clock can lag without a bound, which the timestamp covers. The records before
+   * the first mark can have any age.
+   */
   private boolean isOld(SnapshotUpload upload, Retention retention) {
     long ageMicros =
         stream.broker().controllers().getClock().getTimeMicros() - upload.timestampMicros();
     long maxAgeMillis = retention.maxAgeMillis() / 2;
     return TimeUnit.MICROSECONDS.toMillis(ageMicros) >= maxAgeMillis
+        || retention.marks().stream()
+            .noneMatch(mark -> mark.checkpoint().offset() < upload.offset())
         || retention.marks().stream()
             .anyMatch(
                 mark ->
