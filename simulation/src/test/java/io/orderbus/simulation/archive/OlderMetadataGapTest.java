@@ -15,6 +15,7 @@ import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
 import io.orderbus.broker.recovery.MapBucket;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.Producer;
+import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.scenario.Operator;
@@ -28,6 +29,8 @@ import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An operator accepts older metadata, and the bucket has a gap after that metadata's watermark. */
 class OlderMetadataGapTest {
@@ -126,6 +129,40 @@ class OlderMetadataGapTest {
 
     venue.getObjects().putAll(objects);
     assertThat(venue.readRecords(30)).isEqualTo(listRecords("old", 30, 40));
+  }
+
+  @Test
+  void keepsRecordsAfterTheLostFirstObjectOfAnOrigin() throws IOException {
+    Runnable backup = backUpAndAddOrigin(/* objectCount= */ 2);
+    removeObjects(
+        key -> key.start().equals(venue.getMetadata().getOrigins().getLast().getNextStart()));
+
+    venue.startOnBackup(backup);
+    venue.cluster.runFor(ofSeconds(15));
+
+    assertResumedAt(30);
+    assertThat(venue.readRecords(11)).isEqualTo(listRecords("old", 11, 30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void waitsWhileAllObjectsAfterAnOriginAreLost(boolean isPutBack) throws IOException {
+    Runnable backup = backUpAndAddOrigin(/* objectCount= */ 1);
+    removeObjects(key -> key.start().index() > Origin.SKIPPED_INDEX_COUNT);
+
+    venue.startOnBackup(backup);
+    venue.cluster.runFor(ofSeconds(15));
+    assertThat(venue.waitForResult(venue.client.getAdmin().getClusterStatusAsync()).problems())
+        .anyMatch(problem -> problem.description().contains("records from offset 10 to 19"));
+    if (isPutBack) {
+      venue.getObjects().putAll(removedObjects);
+    } else {
+      venue.getObjects().keySet().removeIf(key -> key.startsWith(".watermarks/"));
+    }
+
+    venue.cluster.runFor(ofSeconds(15));
+
+    assertResumedAt(isPutBack ? 20 : 10);
   }
 
   @Test
@@ -246,6 +283,21 @@ class OlderMetadataGapTest {
     venue.startOnBackup(backup);
     removeObjects(key -> key.end().offset() <= 30);
     venue.getObjects().keySet().removeIf(key -> key.startsWith(".offloads/"));
+  }
+
+  private Runnable backUpAndAddOrigin(int objectCount) throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    acceptBackup(backup, /* expectedEndOffset= */ 10);
+    Producer producer = venue.openProducer("gateway");
+    venue.appendObjects(producer, objectCount);
+    venue.waitForResult(producer.closeAsync());
+    venue.cluster.runFor(ofSeconds(7));
+    return backup;
+  }
+
+  private void assertResumedAt(long endOffset) {
+    assertThat(venue.getMetadata().isTakeoverComplete()).isTrue();
+    assertThat(venue.getMetadata().getOrigins().getLast().end().offset()).isEqualTo(endOffset);
   }
 
   private void offloadBacklog(int recordCount) {

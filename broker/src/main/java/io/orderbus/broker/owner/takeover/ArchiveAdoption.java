@@ -3,7 +3,9 @@ package io.orderbus.broker.owner.takeover;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.owner.takeover.OffloadedGapSearch.LostTail;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.DeleteStream;
 import io.orderbus.protocol.message.StreamChange.AdoptArchive;
@@ -11,6 +13,8 @@ import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * The first step after an accepted loss of metadata. The lost changes may have deleted the stream,
@@ -23,6 +27,7 @@ final class ArchiveAdoption {
 
   private Cancellable request;
   private Runnable repeatedAction = () -> {};
+  private Optional<ReportedProblem> lostTailProblem = Optional.empty();
   private boolean isDeletionInFlight;
 
   ArchiveAdoption(StreamContext stream, ChangeProposer proposer) {
@@ -45,6 +50,10 @@ final class ArchiveAdoption {
     repeatedAction.run();
   }
 
+  Optional<ReportedProblem> findLostTailProblem() {
+    return lostTailProblem;
+  }
+
   void cancel() {
     request.cancel();
   }
@@ -58,33 +67,81 @@ final class ArchiveAdoption {
     }
     List<Origin> origins = descriptor.origins();
     if (!origins.isEmpty() && origins.getLast().getNextStart().index() > end.index()) {
-      listObjects(descriptor, origins.getLast().getNextStart(), origins.getLast().end());
+      listObjectsAfterOrigin(descriptor);
     } else {
-      listObjects(descriptor, end, end);
+      listObjects(descriptor, end);
     }
   }
 
-  private void listObjects(StreamDescriptor descriptor, LogPosition start, LogPosition defaultEnd) {
+  private void listObjects(StreamDescriptor descriptor, LogPosition start) {
+    listKeys(
+        start,
+        keys ->
+            adoptArchive(
+                descriptor,
+                keys.stream()
+                    .filter(
+                        key ->
+                            key.start().index() <= start.index()
+                                && key.end().index() > start.index())
+                    .map(ObjectKey::end)
+                    .findFirst()
+                    .orElse(start)));
+  }
+
+  /**
+   * An owner uploads nothing before the origin's continuation is offloaded, so any object counts.
+   */
+  private void listObjectsAfterOrigin(StreamDescriptor descriptor) {
+    LogPosition start = descriptor.origins().getLast().getNextStart();
+    listKeys(
+        start,
+        keys ->
+            keys.stream()
+                .map(ObjectKey::end)
+                .filter(
+                    end ->
+                        end.index() > start.index()
+                            && end.index() - start.index() < Origin.SKIPPED_INDEX_COUNT)
+                .findFirst()
+                .ifPresentOrElse(
+                    end -> adoptArchive(descriptor, end), () -> findLostTail(descriptor)));
+  }
+
+  /** The origin's end skips the assessment, so no marker may show records after it. */
+  private void findLostTail(StreamDescriptor descriptor) {
+    Origin origin = descriptor.origins().getLast();
+    Consumer<LogPosition> onMarkedEnd =
+        markedEnd -> {
+          if (markedEnd.offset() <= origin.end().offset()) {
+            adoptArchive(descriptor, origin.end());
+            return;
+          }
+          lostTailProblem =
+              Optional.of(
+                  new LostTail(markedEnd.offset()).createProblem(stream, origin.end().offset()));
+          request =
+              stream
+                  .broker()
+                  .eventLoop()
+                  .schedule(
+                      LossAssessment.LISTING_DELAY_NANOS, () -> listObjectsAfterOrigin(descriptor));
+        };
     request =
         stream
             .broker()
             .archive()
-            .listKeys(
-                stream.getStreamId(),
-                start,
-                keys -> {
-                  LogPosition end =
-                      keys.stream()
-                          .filter(
-                              key ->
-                                  key.start().index() <= start.index()
-                                      && key.end().index() > start.index())
-                          .map(ObjectKey::end)
-                          .findFirst()
-                          .orElse(defaultEnd);
-                  var change = new AdoptArchive(descriptor.origins(), descriptor.start(), end);
-                  repeatedAction = () -> proposer.propose(change);
-                });
+            .findMarkedEnd(stream.getStreamId(), origin.getNextStart(), onMarkedEnd);
+  }
+
+  private void listKeys(LogPosition start, Consumer<List<ObjectKey>> onListed) {
+    request = stream.broker().archive().listKeys(stream.getStreamId(), start, onListed);
+  }
+
+  private void adoptArchive(StreamDescriptor descriptor, LogPosition end) {
+    lostTailProblem = Optional.empty();
+    var change = new AdoptArchive(descriptor.origins(), descriptor.start(), end);
+    repeatedAction = () -> proposer.propose(change);
   }
 
   private void deleteStream() {

@@ -5,7 +5,6 @@ import static io.orderbus.broker.owner.offload.UploadBufferPolicy.MAX_UPLOAD_COU
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ArchiveUpload;
 import io.orderbus.archive.ObjectKey;
-import io.orderbus.archive.WatermarkMarkers;
 import io.orderbus.broker.owner.offload.BucketRecorder;
 import io.orderbus.broker.owner.offload.UploadBufferPolicy;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
@@ -19,7 +18,6 @@ import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.node.background.WorkClass;
-import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Entry;
@@ -60,7 +58,7 @@ import org.slf4j.LoggerFactory;
 public final class LossAssessment implements StreamRole {
   private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
   private static final int FETCHES_PER_OBJECT = 4;
-  private static final long LISTING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  static final long LISTING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private enum Step {
     SURVEY,
@@ -141,7 +139,7 @@ public final class LossAssessment implements StreamRole {
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
-    lostTailProblem.ifPresent(sink);
+    (adoption == null ? lostTailProblem : adoption.findLostTailProblem()).ifPresent(sink);
   }
 
   @Override
@@ -306,8 +304,8 @@ public final class LossAssessment implements StreamRole {
         confirmationStart = end;
         extendEnd();
       }
-      case LostTail(long endOffset) -> {
-        lostTailProblem = Optional.of(createLostTailProblem(endOffset));
+      case LostTail tail -> {
+        lostTailProblem = Optional.of(tail.createProblem(stream, end.offset()));
         scheduleSurvey();
       }
       case StreamEnd() -> {
@@ -323,18 +321,6 @@ public final class LossAssessment implements StreamRole {
 
   private void scheduleSurvey() {
     request = stream.broker().eventLoop().schedule(LISTING_DELAY_NANOS, this::handleUnconfirmed);
-  }
-
-  private ReportedProblem createLostTailProblem(long endOffset) {
-    var markers = new WatermarkMarkers(stream.broker().config().clusterId(), getStreamId());
-    return ReportedProblem.ofStream(
-        Problem.Kind.HISTORY_UNREADABLE,
-        getStreamId(),
-        "the stream waits for its last objects, which had the offloaded records from offset %d to %d."
-            .formatted(end.offset(), endOffset - 1),
-        ("Put the objects back from an earlier version or a backup. To lose those records and use"
-                + " their offsets again, delete the keys under %s in the bucket.")
-            .formatted(markers.formatPrefix()));
   }
 
   private void finishAssessment() {

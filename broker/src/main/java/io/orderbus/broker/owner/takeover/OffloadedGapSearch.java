@@ -2,7 +2,10 @@ package io.orderbus.broker.owner.takeover;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.WatermarkMarkers;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
@@ -31,7 +34,20 @@ final class OffloadedGapSearch implements Cancellable {
   record LaterObjects(LogPosition gapEnd) implements Outcome {}
 
   /** The records up to {@code endOffset} were offloaded, and no checkpoint follows them. */
-  record LostTail(long endOffset) implements Outcome {}
+  record LostTail(long endOffset) implements Outcome {
+    ReportedProblem createProblem(StreamContext stream, long startOffset) {
+      var markers =
+          new WatermarkMarkers(stream.broker().config().clusterId(), stream.getStreamId());
+      return ReportedProblem.ofStream(
+          Problem.Kind.HISTORY_UNREADABLE,
+          stream.getStreamId(),
+          "the stream waits for its last objects, which had the offloaded records from offset %d to %d."
+              .formatted(startOffset, endOffset - 1),
+          ("Put the objects back from an earlier version or a backup. To lose those records and use"
+                  + " their offsets again, delete the keys under %s in the bucket.")
+              .formatted(markers.formatPrefix()));
+    }
+  }
 
   private final StreamContext stream;
   private final LogPosition gapStart;
