@@ -162,7 +162,7 @@ public final class InMemoryObjectStore {
     return getCount;
   }
 
-  /** Returns the number of listings, except those of 1000 keys and those that check the bucket. */
+  /** Returns the number of listings, except scans of 1000 keys and those that check the bucket. */
   public int getListCount() {
     return listCount;
   }
@@ -251,6 +251,7 @@ public final class InMemoryObjectStore {
   /** One process's connection to the bucket. */
   public final class Client implements ObjectStore {
     private final EventLoop loop;
+    private final Set<String> smallPageStartKeys = new HashSet<>();
     private boolean isPartitioned;
 
     private Client(EventLoop loop) {
@@ -320,12 +321,22 @@ public final class InMemoryObjectStore {
           prefix.startsWith(".")
               || prefix.contains("/-generations/")
               || (prefix.matches("[^/]+/|.*-") && maxKeyCount <= 2);
+      // Descriptor lookups, whole-prefix sweeps and repeated listings are not steps of a scan.
+      boolean isFullPage =
+          requestedKeyCount == ALL_KEYS
+              ? prefix.matches("[^/]+/[0-9]{10}/")
+                  && !startAfter.equals(prefix)
+                  && !smallPageStartKeys.remove(startAfter)
+              : maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT;
       if (startAfter.matches(".*\\.[0-9a-f]{32}")) {
         provenListCount++;
-      } else if (!isClaimCheck && maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT) {
+      } else if (!isClaimCheck && isFullPage) {
         fullPageListCount++;
       } else if (!isClaimCheck) {
         listCount++;
+        if (requestedKeyCount != ALL_KEYS) {
+          smallPageStartKeys.add(startAfter);
+        }
       }
       scheduleRequest(
           drawFault(), () -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);

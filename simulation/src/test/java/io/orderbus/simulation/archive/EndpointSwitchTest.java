@@ -8,13 +8,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.WatermarkMarkers;
 import io.orderbus.client.Producer;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -50,8 +53,22 @@ final class EndpointSwitchTest {
     cluster.runFor(ofSeconds(15));
 
     assertThat(archive.listWrongBucketNodeIds()).containsExactly(owner.getName());
-    assertThat(other.getObjects().keySet())
-        .allMatch(DATA_KEY.or(key -> key.contains(".vote-") || key.startsWith(".watermarks/")));
+    Set<String> misroutedKeys = other.getObjects().keySet();
+    List<LogPosition> uploadEnds =
+        misroutedKeys.stream()
+            .flatMap(key -> ObjectKey.parse(key).stream())
+            .map(ObjectKey::end)
+            .toList();
+    assertThat(misroutedKeys)
+        .filteredOn(DATA_KEY.or(key -> key.contains(".vote-")).negate())
+        .as("the watermark marker that follows a misrouted upload")
+        .hasSizeLessThanOrEqualTo(1)
+        .allMatch(key -> key.startsWith(".watermarks/"))
+        .allMatch(key -> uploadEnds.contains(WatermarkMarkers.parseKey(key).orElseThrow()));
+    assertThat(archive.getObjects().keySet())
+        .filteredOn(key -> key.startsWith(".watermarks/"))
+        .flatMap(key -> WatermarkMarkers.parseKey(key).stream().map(LogPosition::offset).toList())
+        .contains(20L);
   }
 
   @Test
