@@ -67,3 +67,49 @@ It ran each tightened case, on the fixed code only. It did not run Spin or `Cont
 | Planted bugs | Ran the four adapted ones. At 81ee548a, seed 6 finds `proposal-before-copy`, seed 13 `retention-loses-checkpoint`, and `JointCommitTest` `no-joint-commit`. At 23f7584e, seed 32 finds `watermark-skips-upload`. These seeds pass without the patches. |
 | `spec/` | New behaviors and cases, with the same invariants and bounds. |
 | A tester's history checker, `snapshot-wrong-failure` | It accepts `PRECONDITION_FAILED` for a store that overlaps a deletion of that stream and name. That is the cost of [an earlier fix](bug-delayed-commit-follows-deletion.md), and a failure that 68925da did not have. One gap remains: a deletion with an unknown result excuses that code for every later store of its name. The name `kept` is never deleted and keeps the old rule, and a refused store must still never be loaded. |
+
+# Review of the tests that changed after 87bffb5f
+
+A third model that wrote none of the changes read all changed lines of the existing tests, checkers and fault generators, up to 0c4b6d34.
+It did not run `S3ObjectStoreIT` or the planted bugs, and did not decode `schema-golden.txt`. The tightenings below were written by this model, and ran on the fixed code only.
+
+The previous review's tightenings (d3af87a7) only add assertions, cases or workload, or lower a limit. `BlockedDeletionTest` appends as many objects as before, through the snapshot's producer.
+
+## Looser, and now tightened
+
+| Test | Change | Now |
+|---|---|---|
+| `EndpointSwitchTest` | The wrong bucket could get any number of keys under `.watermarks/` | At most one, at the end of a misrouted upload. The cluster's bucket must have the watermark's marker. The old assertion cannot hold: that marker is stored before the confirmation detects the switch. |
+| `InMemoryObjectStore` | Listings of `ALL_KEYS` counted as steps of a scan, so `LongHistoryTest` and `CatchUpTest` no longer required zero descriptor lookups and sweeps | Those count again, and so does a reader's repeated listing. A sweep that starts among a stream's objects has the arguments of a scan, so only the scan's limit in `LongHistoryTest` bounds it. |
+
+## Changed, and accepted
+
+| Test | Verdict |
+|---|---|
+| `TargetsCutFromControllersTest` | The fault, its duration and the load are the same, and writes must now resume with a limited spill. It also requires `DEGRADED`. Two new cases require `too_few_nodes` once writes stop. |
+| `OlderMetadataGapTest` | Deleting the markers keeps the case on the mechanism that it tested before. A new case covers the markers. |
+| `OverloadTest.refusesNoLargeProducerWhileAllSyncsAreSlow` | The original workload runs first, and four more have the same limit. |
+| `FailingUploadTest.movesStreamsRarelyWhileAllBrokersAreRefusedSomeUploads` | Its fix was undone, so it is expected to fail, with the same limit. |
+| `S3ObjectStoreIT` | The comparisons ignore only a new field, which has its own case. |
+| `RarePath` | It follows the message that a repair now sends. |
+| `BootstrapNameTest`, `ExpiryRuleTest`, `RecoveryReserveTest` | The old cases call extracted helpers with the same faults and limits. |
+| `BucketGateTest`, `BlockedAssessmentTest`, `StalledCommitsTest`, and one case each of `ExpiryRuleTest`, `FailingUploadTest` and `OlderMetadataGapTest` | They lose `@ExpectedToFail`, and no assertion. |
+
+## Expected failures
+
+`BacklogReadTest.offloadDrainsBacklogUnderLoad` began to pass, although its bug remains. With seeds 1 to 10, the watermark's smallest lag within the 5 s was
+486, 596, 815, 797, 643, 1,087, 716, 655, 691 and 679 ms. The case now requires the same 0.5 s of all ten seeds.
+Seed 6 also misses the 0.9 s of `watermarkLagFallsBelow900MillisUnderLoad`, so that limit holds for most schedules, and not for all.
+
+Each new expected failure was run, and fails at the assertion that states its bug:
+
+| Test | Failure | Control |
+|---|---|---|
+| `AlternatingEndpointTest` | The original lacks a counted object | Passes without the misrouting |
+| `ExpiryRuleTest`, pages of one key | The snapshot's parts have expired | Passes without the misrouting |
+| `FailingUploadTest`, a busy stream | The offloaded offset is 0 | Passes without the busy stream's appends |
+| `FailingUploadTest`, all brokers refused | 8 moves, against a limit of 3 | Not run |
+| `BrokerLinkOverloadTest` | 392 unknown or rejected writes | 360 to 392 with four other seeds. Not run without the padding. |
+| `OverloadTest`, below the share | 508 refusals | Not run |
+| `ThrottledOffloadTest` | 126 `NO_SPACE` results | Its two controls pass |
+| `RecoveryReserveTest` | No acknowledgement within 10 s of the object store's return | Not run |
