@@ -108,7 +108,10 @@ final class MonitoredObjectStore implements ObjectStore {
   /** The streams whose last upload of entries has failed. */
   private final Set<Integer> failingStreamIds = new HashSet<>();
 
-  /** Whether {@link #sendScopeProbe} has succeeded since the last failed put of no entries. */
+  /** The streams whose last put of a watermark marker has failed. */
+  private final Set<Integer> failingMarkerStreamIds = new HashSet<>();
+
+  /** Whether {@link #sendScopeProbe} has succeeded since the last failed put of any other key. */
   private boolean isFailureSelective;
 
   private boolean isScopeProbePending;
@@ -135,12 +138,13 @@ final class MonitoredObjectStore implements ObjectStore {
     return Math.max(puts.getOutageNanos(), lists.getOutageNanos());
   }
 
-  /** Returns whether puts fail, but only those of the entries of other streams. */
+  /** Returns whether puts fail, but only those of the entries or markers of other streams. */
   boolean isUnaffectedByOutage(int streamId) {
     return puts.isFailing()
         && isFailureSelective
         && !lists.isFailing()
-        && !failingStreamIds.contains(streamId);
+        && !failingStreamIds.contains(streamId)
+        && !failingMarkerStreamIds.contains(streamId);
   }
 
   long getNanosSinceUpload() {
@@ -175,13 +179,17 @@ final class MonitoredObjectStore implements ObjectStore {
           if (!failingStreamIds.isEmpty()) {
             ObjectKey.parse(key).ifPresent(object -> failingStreamIds.remove(object.streamId()));
           }
+          WatermarkMarkers.parseStreamId(key).ifPresent(failingMarkerStreamIds::remove);
           onStored.run();
         },
         failure -> {
           ObjectKey.parse(key)
               .ifPresentOrElse(
                   object -> failingStreamIds.add(object.streamId()),
-                  () -> isFailureSelective = false);
+                  () ->
+                      WatermarkMarkers.parseStreamId(key)
+                          .ifPresentOrElse(
+                              failingMarkerStreamIds::add, () -> isFailureSelective = false));
           onFailure.accept(failure);
         });
   }

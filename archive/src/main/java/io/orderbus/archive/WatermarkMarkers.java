@@ -13,6 +13,7 @@ import java.util.regex.Pattern;
  * object, and the targets have trimmed no entry after it.
  */
 public record WatermarkMarkers(String clusterId, int streamId) {
+  private static final Pattern STREAM_SYNTAX = Pattern.compile("\\.watermarks/[^/]+/([0-9]{10})/");
   private static final Pattern KEY_SYNTAX = Pattern.compile(".+/([0-8][0-9]{18})-([0-8][0-9]{18})");
 
   /** It is outside the cluster's prefix, whose listings would pass each marker's delete marker. */
@@ -32,6 +33,12 @@ public record WatermarkMarkers(String clusterId, int streamId) {
         ? Optional.of(
             new LogPosition(Long.parseLong(fields.group(1)), Long.parseLong(fields.group(2))))
         : Optional.empty();
+  }
+
+  /** Returns the stream of the marker {@code key}, or empty if it has another form. */
+  static Optional<Integer> parseStreamId(String key) {
+    Matcher fields = STREAM_SYNTAX.matcher(key);
+    return fields.lookingAt() ? Optional.of(Integer.valueOf(fields.group(1))) : Optional.empty();
   }
 
   String formatKey(LogPosition position) {

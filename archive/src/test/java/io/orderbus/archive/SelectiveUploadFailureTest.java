@@ -1,5 +1,6 @@
 package io.orderbus.archive;
 
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -55,6 +56,24 @@ final class SelectiveUploadFailureTest {
 
     isRefused = (_, key) -> key.equals(formatKey(1));
     putObject(formatKey(2));
+    simulator.runFor(ofSeconds(3));
+    assertThat(store.isUnaffectedByOutage(2)).isTrue();
+  }
+
+  @Test
+  void affectsOnlyTheStreamOfARefusedWatermarkMarker() {
+    String markerKey = new WatermarkMarkers("venue", 2).formatKey(LogPosition.FIRST);
+    var onlyEntries = isRefused;
+    isRefused = onlyEntries.or((_, key) -> key.equals(markerKey));
+    putObject(markerKey);
+    for (int step = 0; step < 300; step++) {
+      simulator.runFor(ofMillis(10));
+      assertThat(store.isUnaffectedByOutage(3)).isTrue();
+    }
+    assertThat(store.isUnaffectedByOutage(2)).isFalse();
+
+    isRefused = onlyEntries;
+    putObject(markerKey);
     simulator.runFor(ofSeconds(3));
     assertThat(store.isUnaffectedByOutage(2)).isTrue();
   }
