@@ -14,3 +14,4 @@ Seed 7000633 of the random simulation found it, and a model diagnosed it. A read
 **Cost.** A variant in wire version 3 and controller log 4.
 
 **Test.** `DelayedCopyProposalTest`, which lost 560 records without the fix, and `ClusterStateTest.replacesOnlyWithCopyThatReachesEndOfSegment`.
+The random runs now pause the following controllers and a member of the copy at such a proposal. Without the fix, one of 221 seeds then lost records, instead of one of about 2,200.

@@ -5,13 +5,20 @@ import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.StreamChange;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.simulation.cluster.Host;
+import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +38,7 @@ final class FaultSchedule {
   private final List<Host> hosts;
   private final List<FaultKind> kinds = new ArrayList<>();
   private final List<Cancellable> activeFaults = new ArrayList<>();
+  private final Set<Long> delayedCopyIds = new HashSet<>();
   private final int maxActiveCount;
   private final int maxDurationMillis;
   private final long meanIntervalNanos;
@@ -94,10 +102,37 @@ final class FaultSchedule {
   }
 
   private void handleSend(String sourceHost, String destinationHost, Message message) {
+    if (!stopped
+        && message instanceof ProposeChange(_, _, StreamChange.AdvanceCopy advance)
+        && isExtension(advance)
+        && delayedCopyIds.add(advance.copy().segmentId())) {
+      delayCopyProposal(advance.copy());
+    }
     if (!stopped && isReconfigurationStep(message) && sampler.drawBoolean(triggerProbability)) {
       Host host = cluster.getHost(sampler.drawBoolean(0.65) ? sourceHost : destinationHost);
       cluster.schedule(1000L * sampler.drawLogUniform(10, 5000), () -> startFault(host));
     }
+  }
+
+  private boolean isExtension(StreamChange.AdvanceCopy advance) {
+    return cluster.getMetadata().getStreams().stream()
+        .anyMatch(stream -> stream.chain().contains(advance.copy()));
+  }
+
+  /** Leaves the proposal in the leader's log, while a failed member makes the owner copy again. */
+  private void delayCopyProposal(Segment copy) {
+    Optional<ServerHost> leader = cluster.findLeader();
+    List<Cancellable> faults =
+        Stream.concat(
+                cluster.getServers(Role.CONTROLLER).stream()
+                    .filter(controller -> !leader.equals(Optional.of(controller))),
+                Stream.of(cluster.getServer(sampler.drawElement(copy.ensemble()).targetId())))
+            .map(host -> injector.injectFault(FaultKind.PAUSE, host))
+            .toList();
+    activeFaults.addAll(faults);
+    cluster.schedule(
+        sampler.drawNanos(1000, 4000),
+        () -> faults.stream().filter(activeFaults::remove).forEach(Cancellable::cancel));
   }
 
   private void startFault(Host host) {
