@@ -2,6 +2,7 @@ package io.orderbus.broker.read;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EntriesRead;
@@ -14,6 +15,7 @@ import java.util.function.Consumer;
 final class EnsembleRead implements Cancellable {
   private final Iterator<Target> sources;
   private final ReadEntries request;
+  private final WorkClass workClass;
   private final Consumer<ByteBuf> onEntries;
   private final Runnable onFailure;
   private Cancellable pending;
@@ -25,12 +27,17 @@ final class EnsembleRead implements Cancellable {
    * @param onEntries gets a buffer that is valid during the call
    */
   EnsembleRead(
-      List<Target> sources, ReadEntries request, Consumer<ByteBuf> onEntries, Runnable onFailure) {
+      List<Target> sources,
+      ReadEntries request,
+      WorkClass workClass,
+      Consumer<ByteBuf> onEntries,
+      Runnable onFailure) {
     this.sources = sources.iterator();
     this.request = request;
+    this.workClass = workClass;
     this.onEntries = onEntries;
     this.onFailure = onFailure;
-    this.pending = SegmentReader.read(this.sources.next(), request, this::handleResult);
+    this.pending = SegmentReader.read(this.sources.next(), request, workClass, this::handleResult);
   }
 
   @Override
@@ -42,7 +49,7 @@ final class EnsembleRead implements Cancellable {
     if (result instanceof EntriesRead(ByteBuf entries)) {
       onEntries.accept(entries);
     } else if (sources.hasNext()) {
-      pending = SegmentReader.read(sources.next(), request, this::handleResult);
+      pending = SegmentReader.read(sources.next(), request, workClass, this::handleResult);
     } else {
       onFailure.run();
     }

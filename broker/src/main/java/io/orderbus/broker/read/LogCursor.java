@@ -221,7 +221,9 @@ public final class LogCursor implements Cancellable {
     }
     fetching = true;
     if (!readAhead.awaitEntries(position, this::endFetch)) {
-      fetch = reader.fetch(position, fetchScale, this::handleFetched, onExpired, onUnreadable);
+      fetch =
+          reader.fetch(
+              workClass, position, fetchScale, this::handleFetched, onExpired, onUnreadable);
     }
   }
 

@@ -227,12 +227,13 @@ public final class LogReader {
    * @param scale multiplies the size of the read
    */
   Cancellable fetch(
+      WorkClass workClass,
       LogPosition position,
       int scale,
       FetchHandler onEntries,
       Runnable onExpired,
       Consumer<UnreadableRange> onUnreadable) {
-    Fetch fetch = new Fetch(position, scale, onEntries, onExpired, onUnreadable);
+    Fetch fetch = new Fetch(workClass, position, scale, onEntries, onExpired, onUnreadable);
     fetches.add(fetch);
     fetch.start();
     return fetch;
@@ -272,8 +273,13 @@ public final class LogReader {
    * lastIndex}, from the least busy target. {@code onEntries} releases the buffer.
    */
   Cancellable readRange(
-      long firstIndex, long lastIndex, Consumer<ByteBuf> onEntries, Runnable onFailure) {
+      WorkClass workClass,
+      long firstIndex,
+      long lastIndex,
+      Consumer<ByteBuf> onEntries,
+      Runnable onFailure) {
     return readFromTargets(
+        workClass,
         LogPosition.atIndex(firstIndex),
         Math.min(lastIndex, log.getCommitIndex()),
         getMaxFetchBytes(),
@@ -284,6 +290,7 @@ public final class LogReader {
 
   /** Tries each member of the segment that holds {@code position} once. */
   private Cancellable readFromTargets(
+      WorkClass workClass,
       LogPosition position,
       long maxIndex,
       int maxBytes,
@@ -304,7 +311,7 @@ public final class LogReader {
                 .toList();
         return sources.isEmpty()
             ? eventLoop.schedule(0, onFailure)
-            : new EnsembleRead(sources, request, onEntries, onFailure);
+            : new EnsembleRead(sources, request, workClass, onEntries, onFailure);
       }
       lastIndex = Math.min(lastIndex, segment.startIndex() - 1);
     }
@@ -325,6 +332,7 @@ public final class LogReader {
   }
 
   private final class Fetch implements Cancellable {
+    private final WorkClass workClass;
     private final LogPosition position;
     private final int scale;
     private final FetchHandler onEntries;
@@ -338,11 +346,13 @@ public final class LogReader {
     private boolean searchingGap;
 
     Fetch(
+        WorkClass workClass,
         LogPosition position,
         int scale,
         FetchHandler onEntries,
         Runnable onExpired,
         Consumer<UnreadableRange> onUnreadable) {
+      this.workClass = workClass;
       this.onExpired = onExpired;
       this.onUnreadable = onUnreadable;
       this.scale = scale;
@@ -373,6 +383,7 @@ public final class LogReader {
       // A first fetch stops at the cache. If later ones did, they would chase its eviction forever.
       long lastIndex = scale == 1 ? log.getFirstCachedIndex() - 1 : log.getCommitIndex();
       return readFromTargets(
+          workClass,
           position,
           lastIndex,
           scale * fetchBytes,

@@ -141,7 +141,11 @@ final class ReadAhead {
     ranges.put(firstIndex, range);
     range.pending =
         reader.readRange(
-            firstIndex, range.lastIndex, entries -> handleEntries(range, entries), this::clear);
+            workClass,
+            firstIndex,
+            range.lastIndex,
+            entries -> handleEntries(range, entries),
+            this::clear);
   }
 
   private void handleEntries(Range range, ByteBuf entries) {
