@@ -17,3 +17,9 @@ A directed scenario shows it with an uplink of 150 kB/s, which carries the owner
 targets with 1 MiB of WAL and 72 KiB of spill are full 0.5 s later. The other zones get `NO_SPACE` at intervals for over 6 s. With 4 MiB of spill they get none after 5 s.
 [Sizing](../docs/sizing.md#wal-and-spill) asks for 30 s of WAL. No fix was built: a handover for slow offload needs a comparison of the brokers' upload rates, or a slow object store would move every stream.
 `ThrottledOffloadTest.refusesNothingWithSmallSpill` is expected to fail.
+
+Seed 64 at `0c4b6d34` shows the second case. Whenever a target of a healthy zone is full, the other brokers' quorums include the throttled zone, and they report congestion too. Each time, the grace period of the throttled owner starts again.
+That seed passes at `769470e3` only because its trace has changed. No directed test shows this variant: with one target that stays full, the handover takes 2.4 s.
+
+**Tried and failed.** Counting the ping to a full target for the quorum's path delay made seed 64 pass. But an idle connection to a full target is timely on a throttled uplink too, which hid the owner's own congestion:
+with one full target and uplinks of 100, 140 and 200 kB/s, the handover took 4.2 s, 6.1 s and over 10 s instead of 2.4 s.
