@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * A link to each bootstrap address and to each broker that a route names. They are all kept
@@ -31,6 +32,10 @@ final class BrokerPool {
   private final Map<Address, BrokerLink> links = new LinkedHashMap<>();
   private final Map<Address, Long> lastRoutedNanos = new HashMap<>();
   private final Map<Address, Cancellable> lookupTimers = new HashMap<>();
+
+  /** The addresses of the links that a route has named. */
+  private final Set<Address> routedAddresses = new HashSet<>();
+
   private boolean isClosed;
 
   BrokerPool(EventLoop eventLoop, Network network, List<Address> bootstrap, SessionTable sessions) {
@@ -55,12 +60,13 @@ final class BrokerPool {
     Set<BrokerLink> ranked = new LinkedHashSet<>();
     for (NodeInfo broker : route) {
       BrokerLink link = getOrCreateLink(broker.address());
+      routedAddresses.add(broker.address());
       // Two nodes can have registered one address. The better one is more likely to run.
       if (ranked.add(link)) {
         link.setExpectedNodeId(broker.nodeId());
       }
     }
-    closeExpiredLinks();
+    closeExpiredLinks(address -> true);
     ranked.addAll(links.values());
     return List.copyOf(ranked);
   }
@@ -88,6 +94,8 @@ final class BrokerPool {
           seenAddresses.addAll(addresses);
           if (seenAddresses.size() > 1) {
             addresses.forEach(this::getOrCreateLink);
+            // Only a newer route shows that a routed broker is gone, and not just unreachable.
+            closeExpiredLinks(address -> !routedAddresses.contains(address));
           }
           lookupTimers.put(
               name,
@@ -101,16 +109,18 @@ final class BrokerPool {
         address, unused -> new BrokerLink(eventLoop, network, address, sessions));
   }
 
-  private void closeExpiredLinks() {
+  private void closeExpiredLinks(Predicate<Address> filter) {
     long nowNanos = eventLoop.getTimeNanos();
     for (BrokerLink link : getBrokers()) {
       Address address = link.getAddress();
       if (!link.isConnected()
+          && filter.test(address)
           && !bootstrap.contains(address)
           && nowNanos - lastRoutedNanos.getOrDefault(address, nowNanos) > EXPIRY_NANOS) {
         link.close();
         links.remove(address);
         lastRoutedNanos.remove(address);
+        routedAddresses.remove(address);
       }
     }
   }

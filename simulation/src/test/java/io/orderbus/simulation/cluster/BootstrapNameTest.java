@@ -12,7 +12,9 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Network;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -26,6 +28,7 @@ class BootstrapNameTest {
   private static final Address NAME = new Address("brokers", 7100);
 
   private final SimulatedCluster cluster = new SimulatedCluster(1, ClusterConfig.DEFAULT);
+  private final Set<Address> dialedAddresses = new HashSet<>();
   private List<Address> listedAddresses;
 
   @BeforeEach
@@ -53,6 +56,23 @@ class BootstrapNameTest {
     cutOffZoneA();
 
     assertCommits(client);
+  }
+
+  @Test
+  void stopsDialingAnAddressThatTheNameHasLost() {
+    List<Address> brokers = listedAddresses;
+    Address formerAddress = new Address(brokers.getFirst().host(), 1);
+    listedAddresses = List.of(brokers.getFirst(), formerAddress);
+    createClient(cluster.startClient("b"));
+    cluster.runFor(Duration.ofSeconds(1));
+    assertThat(dialedAddresses).contains(formerAddress);
+
+    listedAddresses = brokers;
+    cluster.runFor(Duration.ofSeconds(62));
+    dialedAddresses.clear();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    assertThat(dialedAddresses).isEmpty();
   }
 
   private List<Address> getAddresses(String... nodeIds) {
@@ -90,6 +110,9 @@ class BootstrapNameTest {
                 Network.class.getClassLoader(),
                 new Class<?>[] {Network.class},
                 (_, method, arguments) -> {
+                  if (method.getName().equals("connect")) {
+                    dialedAddresses.add((Address) arguments[0]);
+                  }
                   if (!method.getName().equals("listAddresses")) {
                     return method.invoke(network, arguments);
                   }
