@@ -168,6 +168,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Each new epoch returned to a throttled follower](bug-new-epoch-returns-to-throttled-broker.md)
 - [A producer below its share was refused](bug-small-producer-refused.md)
 - [A follower's test of the owner displaced its forwarded appends](bug-peer-test-displaces-appends.md)
+- [More active producers than rows evict each other](bug-active-producers-evicted.md)
 
 ### Readers
 
@@ -282,6 +283,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Deleted votes delayed a new cluster's offload by 15 s](bug-deleted-votes-delay-offload.md)
 - [A snapshot of over 999 parts could not commit on a versioned bucket of SeaweedFS](bug-large-snapshot-on-versioned-bucket.md)
 - [After `accept-older-metadata`, brokers refused their own bucket](bug-older-metadata-refuses-bucket.md)
+- [An expiry rule deleted a new snapshot's records after a first retention limit](bug-first-limit-delays-renewal.md)
+- [A refused watermark marker of one stream moved its broker's other streams](bug-refused-marker-moves-streams.md)
 
 ### Controllers, metadata and failover
 
@@ -351,6 +354,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Takeovers never completed behind a long queue of reads](bug-takeover-reads-never-complete.md)
 - [Tests that depend on real time](bug-tests-depend-on-real-time.md)
 - [A busy stream hides that its broker cannot upload another one](bug-busy-stream-hides-refusal.md)
+- [A client kept dialing a name's former addresses](bug-former-dns-addresses-dialed.md)
+- [`accept-older-metadata` discarded all records after an origin whose first object was lost](bug-older-metadata-skips-assessment.md)
 
 ### Commands, configuration and examples
 
