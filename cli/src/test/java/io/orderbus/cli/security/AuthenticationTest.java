@@ -9,7 +9,10 @@ import io.orderbus.client.OrderbusException;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.tls.Credentials;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -109,9 +112,35 @@ class AuthenticationTest {
   }
 
   @Test
+  void tellsAClientThatItsAuthorityIsNotTrusted() throws Exception {
+    Path credentials = foreignDeployment.copyCredentials("admin", directory.resolve("untrusted"));
+    trustClusterAuthority(credentials);
+
+    assertClientIsRefused("broker-a", credentials, "authentication failed");
+  }
+
+  @Test
+  void tellsAClientThatItBelongsToAnotherCluster() throws Exception {
+    Path credentials =
+        issueCertificate(new Identity("other", Role.CLIENT, "admin"), Duration.ofDays(1));
+    trustClusterAuthority(credentials);
+
+    assertClientIsRefused("broker-a", credentials, "belong to different clusters");
+  }
+
+  @Test
   void clientRefusesANodeThatIsNoBroker() {
     assertClientIsRefused(
         "storage-a", deployment.getCredentials("admin"), "venue:storage:storage-a is not a broker");
+  }
+
+  private static void trustClusterAuthority(Path credentials) throws IOException {
+    Files.write(
+        credentials.resolve(Credentials.AUTHORITIES_FILE),
+        Files.readAllBytes(
+            deployment.getCredentials("admin").resolve(Credentials.AUTHORITIES_FILE)),
+        StandardOpenOption.CREATE,
+        StandardOpenOption.APPEND);
   }
 
   private static void assertClientIsRefused(String nodeId, Path credentials, String expectedCause) {

@@ -464,6 +464,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   }
 
   private void closeSocket(boolean resets) {
+    boolean refusesTlsPeer = state == State.OPENING && tls != null && !outbound && !resets;
     state = State.ABORTED;
     tickTimer.cancel();
     reader.release();
@@ -471,7 +472,10 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
     Channel socket = channel;
     if (socket != null) {
       Runnable close = () -> closeChannel(socket, resets);
-      if (getSocketLoop().isLoopThread()) {
+      if (refusesTlsPeer) {
+        // SslHandler writes its alert, or this end's HELLO, only after it has reported the cause.
+        eventLoop.execute(close);
+      } else if (getSocketLoop().isLoopThread()) {
         close.run();
       } else {
         // The earlier writes are in Netty's own queue, so the close goes there too.
