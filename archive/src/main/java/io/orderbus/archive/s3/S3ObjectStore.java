@@ -78,7 +78,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   private static final int MAX_PAGE_KEY_COUNT = 1000;
   private static final int STATUS_NO_CONTENT = 204;
-  private static final int STATUS_RANGE_NOT_SATISFIABLE = 416;
+  static final int STATUS_RANGE_NOT_SATISFIABLE = 416;
   private static final int PAGE_BYTES = 8 << 10;
 
   /** The base-2 logarithm of the pages in a chunk, which holds about three objects. */
@@ -110,6 +110,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   /** Whether the response to the latest upload confirmed SSE-KMS. */
   private volatile boolean confirmsEncryption;
+
+  /** Whether the latest listing was from SeaweedFS. A broker lists before its first copy. */
+  private volatile boolean isSeaweedFs;
 
   public S3ObjectStore(S3Config config, EventLoop loop) {
     this(config, loop::execute);
@@ -227,11 +230,16 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         BucketMarkers.isMarker(sourceKey) || StreamDescriptor.parseStreamId(sourceKey).isPresent();
     long maxBytes = isSmall ? 0 : ArchivedObject.MAX_OBJECT_BYTES;
     try {
+      String versionId =
+          isSeaweedFs
+              ? CopySource.fetchVersionId(client, bucket, sourceKey, BASE_REQUEST_TIMEOUT)
+              : null;
       CopyObjectResponse response =
           client.copyObject(
               CopyObjectRequest.builder()
                   .sourceBucket(bucket)
                   .sourceKey(sourceKey)
+                  .sourceVersionId(versionId)
                   .destinationBucket(bucket)
                   .destinationKey(key)
                   // S3 refuses a copy onto its source that changes nothing.
@@ -358,7 +366,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     // S3 may return an empty page that is truncated, which only a continuation token can pass.
     for (ListObjectsV2Response page : client.listObjectsV2Paginator(request)) {
       boolean isTruncated = requireField("ListObjectsV2", "IsTruncated", page.isTruncated());
-      if (!isTruncated && maxKeyCount == ALL_KEYS && VersionListing.canEndEarly(page)) {
+      boolean isFromSeaweedFs =
+          page.sdkHttpResponse().firstMatchingHeader("Server").orElse("").startsWith("SeaweedFS");
+      isSeaweedFs = isFromSeaweedFs;
+      if (!isTruncated && maxKeyCount == ALL_KEYS && isFromSeaweedFs) {
         if (page.contents().stream().noneMatch(item -> item.key().compareTo(startAfter) > 0)) {
           return VersionListing.listObjects(client, bucket, prefix, startAfter);
         }

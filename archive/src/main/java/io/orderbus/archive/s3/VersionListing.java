@@ -7,7 +7,6 @@ import java.util.List;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
 
 /**
  * Finds the keys that {@code ListObjectsV2} of SeaweedFS omits after a page of delete markers. See
@@ -18,15 +17,6 @@ final class VersionListing {
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(5);
 
   private VersionListing() {}
-
-  /** Returns whether {@code response} may omit later keys although it is not truncated. */
-  static boolean canEndEarly(ListObjectsV2Response response) {
-    return response
-        .sdkHttpResponse()
-        .firstMatchingHeader("Server")
-        .filter(server -> server.startsWith("SeaweedFS"))
-        .isPresent();
-  }
 
   /** Returns the first current objects after {@code startAfter}. Only an empty page is the last. */
   static Page listObjects(S3Client client, String bucket, String prefix, String startAfter) {
