@@ -113,3 +113,15 @@ Each new expected failure was run, and fails at the assertion that states its bu
 | `OverloadTest`, below the share | 508 refusals | Not run |
 | `ThrottledOffloadTest` | 126 `NO_SPACE` results | Its two controls pass |
 | `RecoveryReserveTest` | No acknowledgement within 10 s of the object store's return | Not run |
+
+## Later commits, up to 03971fd9
+
+They change no existing assertion. `FaultSchedule` gains a fault, which shifts the schedules of the seeds that reach it. Its pauses count toward the limit of active faults while they last.
+The four new expected failures were run at e50ef007, and each fails at its last assertion:
+
+| Test | Failure |
+|---|---|
+| `EvictionOrderTest` | Writes are rejected with `EPOCH_ENDED`. Its control passes. |
+| `FailedPathTestsTest` | No handover within 5 s |
+| `PacedRollTest` | 468 of 600 streams are in three zones after 16 s |
+| `SpaceOverloadTest` | The owners' epochs are 3, 2 and 3, instead of 1 |
