@@ -6,6 +6,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.storage.index.EntrySource;
 import java.util.Optional;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Copies the entries that one read returns. Used by the read's I/O thread until it completes. */
@@ -13,12 +14,24 @@ final class EntryCollector implements EntrySource.Visitor {
   /** Bounds how long a response occupies the event loop and the connection. */
   private static final int MAX_RESPONSE_BYTES = 1 << 20;
 
+  /** A result that took the whole timeout would be discarded, and so would each repetition. */
+  private static final long MAX_DELAY_NANOS = ReadEntries.TIMEOUT_NANOS * 3 / 4;
+
+  /** After a slow first access, the entries of the same chunk need no further one. */
+  private static final long MIN_COLLECTION_NANOS = ReadEntries.TIMEOUT_NANOS / 8;
+
   private final ReadEntries request;
+  private final long arrivalNanos;
+  private final LongSupplier clock;
   private final ByteBuf output;
   private @Nullable MalformedDataException corruption;
   private long lastIndex;
+  private long firstEntryNanos;
 
-  EntryCollector(ReadEntries request, ByteBuf output) {
+  /** {@code clock} returns nanoseconds, and is called on the I/O thread. */
+  EntryCollector(ReadEntries request, ByteBuf output, long arrivalNanos, LongSupplier clock) {
+    this.arrivalNanos = arrivalNanos;
+    this.clock = clock;
     this.request = request;
     this.output = output;
   }
@@ -38,9 +51,15 @@ final class EntryCollector implements EntrySource.Visitor {
     if (!included || entry.getIndex() > request.lastIndex()) {
       return false;
     }
+    long nowNanos = clock.getAsLong();
+    if (!output.isReadable()) {
+      firstEntryNanos = nowNanos;
+    }
     output.writeBytes(entry.bytes(), entry.bytes().readerIndex(), entry.getLength());
     lastIndex = entry.getIndex();
-    return lastIndex < request.lastIndex();
+    return lastIndex < request.lastIndex()
+        && (nowNanos - arrivalNanos < MAX_DELAY_NANOS
+            || nowNanos - firstEntryNanos < MIN_COLLECTION_NANOS);
   }
 
   /** Continues while nothing is collected, because the corrupt entry may precede the position. */

@@ -143,7 +143,9 @@ final class ReadQueue implements AutoCloseable {
     file.pin();
     FileAccess access = extent.getReadAccess();
     EntrySource source = extent.createSource();
-    EntryCollector collector = new EntryCollector(read.request(), entries.clear());
+    EntryCollector collector =
+        new EntryCollector(
+            read.request(), entries.clear(), read.arrivalNanos(), eventLoop::getTimeNanos);
     worker
         .thread()
         .execute(
