@@ -189,6 +189,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [One broker with old rights kept a producer recovering](bug-one-denial-stops-reopen.md)
 - [A reset during the TLS handshake was reported as a denial](bug-handshake-reset-reported-as-denial.md)
 - [One broker's denial ended a reader after a reconnect](bug-reconnect-after-one-denial.md)
+- [Many readers starved offload on the targets](bug-readers-starve-offload-reads.md)
 
 ### Storage targets
 
@@ -285,6 +286,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [After `accept-older-metadata`, brokers refused their own bucket](bug-older-metadata-refuses-bucket.md)
 - [An expiry rule deleted a new snapshot's records after a first retention limit](bug-first-limit-delays-renewal.md)
 - [A refused watermark marker of one stream moved its broker's other streams](bug-refused-marker-moves-streams.md)
+- [On SeaweedFS, the copy of a missing marker did not fail as missing](bug-seaweed-copy-of-missing-marker.md)
 
 ### Controllers, metadata and failover
 
@@ -356,6 +358,11 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A busy stream hides that its broker cannot upload another one](bug-busy-stream-hides-refusal.md)
 - [A client kept dialing a name's former addresses](bug-former-dns-addresses-dialed.md)
 - [`accept-older-metadata` discarded all records after an origin whose first object was lost](bug-older-metadata-skips-assessment.md)
+- [Outdated path tests delay the handover from a throttled owner (open)](bug-failed-path-tests-delay-handover.md)
+- [Latency spikes delay the return to three zones (open)](bug-latency-spikes-delay-rolls.md)
+- [Targets that fill repeatedly move streams (open)](bug-refilling-targets-move-streams.md)
+- [A certificate that every broker refused was reported as an outage](bug-refused-certificate-reported-as-outage.md)
+- [One read of a slow disk exceeded the broker's timeout](bug-slow-read-exceeds-timeout.md)
 
 ### Commands, configuration and examples
 
