@@ -88,6 +88,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [The warm-up](warm-up.md)
 - [The time of a failover](failover-time.md)
 - [Stalls after a failover or a heal](failover-stalls.md)
+- [A zone's heal on links of 400 Mbit/s](heal-on-limited-links.md)
 - [The CPU time of uploads](upload-cost.md)
 - [The CPU time of an idle controller](controller-idle-cost.md)
 - [One scheduler for background work](background-scheduler.md)
