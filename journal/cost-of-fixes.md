@@ -29,3 +29,12 @@ The same comparison for 2a923a0, which has no standby thread, and adds the fair 
 | 2a923a0 | 2.46, 2.16, 2.11 | 6.72, 5.25, 5.04 | 14.6, 9.3, 8.2 | 7.45, 7.65, 7.66 | 1.33, 0.07, 0.02 |
 
 The median p99 is 1% higher, within the range of 68925da, and the servers use 3% more CPU time. The first run of 2a923a0 was not quiet. Every run passed.
+
+The same comparison for b0910ba, which adds the watermark markers and the limits of the targets' reads:
+
+| | Ack p50, ms | p99, ms | p99.99, ms | Server cores | Steal, cores |
+|---|---|---|---|---|---|
+| 68925da | 2.26, 2.15, 2.46 | 5.91, 5.14, 5.55 | 10.7, 8.4, 9.3 | 7.41, 7.41, 7.11 | 0.41, 0.04, 0.04 |
+| b0910ba | 2.17, 2.03, 2.52 | 4.98, 5.06, 6.10 | 9.0, 8.3, 13.8 | 7.71, 7.59, 7.16 | 0.04, 0.01, 0.03 |
+
+The latencies' ranges overlap, and the servers' median CPU time is 2% higher. Every run passed.

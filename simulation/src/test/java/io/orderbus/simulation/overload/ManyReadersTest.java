@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Readers of an offload backlog saturate the targets' background read threads. The default sizes
@@ -73,6 +74,21 @@ final class ManyReadersTest {
   }
 
   @Test
+  void offloadDrainsBacklogWithVerySlowReadsOnceTheReadersClose() {
+    readers.forEach(RecordingReader::close);
+
+    assertBacklogDrainsWithVerySlowReads();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The readers keep most of the disk. See journal/bug-readers-starve-offload-reads.md.",
+      withExceptions = AssertionError.class)
+  void offloadDrainsBacklogWithVerySlowReads() {
+    assertBacklogDrainsWithVerySlowReads();
+  }
+
+  @Test
   void remainingReadersReachTailAfterCancellationsAndHungReadThreads() {
     List<RecordingReader> remainingReaders = readers.subList(READER_COUNT - 6, READER_COUNT);
     cluster
@@ -85,6 +101,18 @@ final class ManyReadersTest {
     cluster.runFor(ofSeconds(10));
 
     assertThat(remainingReaders).allMatch(reader -> reader.getNextOffset() >= endOffset);
+  }
+
+  private void assertBacklogDrainsWithVerySlowReads() {
+    long endOffset = stream.getKnownEndOffset();
+    cluster.getServers(Role.STORAGE).forEach(target -> setReadLatency(target, 10 * READ_NANOS));
+
+    cluster.getObjectStore().setFault(Fault.NONE, 0);
+
+    cluster.waitUntil(
+        "the backlog is offloaded",
+        ofSeconds(20),
+        () -> cluster.getMetadata(stream).offloadedOffset() >= endOffset);
   }
 
   private static void setReadLatency(ServerHost target, long latencyNanos) {
