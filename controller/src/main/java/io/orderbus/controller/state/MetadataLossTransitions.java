@@ -71,11 +71,7 @@ final class MetadataLossTransitions {
                         .filter(snapshot -> snapshot.upload().offset() >= change.start().offset())
                         .toList()),
                 version);
-    // An origin that no entry follows yet needs no second one.
-    return Optional.of(
-        !origins.isEmpty() && origins.getLast().end().equals(end)
-            ? endLoss(adopted, version)
-            : markLoss(adopted, /* isArchiveAdopted= */ true, version));
+    return Optional.of(markLoss(adopted, /* isArchiveAdopted= */ true, version));
   }
 
   /** Removes the marks of a loss of metadata, if {@code stream} has them. */

@@ -7,14 +7,18 @@ import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
 import static io.orderbus.simulation.random.ControllerRollback.backUpControllers;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.recovery.MapBucket;
 import io.orderbus.broker.role.BrokerTuning;
+import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;
+import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.ServerHost;
@@ -163,6 +167,71 @@ class OlderMetadataGapTest {
     venue.cluster.runFor(ofSeconds(15));
 
     assertResumedAt(isPutBack ? 20 : 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsAGenerationIfAllObjectsAfterAnOriginAreLost(boolean areRecordsOffloaded)
+      throws IOException {
+    Runnable backup = backUpAndAddOrigin(/* objectCount= */ areRecordsOffloaded ? 1 : 0);
+    if (!areRecordsOffloaded) {
+      setObjectStorePartitioned(true);
+      venue.appendRecords(venue.openProducer("matcher"), 10);
+    }
+    StreamReader reader = venue.openReader(20);
+    long firstLostIndex = venue.getMetadata().getOrigins().getLast().getNextStart().index();
+    removeObjects(key -> key.start().index() > Origin.SKIPPED_INDEX_COUNT);
+
+    venue.startOnBackup(backup);
+    setObjectStorePartitioned(false);
+    venue.cluster.runFor(ofSeconds(15));
+    if (areRecordsOffloaded) {
+      venue.getObjects().keySet().removeIf(key -> key.startsWith(".watermarks/"));
+      venue.cluster.runFor(ofSeconds(15));
+    }
+    venue.appendObjects(venue.openProducer("gateway"), 2);
+
+    assertThatThrownBy(() -> venue.readRecords(reader))
+        .isInstanceOfSatisfying(
+            OrderbusException.class,
+            failure -> assertThat(failure.getCode()).isEqualTo(OrderbusException.Code.DATA_LOST));
+    assertThat(venue.listKeys())
+        .filteredOn(key -> key.end().offset() > 10 && key.start().index() >= firstLostIndex)
+        .isNotEmpty()
+        .allMatch(key -> key.start().index() > firstLostIndex + Origin.SKIPPED_INDEX_COUNT);
+    assertThat(venue.getMetadata().getOrigins())
+        .extracting(origin -> origin.end().offset())
+        .containsExactly(10L, 10L);
+    assertThat(venue.readRecords(0)).isEqualTo(listRecords("old", 0, 30));
+    // Only the continuation is stored again, and its content is unchanged.
+    removedObjects.keySet().retainAll(venue.getObjects().keySet());
+    assertThat(removedObjects)
+        .hasSize(1)
+        .allSatisfy((key, content) -> assertThat(venue.getObjects().get(key)).isEqualTo(content));
+    assertThat(venue.restoreAs("new", GapPolicy.FAIL).readRecords(0))
+        .isEqualTo(listRecords("old", 0, 30));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void addsTheOriginAfterFailedUploadsOfTheContinuation(boolean isAcceptanceRepeated)
+      throws IOException {
+    Runnable backup = backUpAndAddOrigin(/* objectCount= */ 0);
+    venue.failRequests((method, key) -> method.equals("put") && ObjectKey.parse(key).isPresent());
+    removeObjects(key -> key.start().index() > Origin.SKIPPED_INDEX_COUNT);
+    venue.startOnBackup(backup);
+    venue.cluster.runFor(ofSeconds(15));
+    assertThat(venue.getMetadata().needsArchiveAdoption()).isFalse();
+    assertThat(venue.getMetadata().isLossAccepted()).isTrue();
+
+    if (isAcceptanceRepeated) {
+      venue.startOnBackup(backup);
+    }
+    venue.failRequests((_, _) -> false);
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+
+    assertThat(venue.getMetadata().getOrigins()).hasSize(2);
+    assertThat(venue.readRecords(0)).isEqualTo(listRecords("old", 0, 20));
   }
 
   @Test

@@ -108,7 +108,7 @@ final class ArchiveAdoption {
                     end -> adoptArchive(descriptor, end), () -> findLostTail(descriptor)));
   }
 
-  /** The origin's end skips the assessment, so no marker may show records after it. */
+  /** Adopts the origin's end only if no marker shows records after it. */
   private void findLostTail(StreamDescriptor descriptor) {
     Origin origin = descriptor.origins().getLast();
     Consumer<LogPosition> onMarkedEnd =

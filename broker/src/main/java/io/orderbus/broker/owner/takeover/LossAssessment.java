@@ -109,6 +109,7 @@ public final class LossAssessment implements StreamRole {
 
   private Optional<ReportedProblem> lostTailProblem = Optional.empty();
   private boolean isCheckpointCopied;
+  private @Nullable ArchiveRecovery continuationRecovery;
   private Step step = Step.SURVEY;
   private Cancellable request = Cancellable.NONE;
 
@@ -120,10 +121,16 @@ public final class LossAssessment implements StreamRole {
     this.scheduler = stream.broker().scheduler();
     this.bufferPolicy = new UploadBufferPolicy(stream);
     StreamMetadata metadata = stream.getMetadata();
-    this.end = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
+    this.end = getOffloadedEnd(metadata);
     this.confirmedEnd = end;
     this.confirmationStart = end;
     this.adoption = metadata.needsArchiveAdoption() ? new ArchiveAdoption(stream, proposer) : null;
+    if (adoption == null
+        && metadata.findAttribute(MetadataLoss.class).isPresent()
+        && isWatermarkAtOriginEnd()) {
+      continuationRecovery = new ArchiveRecovery(stream, proposer, /* onRecovered= */ () -> {});
+      request = continuationRecovery;
+    }
   }
 
   public int getStreamId() {
@@ -148,6 +155,8 @@ public final class LossAssessment implements StreamRole {
     releaseBuffersIfFailing();
     if (adoption != null) {
       adoption.update();
+    } else if (continuationRecovery != null) {
+      updateContinuation(continuationRecovery);
     } else if (step == Step.WAITING) {
       scheduleRead();
     } else if (step == Step.UPLOADING && uploads.isEmpty()) {
@@ -191,6 +200,32 @@ public final class LossAssessment implements StreamRole {
 
   @Override
   public void handleTargetConnect(Target target) {}
+
+  private static LogPosition getOffloadedEnd(StreamMetadata metadata) {
+    return new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
+  }
+
+  private boolean isWatermarkAtOriginEnd() {
+    StreamMetadata metadata = stream.getMetadata();
+    return metadata.isContinuedFromObjects()
+        && metadata.getOrigins().getLast().end().equals(getOffloadedEnd(metadata));
+  }
+
+  /**
+   * Entries after the last origin can be lost together with all their objects, so the stream needs
+   * a further origin. That must follow a checkpoint, so the continuation is stored first.
+   */
+  private void updateContinuation(ArchiveRecovery recovery) {
+    if (isWatermarkAtOriginEnd()) {
+      recovery.update();
+      return;
+    }
+    recovery.cancel();
+    continuationRecovery = null;
+    end = getOffloadedEnd(stream.getMetadata());
+    confirmedEnd = end;
+    confirmationStart = end;
+  }
 
   private void cancelCopying() {
     request.cancel();
