@@ -226,3 +226,5 @@ Two failures came from the check that a wrong bucket stays empty. Neither is a d
 Seeds 700,001 to 702,000 at `7a74eed` had no safety or liveness failure. Besides 700724, only 701401 failed, in the same check.
 A broker restarted with a wrong bucket while it reached only an isolated controller, whose metadata had no recorded bucket yet.
 So it stored one vote, and no claim. The check is right, and the product was fixed: [bucket-identity.md](bucket-identity.md#votes-on-stale-metadata).
+
+At b0910ba, the 5,000 fresh seeds from 8000000 all passed: 31 simulated hours and 19 million records.
