@@ -8,7 +8,7 @@ their session token, so they could never work. Nothing here was run against AWS:
 | A configuration key for each source | Not built. It repeats the SDK's variables, which operators already know. |
 | Expand `${NAME}` in the file | Not built. It gives no refresh, and `cluster check` runs in another environment than the node. Such a value is refused. |
 | The SDK's default chain, as it comes | Rejected from its source. It keeps the first provider that ever succeeded. If STS fails once at startup, a broker with a web identity keeps the instance's role until it restarts. |
-| The default chain, from its start for each request | Chosen first, and [replaced](bug-credential-source-falls-through.md). Providers cache, so two uploads made one STS request. While a source fails and has nothing cached, a later one still supplies another identity. |
+| The default chain, from its start for each request | Chosen first, and [replaced](bugs/credential-source-falls-through.md). Providers cache, so two uploads made one STS request. While a source fails and has nothing cached, a later one still supplies another identity. |
 
 - Web identity and `role_arn` need the module `sts` at run time, although nothing imports it.
 - The chain's error starts with the names of its six classes, and the status keeps 200 characters. So the store puts the cause first.
@@ -22,4 +22,4 @@ Under SSE-KMS an ETag is not the content's MD5. The store only tests that an ETa
 with ETags that look like an MD5 and are wrong: uploads and reads pass, with a configured key and with a bucket's default. The CRC32C header is that of the plaintext.
 
 An S3-compatible server can ignore the encryption headers. An upload without the confirming response header fails, so the status shows it. That
-object has been stored unencrypted by then, so [an empty one goes first](bug-ignored-sse-kms-stores-records.md).
+object has been stored unencrypted by then, so [an empty one goes first](bugs/ignored-sse-kms-stores-records.md).

@@ -24,7 +24,7 @@ The broker takes a part that the wrong bucket lacks for a lost one. No fix was t
 
 | Test | Verdict |
 |---|---|
-| `ProducerEvictionTest` | Ran: the old form fails, with 42 entries in 20 s at a retention of 1 s. It forbids the refresh that [protects an idle stream](bug-idle-stream-expires.md). The new form still requires 20 s without an offload. |
+| `ProducerEvictionTest` | Ran: the old form fails, with 42 entries in 20 s at a retention of 1 s. It forbids the refresh that [protects an idle stream](bugs/idle-stream-expires.md). The new form still requires 20 s without an offload. |
 | `NodeOperationsTest` | A controller at an unknown address is `DOWN` with `duplicate_node`, not `JOINING`. The stall limit is the same. |
 | `RecoveryTest` (storage) | Offloaded damage is now forgotten, so the test recycles the file by a spill. The assertions are the same. |
 | `SegmentProtocolTest` | A full write queue defers entries instead of rejecting them. The old bounds moved to the fence test. |

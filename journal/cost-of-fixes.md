@@ -11,7 +11,7 @@ Every run passed, with no rejection and no change of owner. The figures are for 
 The median p99 is 4% higher, with overlapping ranges, and the servers use under 1% more CPU time. In the run with 32.2 ms, the
 machine's CPUs waited 7.6 s for the host, against 1.0 to 4.0 s in the others. Venue peak and TLS were not measured.
 
-The same comparison for cd00458, which adds the client's separate connections and a standby thread ([since undone](bug-blocked-listener-hangs-client.md)):
+The same comparison for cd00458, which adds the client's separate connections and a standby thread ([since undone](bugs/blocked-listener-hangs-client.md)):
 
 | | Ack p50, ms | p99, ms | p99.99, ms | Server cores |
 |---|---|---|---|---|

@@ -31,6 +31,6 @@ So a broker has it only with more than 4 cores. The rig's 32 cores give no broke
 
 ## What a review found
 
-The reviewer was a model. A close could overtake a write, and a failed dial rotated the host's addresses only after the redial; both are fixed, as are [two more](bug-socket-thread-pause.md). This is left:
+The reviewer was a model. A close could overtake a write, and a failed dial rotated the host's addresses only after the redial; both are fixed, as are [two more](bugs/socket-thread-pause.md). This is left:
 
 - The unit tests of TLS refusal, expiry and renewal run without the thread.

@@ -15,7 +15,7 @@ This continues the [earlier review](changed-tests-review.md). Verdicts on old fo
 
 ## A promise that a fix broke
 
-Since the [overload fix](bug-overload-fails-accepted-writes.md), a producer below its share can be refused while an overload sets in. The existing test measured only later.
+Since the [overload fix](bugs/overload-fails-accepted-writes.md), a producer below its share can be refused while an overload sets in. The existing test measured only later.
 `OverloadTest.refusesNoSlowProducerAtTheStartOfAnOverload` is expected to fail.
 
 ## Changed with the intended behavior
@@ -52,7 +52,7 @@ It ran each tightened case, on the fixed code only. It did not run Spin or `Cont
 | `DelayedCommandTest` | Required the success of a superseded command, but not that the later one stands | It requires both. |
 | `UnreachableOwnerTest` | The replacement with the old fault loaded at most two zones, for 5 s | A case has the old fault, load and 6 s, and requires exactly one change of owner. |
 | `ExpiryRuleTest` | Misrouted four of five listings instead of every unproven one | A case misroutes every unproven one again. |
-| `BlockedDeletionTest` | No longer stored a snapshot | It stores one again. Its assertion on a stream's prefix is an expected failure, since [that fix](bug-temporary-keys-in-stream-prefix.md) was undone. |
+| `BlockedDeletionTest` | No longer stored a snapshot | It stores one again. Its assertion on a stream's prefix is an expected failure, since [that fix](bugs/temporary-keys-in-stream-prefix.md) was undone. |
 
 `BacklogReadTest.offloadDrainsBacklogUnderLoad` is unchanged, and expected to fail. None of the twelve schedules met its 0.5 s. That is a regression, and the cost of a fix of lost data.
 
@@ -66,7 +66,7 @@ It ran each tightened case, on the fixed code only. It did not run Spin or `Cont
 | `RetentionTest`, `InMemoryObjectStore`, `ShortListingTest`, `SlowSpillTest`, `ControllerFailureTest`, `MissingDataTest`, `LongHistoryTest`, `FailingUploadTest`, `SessionTimeoutTest` | The old cases keep their limits, and gain conditions or variants. |
 | Planted bugs | Ran the four adapted ones. At 81ee548a, seed 6 finds `proposal-before-copy`, seed 13 `retention-loses-checkpoint`, and `JointCommitTest` `no-joint-commit`. At 23f7584e, seed 32 finds `watermark-skips-upload`. These seeds pass without the patches. |
 | `spec/` | New behaviors and cases, with the same invariants and bounds. |
-| A tester's history checker, `snapshot-wrong-failure` | It accepts `PRECONDITION_FAILED` for a store that overlaps a deletion of that stream and name. That is the cost of [an earlier fix](bug-delayed-commit-follows-deletion.md), and a failure that 68925da did not have. One gap remains: a deletion with an unknown result excuses that code for every later store of its name. The name `kept` is never deleted and keeps the old rule, and a refused store must still never be loaded. |
+| A tester's history checker, `snapshot-wrong-failure` | It accepts `PRECONDITION_FAILED` for a store that overlaps a deletion of that stream and name. That is the cost of [an earlier fix](bugs/delayed-commit-follows-deletion.md), and a failure that 68925da did not have. One gap remains: a deletion with an unknown result excuses that code for every later store of its name. The name `kept` is never deleted and keeps the old rule, and a refused store must still never be loaded. |
 
 # Review of the tests that changed after 87bffb5f
 

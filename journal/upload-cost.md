@@ -25,7 +25,7 @@ always, since the request has a CRC32C header. But SeaweedFS 4.18 stored an unsi
 would have protected an object that the WAL is trimmed for. S3Proxy refused that body, and repeats the header in its responses, as S3
 does; SeaweedFS does not. So a broker signs until a response repeats the checksum, and sends an unsigned upload again if its response
 does not. The signature's protection against tampering is lost, but over http the acknowledgement could be forged anyway.
-This saving was [undone](bug-unsigned-upload-over-http.md).
+This saving was [undone](bugs/unsigned-upload-over-http.md).
 
 **Large writes were removed.** The SDK's Apache client has no setting for its buffers, so this took a second HTTP client of 130 lines, with
 its own TLS settings and a fallback for proxies. It saved 0.1 to 0.3 s/GB. I expected more, but the time in `write` is mostly the

@@ -5,7 +5,7 @@ import java.util.Optional;
 /**
  * Keeps a broker from voting in two servers behind one endpoint. A vote can also be deleted, so it
  * is repeated once a burst of listings shows that the endpoint leads to no server that has it. See
- * journal/bug-deleted-votes-delay-offload.md.
+ * journal/bugs/deleted-votes-delay-offload.md.
  */
 final class BrokerVote {
   /** A server that gets half of the requests misses all of them once in 4 billion bursts. */

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * One request copies the current generation's marker to a random key, so only one server gets it.
  * The controllers admit one successor of each generation. An object counts once a response shows it
  * with a generation that was created after its upload, so every server with a later generation has
- * it. See journal/bug-alternating-copy.md.
+ * it. See journal/bugs/alternating-copy.md.
  */
 final class GenerationChain {
   private static final class Request {

@@ -50,7 +50,7 @@ final class KeyListing implements Cancellable {
   private void handlePage(ObjectStore.Page page, String startAfter, int maxKeyCount) {
     page.objects().forEach(object -> ObjectKey.parse(object.key()).ifPresent(keys::add));
     // A page with delete markers can falsely be complete. See
-    // journal/bug-falsely-complete-listing.md.
+    // journal/bugs/falsely-complete-listing.md.
     if (!page.objects().isEmpty()) {
       listPage(page.objects().getLast().key(), PAGE_KEY_COUNT);
     } else if (maxKeyCount != ObjectStore.ALL_KEYS) {

@@ -12,7 +12,7 @@ import java.util.regex.Pattern;
 /**
  * One attempt to list a directory in a response that also shows a temporary copy of a {@link
  * ProofMarker}. The copy is at the start of the page, so later listings start after its delete
- * marker. See journal/bug-temporary-keys-in-stream-prefix.md.
+ * marker. See journal/bugs/temporary-keys-in-stream-prefix.md.
  */
 final class ProvenListing {
   /** What the caller concludes from the page. A page of one key can prove only one of them. */

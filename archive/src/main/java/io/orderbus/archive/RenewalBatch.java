@@ -16,7 +16,7 @@ import java.util.TreeSet;
 /**
  * Consecutive objects that are renewed in rounds. The response to a copy does not identify its
  * server, so an object counts as renewed only once its modification time differs between two proven
- * listings. See journal/bug-renewal-trusts-other-server.md.
+ * listings. See journal/bugs/renewal-trusts-other-server.md.
  */
 final class RenewalBatch {
   private static final int MAX_OBJECT_COUNT = 256;

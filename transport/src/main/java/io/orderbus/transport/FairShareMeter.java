@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Estimates the max-min fair share of the producers whose acknowledgements are late, from what each
  * has committed recently. One producer cannot tell from its own latency whether it causes an
- * overload. See journal/bug-small-producer-refused.md.
+ * overload. See journal/bugs/small-producer-refused.md.
  */
 public final class FairShareMeter {
   /** A commit with a lower latency shows no bottleneck, and is not recorded. */

@@ -11,7 +11,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
  * Resolves the source of a copy on SeaweedFS. Without a version ID, its {@code CopyObject} copies a
  * delete marker, and takes 13 s for a key that has no versions. A copy by version ID still fails in
  * a server that lacks the source, whichever server resolved it. See
- * journal/bug-seaweed-copy-of-missing-marker.md.
+ * journal/bugs/seaweed-copy-of-missing-marker.md.
  */
 final class CopySource {
   /** The version ID of an object that was stored without versioning. */

@@ -10,7 +10,7 @@ import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
 
 /**
  * Finds the keys that {@code ListObjectsV2} of SeaweedFS omits after a page of delete markers. See
- * journal/bug-delete-markers-end-listing.md.
+ * journal/bugs/delete-markers-end-listing.md.
  */
 final class VersionListing {
   /** The server scans a whole directory for each request. */

@@ -32,7 +32,7 @@ public interface Bucket {
 
   /**
    * Returns the objects in key order. Loads each page after the first when it is needed. Only an
-   * empty page ends them: see journal/bug-falsely-complete-listing.md.
+   * empty page ends them: see journal/bugs/falsely-complete-listing.md.
    */
   default Stream<Summary> listObjects(String prefix, String startAfter) {
     return Stream.iterate(

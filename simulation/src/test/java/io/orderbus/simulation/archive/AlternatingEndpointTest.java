@@ -93,7 +93,7 @@ final class AlternatingEndpointTest {
 
   @Test
   @ExpectedToFail(
-      value = "No response tells a bucket from its copy. See journal/bug-alternating-copy.md.",
+      value = "No response tells a bucket from its copy. See journal/bugs/alternating-copy.md.",
       withExceptions = AssertionError.class)
   void keepsAllCountedObjectsInTheOriginalBucket() {
     archive.appendObjects(archive.openProducer("gateway"), 1);

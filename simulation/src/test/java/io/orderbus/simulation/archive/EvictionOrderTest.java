@@ -76,7 +76,7 @@ class EvictionOrderTest {
 
   @Test
   @ExpectedToFail(
-      value = "Each reopen evicts active producers. See journal/bug-active-producers-evicted.md.",
+      value = "Each reopen evicts active producers. See journal/bugs/active-producers-evicted.md.",
       withExceptions = AssertionError.class)
   void commitsEveryWriteOfMoreActiveProducersThanRows() {
     assertThat(findUncommittedResults(ROW_COUNT + 1)).isEmpty();

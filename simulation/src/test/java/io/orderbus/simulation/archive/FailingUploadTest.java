@@ -53,7 +53,8 @@ final class FailingUploadTest {
   /** Each broker passes the upload probe as soon as it has given up the refused streams. */
   @Test
   @ExpectedToFail(
-      value = "Only an owner can upload a stream. See journal/bug-refused-uploads-move-streams.md.",
+      value =
+          "Only an owner can upload a stream. See journal/bugs/refused-uploads-move-streams.md.",
       withExceptions = AssertionError.class)
   void movesStreamsRarelyWhileAllBrokersAreRefusedSomeUploads() {
     Producer producer = startFailingStreamsOnOneBroker(60);
@@ -119,7 +120,7 @@ final class FailingUploadTest {
 
   @Test
   @ExpectedToFail(
-      value = "Any upload ends a broker's failure. See journal/bug-busy-stream-hides-refusal.md.",
+      value = "Any upload ends a broker's failure. See journal/bugs/busy-stream-hides-refusal.md.",
       withExceptions = AssertionError.class)
   void movesAStreamThatOnlyItsOwnerCannotUploadBesideABusyStream() {
     String brokerId = venue.cluster.getServers(Role.BROKER).getFirst().getName();

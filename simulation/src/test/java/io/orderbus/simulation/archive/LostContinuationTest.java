@@ -17,7 +17,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A restored cluster loses a stream's objects under its own prefix, and accepts older metadata. */
 class LostContinuationTest {
-  private static final String OPEN_BUG = "See journal/bug-restored-stream-without-continuation.md.";
+  private static final String OPEN_BUG =
+      "See journal/bugs/restored-stream-without-continuation.md.";
 
   private ArchiveCluster restored;
   private Map<String, byte[]> objectsBeforeLoss;

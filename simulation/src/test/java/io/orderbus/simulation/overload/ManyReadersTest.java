@@ -82,7 +82,8 @@ final class ManyReadersTest {
 
   @Test
   @ExpectedToFail(
-      value = "The readers keep most of the disk. See journal/bug-readers-starve-offload-reads.md.",
+      value =
+          "The readers keep most of the disk. See journal/bugs/readers-starve-offload-reads.md.",
       withExceptions = AssertionError.class)
   void offloadDrainsBacklogWithVerySlowReads() {
     assertBacklogDrainsWithVerySlowReads();

@@ -17,7 +17,7 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
 
-/** Takeovers during an outage of the object store. See journal/bug-chains-outgrow-frame.md. */
+/** Takeovers during an outage of the object store. See journal/bugs/chains-outgrow-frame.md. */
 final class ChainCompactionTest {
   private final LoadedCluster venue = new LoadedCluster();
 
@@ -42,7 +42,7 @@ final class ChainCompactionTest {
     venue.cluster.verifyHistories();
   }
 
-  /** See journal/bug-merge-onto-wrong-directories.md. */
+  /** See journal/bugs/merge-onto-wrong-directories.md. */
   @Test
   void keepsRecordsWhenTwoWrongDirectoriesAreReverted() {
     // No periodic audit repairs the first segment, which would end the limit on replaced disks.

@@ -1,0 +1,269 @@
+# Bugs
+
+Each entry records one bug: its symptom, cause, fix and test. [Known issues](../../README.md#known-issues) lists what is open.
+
+## Producers and sessions
+
+- [An attach above the last sequence suppressed acknowledgements](attach-ahead-suppresses-acks.md)
+- [A listener that blocks hangs its client (open)](blocked-listener-hangs-client.md)
+- [A cancelled open fenced the next producer](cancelled-open-fences.md)
+- [A close left a new epoch open](close-leaves-epoch-open.md)
+- [The next writes of evicted producers were rejected](evicted-writes-rejected.md)
+- [An append that threw hung all producers](failed-append-blocks-client.md)
+- [A large batch in transit was sent again](large-batch-sent-again.md)
+- [A cold acknowledgement stalled its producer for the whole write timeout](long-write-timeout-stall.md)
+- [Rejected writes stopped the session timers](no-space-stops-session-timeouts.md)
+- [A null argument stopped the whole client](null-options-stop-client.md)
+- [Overload ended live sessions](overload-drops-heartbeats.md)
+- [Overload fails accepted writes (partly open)](overload-fails-accepted-writes.md)
+- [An overload limit outlasted any idle time](overload-limit-outlives-overload.md)
+- [Queues exhausted direct memory, and the client stopped](producers-exhaust-direct-memory.md)
+- [A queue took twice its size in memory](queue-memory-doubles.md)
+- [A write was denied after its right had returned](restored-right-still-denied.md)
+- [A burst was refused at 8 MiB of a 64 MiB queue](ring-refuses-burst.md)
+- [A session timer counted a whole tick](session-timer-counts-whole-tick.md)
+- [A session timer ran before its open had committed](session-timer-precedes-open.md)
+- [A short pause counted as overload](short-pause-starts-overload.md)
+- [A client with many streams never left a stalled broker in time](stall-timeout-exceeds-write-timeout.md)
+- [A write that raced its stream's end got no result](stream-end-drops-result.md)
+- [Unknown stream ids froze a broker](unknown-stream-ids.md)
+- [An unreachable owner ended live sessions](unreachable-owner-ends-sessions.md)
+- [A write id answered for another write](write-id-reused.md)
+- [An async append waited for two write timeouts](async-append-waits-twice.md)
+- [Eviction ended a busy producer's epoch before idle ones](busy-producer-evicted.md)
+- [A client kept its connection to the wrong broker](client-keeps-wrong-broker.md)
+- [Thousands of producers recovered slowly](many-producers-recover-slowly.md)
+- [An evicted producer's state was reported as expired after its page had moved](moved-page-reported-expired.md)
+- [A producer with eight unresolved epochs stopped](ninth-epoch-stops-producer.md)
+- [A burst of opens blocked the client's thread](open-burst-blocks-client.md)
+- [A partly cold replay of acknowledgements stalled its producer](partly-cold-replay.md)
+- [A follower that dropped every batch kept its producers](throttling-follower-keeps-producers.md)
+- [Each new epoch returned to a throttled follower](new-epoch-returns-to-throttled-broker.md)
+- [A producer below its share was refused](small-producer-refused.md)
+- [A follower's test of the owner displaced its forwarded appends](peer-test-displaces-appends.md)
+- [More active producers than rows evict each other](active-producers-evicted.md)
+
+## Readers
+
+- [Acknowledgements waited behind the same client's readers](catch-up-readers-delay-acks.md)
+- [Cold readers stopped their broker's offload](cold-readers-stop-offload.md)
+- [Subscriptions behind the cache exhausted a broker's memory](cold-subscriptions-memory.md)
+- [`isEpochOfProducer` expired for a retained record](epoch-check-expires.md)
+- [A reader silently skipped the expired events at `start_offset`](expired-events-skipped.md)
+- [A lagging follower kept its readers](lagging-follower-reports-caught-up.md)
+- [Reader 4,097 broke all connections of its client](reader-limit-stops-client.md)
+- [A reader returned to a broker that could not fetch](reader-returns-to-stuck-broker.md)
+- [A reader stayed on a broker's slow link](slow-broker-link-keeps-readers.md)
+- [A reader that waited for its first record had no lag](stuck-cold-reader-has-no-lag.md)
+- [A `Subscribe` with a wrong index was reported as lost history](subscribe-index-false-unreadable.md)
+- [A reader from a time skipped all records after a reset of the timestamps](time-reader-skips-records.md)
+- [One broker with old rights ended a healthy reader](one-denial-ends-reader.md)
+- [During a DNS outage, a connected client could open no reader](dns-outage-stops-new-reader.md)
+- [One broker with old rights kept a producer recovering](one-denial-stops-reopen.md)
+- [A reset during the TLS handshake was reported as a denial](handshake-reset-reported-as-denial.md)
+- [One broker's denial ended a reader after a reconnect](reconnect-after-one-denial.md)
+- [Many readers starved offload on the targets](readers-starve-offload-reads.md)
+
+## Storage targets
+
+- [A dead file system counted as a copy](dead-file-system-counts-as-copy.md)
+- [A hung spill volume stopped offload](hung-spill-volume-stops-offload.md)
+- [Idle streams pinned WAL files](idle-streams-pin-wal-files.md)
+- [Intact data of an unknown format was discarded as corrupt](intact-data-discarded.md)
+- [The copies of a lost target were not reported](lost-target-not-reported.md)
+- [A repair's copy filled two targets](repair-copy-fills-targets.md)
+- [Repaired corruption blocked a later restart](repaired-corruption-blocks-restart.md)
+- [`replica_damaged` never ended for a corrupt copy](replica-damaged-never-ends.md)
+- [A single copy waited for the periodic audit](single-copy-waits-for-audit.md)
+- [A takeover on full targets waits for an operator](takeover-on-full-targets.md)
+- [An unreadable sector prevented a start](unreadable-sector-prevents-start.md)
+- [An unreadable tail makes a takeover wait](unreadable-tail-loops-takeover.md)
+- [A full write queue was reported as a full disk](write-queue-reports-no-space.md)
+- [Missing files were reported late](missing-files-not-reported.md)
+- [An oversized WAL filled the disk](oversized-wal-fills-disk.md)
+- [The scrub stored a read error as corruption](scrub-stores-read-error.md)
+- [A slow spill was reported as a lack of space](slow-spill-reports-no-space.md)
+- [A test of two corrupt targets spared small WAL files](small-wal-files-spared.md)
+- [The spill index exhausted the heap](spill-index-exhausts-heap.md)
+- [A stream counted as available without space](stream-available-without-space.md)
+- [A target lost space or its reserve](target-loses-space.md)
+- [A merge put the only copies on two wrong directories](merge-onto-wrong-directories.md)
+- [A stream that changed its owner often was never repaired](moving-stream-never-audited.md)
+- [A read error at a start advised emptying the directory](read-error-advises-emptying.md)
+- [The status did not name the target whose unreadable block delayed a takeover](unreadable-takeover-status.md)
+- [`accept-loss` blocked a stream whose last object was lost](accept-loss-discards-checkpoint.md)
+- [A roll discarded a repair's copy, which then waited for the next audit](roll-discards-repair.md)
+- [Scans of the spill index paused the targets](spill-index-scans-pause-targets.md)
+- [`accept-loss` did not repeat a misrouted copy of the checkpoint](assessment-skips-checkpoint-confirmation.md)
+- [An owner was replaced while its assessment of a loss could not read an entry](assessment-unreadable-entry-replaces-owner.md)
+
+## The object store, snapshots and restore
+
+- [`accept-loss` waited for a refused deletion](accept-loss-waits-for-deletion.md)
+- [`accept-loss` waited for an archived object](accept-loss-waits-for-old-object.md)
+- [An adoption never expired](adoption-never-expires.md)
+- [An endpoint that alternates between the bucket and a copy split the objects](alternating-copy.md)
+- [Watermarks passed objects in a second server](alternating-servers.md)
+- [A snapshot store that committed was reported as refused](committed-snapshot-reported-refused.md)
+- [An empty object was reported as an outage](empty-object-reported-as-outage.md)
+- [An expiry rule deleted a restored snapshot and the records that it held](expiry-rule-deletes-restored-snapshot.md)
+- [A read from a time after an idle stream's last record failed with `EXPIRED`](idle-stream-expires-time-reader.md)
+- [An expiry rule deleted an idle stream's state](idle-stream-expires.md)
+- [One damaged stream blocked a restore](restore-blocked-by-one-stream.md)
+- [`restore` accepted a claimed `cluster_id`](restore-claimed-cluster-id.md)
+- [A restore drill reported expired objects as gaps](restore-drill-false-gaps.md)
+- [`restore` took refused and deleted snapshots](restore-takes-refused-snapshot.md)
+- [A restore ignored the origins of an unreadable descriptor](restore-without-descriptor.md)
+- [A load of a restored snapshot expired at its replacement](restored-snapshot-expires-early.md)
+- [A second election gave an empty server the claim, and watermarks passed its objects](second-election-splits-objects.md)
+- [An empty second server made intact records unreadable](second-server-false-unreadable.md)
+- [A short listing page was reported as missing objects](short-page-false-unreadable.md)
+- [Short listing pages stopped the watermark](short-page-stops-offload.md)
+- [A commit with a wrong checksum replaced a good snapshot](snapshot-checksum-unverified.md)
+- [An expiry rule deleted a snapshot](snapshot-expires.md)
+- [A load from a wrong bucket reported an intact snapshot as unreadable](snapshot-load-from-wrong-bucket.md)
+- [A snapshot transfer stayed with its zone's stuck brokers](snapshot-never-leaves-zone.md)
+- [A snapshot transfer timed out behind its own window](snapshot-slow-link.md)
+- [A sole broker claimed a wrong bucket](sole-broker-claims-bucket.md)
+- [A deletion waited for the first broker](tombstone-waits-for-broker.md)
+- [Refused deletions blocked later tombstones](tombstone-waits-for-sweeps.md)
+- [A truncated response was reported as a corrupt object](truncated-body-reported-as-corrupt.md)
+- [`verify` reported a pending upload as a gap](verify-pending-upload.md)
+- [A corrupt deletion marker revived a snapshot](corrupt-deletion-marker.md)
+- [A failing credential source yielded another identity](credential-source-falls-through.md)
+- [A delayed commit gave a producer a snapshot after its deletion](delayed-commit-follows-deletion.md)
+- [A bucket without any marker needs `adopt-bucket`](expired-markers-stop-offload.md)
+- [Streams that could not upload stopped the offload of others](failing-streams-hold-upload-buffers.md)
+- [A restart ended `history_unreadable` while the object was still corrupt](findings-forgotten-at-restart.md)
+- [A server that ignores SSE-KMS kept records unencrypted](ignored-sse-kms-stores-records.md)
+- [A failing copy of a marker was not reported](marker-copy-not-reported.md)
+- [The offload lag started at zero after a restart](offload-lag-resets.md)
+- [A proxy's status 200 passed as a deletion or a copy](proxy-confirms-deletion.md)
+- [Reads waited for a failed object store while targets had the records](reads-wait-for-failed-object-store.md)
+- [One refused copy stopped all renewals, unreported](renewal-blocked-by-one-object.md)
+- [A restore under an earlier origin's id wrote under the old prefix](restore-reuses-origin-id.md)
+- [A repeated commit confirmed a snapshot that no target had recorded](snapshot-confirmed-before-recorded.md)
+- [An upload over http could be altered](unsigned-upload-over-http.md)
+- [`history_unreadable` named expired records after `accept-older-metadata`](expired-history-reported-after-rollback.md)
+- [Leftover marker copies made an intact object unreadable](leftover-marker-copies.md)
+- [A refused deletion of a finding's marker was reported as a failure to offload](refused-marker-deletion.md)
+- [A refused `snapshot store` fenced the running producer](refused-snapshot-store-fences.md)
+- [A renewal trusted any server behind the endpoint](renewal-trusts-other-server.md)
+- [Uploads that the store refused for some streams moved all streams of a broker every 10 s](refused-uploads-move-streams.md)
+- [A snapshot's commit waited for the periodic checkpoint](snapshot-waits-for-periodic-checkpoint.md)
+- [`verify` took a leftover copy of a marker for a corrupt manifest](marker-copy-read-as-manifest.md)
+- [Assessments of a loss held all upload buffers while their uploads failed](assessment-holds-upload-buffers.md)
+- [Delete markers ended listings on a versioned bucket of SeaweedFS](delete-markers-end-listing.md)
+- [Deleted votes delayed a new cluster's offload by 15 s](deleted-votes-delay-offload.md)
+- [A snapshot of over 999 parts could not commit on a versioned bucket of SeaweedFS](large-snapshot-on-versioned-bucket.md)
+- [After `accept-older-metadata`, brokers refused their own bucket](older-metadata-refuses-bucket.md)
+- [An expiry rule deleted a new snapshot's records after a first retention limit](first-limit-delays-renewal.md)
+- [A refused watermark marker of one stream moved its broker's other streams](refused-marker-moves-streams.md)
+- [On SeaweedFS, the copy of a missing marker did not fail as missing](seaweed-copy-of-missing-marker.md)
+- [A stream that had lost all objects after its last origin got no new generation](lost-tail-after-origin.md)
+- [A restored stream without its continuation stays unavailable, and `verify` calls it intact](restored-stream-without-continuation.md)
+
+## Controllers, metadata and failover
+
+- [Rolls without offload grew the metadata past one frame](chains-outgrow-frame.md)
+- [Abandoned cold queries blocked all outcome queries](cold-queries-block-hot.md)
+- [The documents contradicted each other](contradictory-documents.md)
+- [A creation that timed out revived a deleted stream](delayed-creation-revives-stream.md)
+- [A deposed idle owner kept its clients](deposed-owner-keeps-clients.md)
+- [`drain` and `declare-lost` undid each other](drain-and-loss-undo-each-other.md)
+- [A second process spoke for a controller](duplicate-controller.md)
+- [A broker with a target's id replaced that target](duplicate-replaces-target.md)
+- [Controllers on old directories forked the nodes' metadata](forked-metadata.md)
+- [One recorded gap made the controllers commit without end](gap-proposal-loop.md)
+- [Heartbeats stayed on a stalled path](heartbeats-use-stalled-path.md)
+- [One start of 0.1.0 truncated all three controller logs](log-truncated-by-earlier-release.md)
+- [A new leader forgot the pause of balancing](new-leader-balances-at-once.md)
+- [`accept-older-metadata` reused stream ids and entry indexes](older-metadata-reuses-ids.md)
+- [`HEALTHY` with one usable broker](one-active-broker-healthy.md)
+- [A reply counted for whichever target had the address](reused-address.md)
+- [A stream returned to a throttled zone](stream-returns-to-throttled-zone.md)
+- [A takeover waited for a throttled target](takeover-waits-for-throttled-target.md)
+- [Targets forgot the metadata version that they had seen](target-forgets-metadata-version.md)
+- [A throttled controller stayed the leader](throttled-leader-delays-commits.md)
+- [A throttled owner looked busy](throttled-owner-looks-busy.md)
+- [Transfers that made progress were aborted](transfer-timeouts-waste-link.md)
+- [A command that timed out overrode a later, confirmed one](unchanged-command-not-ordered.md)
+- [An unreachable owner kept its streams](unreachable-owner-keeps-streams.md)
+- [The last target's warm-up prolonged a total outage](warm-up-prolongs-outage.md)
+- [`node drain` of a lost target never ended](drain-of-lost-target.md)
+- [A duplicate process witnessed a controller's clean stop](duplicate-is-zone-witness.md)
+- [A target stayed down after its duplicate had ended](duplicate-keeps-target-down.md)
+- [An owner whose link carried a part of the load kept its streams](half-throttled-owner-keeps-streams.md)
+- [`accept-older-metadata` lost records whose segment was merged after the backup](older-metadata-loses-merged-segment.md)
+- [A proposed roll to two members stalled when one of them failed](proposed-pair-stalls.md)
+- [A broker that never registered is not reported](unregistered-broker-not-reported.md)
+- [One unreadable copy stalled `accept-loss`](accept-loss-repeats-failed-read.md)
+- [An applied command was reported as refused](applied-command-reported-refused.md)
+- [A target failed at every start with "two extents contain index"](duplicate-extents-at-start.md)
+- [A segment that was indexed late reported a lost tail as intact](late-segment-reported-intact.md)
+- [Severe CPU starvation changes the owner](starved-brokers-change-owner.md)
+- [`stream list` showed `open` for a stream without a running owner](stopped-owner-listed-as-open.md)
+- [On a slow store with timeouts, watermarks advanced less often than in 68925da](slow-store-confirmation.md)
+- [A new client stayed with a cut-off broker behind its only bootstrap name](bootstrap-name-keeps-cut-off-broker.md)
+- [Older directories undid a command that was confirmed while targets were down](command-confirmed-without-down-targets.md)
+- [Full send queues hid a throttled owner](full-send-queue-hides-congestion.md)
+- [`accept-older-metadata` discarded offloaded records after a missing object](older-metadata-truncates-at-gap.md)
+- [After a pause, `consume --idle-timeout` called a busy stream idle](paused-consume-reports-idle.md)
+- [A leader that committed nothing reported every stream as available](stalled-leader-reports-available.md)
+- [A throttled owner was replaced late, and requests still waited for it](throttled-owner-replaced-late.md)
+- [A name whose first address led to the wrong process was never left](name-keeps-wrong-peer.md)
+- [A stopped example matcher fenced its successor](stopped-matcher-takes-over.md)
+- [The status did not say that a takeover lacked space](takeover-hides-lack-of-space.md)
+- [A takeover waited for the reads of a wrong disk](takeover-waits-for-wrong-disk.md)
+- [Temporary keys break readers of the documented layout](temporary-keys-in-stream-prefix.md)
+- [A descriptor, tombstone or manifest reached only another server](unconfirmed-descriptors.md)
+- [`verify` and `restore` stopped at a listing that was falsely complete](falsely-complete-listing.md)
+- [The status said "no write commits" and `UNAVAILABLE` while writes committed](status-targets-cut-from-controllers.md)
+- [The test of another broker's path displaced the load of an overload](path-test-displaces-load.md)
+- [Addresses that a bootstrap name gained later were never tried](later-dns-addresses-not-tried.md)
+- [`accept-older-metadata` used the offsets of a lost last object again](older-metadata-reuses-lost-tail.md)
+- [A throttled owner kept its streams if the zones were over 35 ms apart](path-test-fails-on-long-round-trip.md)
+- [A repair dropped the entries that had joined its segment](replacement-drops-extended-segment.md)
+- [The handover from a zone with a throttled downlink took up to 12 s](slow-handover-from-throttled-downlink.md)
+- [Writes stalled long after a power loss of all servers](slow-restart-of-all-servers.md)
+- [A target with a large spill index starts slowly](slow-start-with-large-index.md)
+- [Targets kept the reserve of sessions that had ended](stale-session-reserve.md)
+- [Takeovers never completed behind a long queue of reads](takeover-reads-never-complete.md)
+- [Tests that depend on real time](tests-depend-on-real-time.md)
+- [A busy stream hides that its broker cannot upload another one](busy-stream-hides-refusal.md)
+- [A client kept dialing a name's former addresses](former-dns-addresses-dialed.md)
+- [`accept-older-metadata` discarded all records after an origin whose first object was lost](older-metadata-skips-assessment.md)
+- [Outdated path tests delay the handover from a throttled owner (open)](failed-path-tests-delay-handover.md)
+- [Latency spikes delay the return to three zones (open)](latency-spikes-delay-rolls.md)
+- [Targets that fill repeatedly move streams (open)](refilling-targets-move-streams.md)
+- [A certificate that every broker refused was reported as an outage](refused-certificate-reported-as-outage.md)
+- [One read of a slow disk exceeded the broker's timeout](slow-read-exceeds-timeout.md)
+
+## Commands, configuration and examples
+
+- [`produce` committed a file of the JDK](closed-standard-input.md)
+- [A retention past the limit broke `stream list`](command-limits.md)
+- [`consume` ignored its timeouts during a stuck cold read](consume-timeouts-cold-read.md)
+- [`node drain` reported a target as drained that still had records](drain-reports-drained.md)
+- [An evicted example matcher stayed active, and matched nothing](evicted-matcher-stays-active.md)
+- [The example gateway dropped a report if its handler threw](gateway-drops-report.md)
+- [An interrupted `snapshot store` stopped all matching](interrupted-store-stops-matchers.md)
+- [`produce` dropped any JSON object with `event_id`](json-event-id-dropped.md)
+- [The resume recipe duplicated records of JSON input](json-resume-duplicates.md)
+- [A copy in the line format changed records](line-copy-changes-records.md)
+- [A moved local cluster refused its bucket](local-port-move.md)
+- [`local stop` stopped nothing after a clock step](local-stop-after-clock-step.md)
+- [The example matcher decoded its snapshot on the client's thread](matcher-decodes-on-event-loop.md)
+- [`outcome --count` called a range committed that starts before its epoch](outcome-range-before-epoch.md)
+- [Commands exited with 0 when their output was lost](output-error-ignored.md)
+- [`produce` withheld a failure until its next input](produce-failure-waits-for-input.md)
+- [A typing error printed the object store's secret](secret-in-configuration-error.md)
+- [A certificate that cannot work was checked and reloaded](unusable-certificate.md)
+- [One failed reload ended all later reloads of the rights](failed-reload-ends-reloads.md)
+- [The example gateway called itself connected while it withheld reports](gateway-connected-during-epoch-check.md)
+- [Hung name lookups blocked all other lookups](hung-lookup-blocks-others.md)
+- [`certificate issue` could make `rights.yaml` invalid](issue-invalidates-rights.md)
+- [`rotate-ca remove` succeeded without a rotation](remove-without-rotation.md)
+- [No test found a lost write in a roll, or a buffer leak](tests-miss-rolls-and-leaks.md)
+- [Two faults of the socket thread](socket-thread-pause.md)
+- [A replaced AWS credentials file was not reloaded](credentials-file-not-reloaded.md)
