@@ -109,6 +109,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 ## Testing
 
 - [Deterministic simulation](simulation.md)
+- [A CPU cost in the simulation](simulated-cpu.md)
 - [Failure scenarios as simulation tests](failure-scenarios.md)
 - [Operator mistakes and the status in the random simulation](simulated-operator-mistakes.md)
 - [Fault tests on real processes](real-process-faults.md)

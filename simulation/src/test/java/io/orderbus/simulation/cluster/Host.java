@@ -3,6 +3,7 @@ package io.orderbus.simulation.cluster;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
+import io.orderbus.transport.simulated.CpuCost;
 import io.orderbus.transport.simulated.SimulatedEventLoop;
 import java.time.Duration;
 import org.slf4j.Logger;
@@ -18,6 +19,7 @@ public abstract sealed class Host permits ServerHost, ClientHost {
   private final Role role;
   private SimulatedEventLoop eventLoop;
   private Duration clockOffset = Duration.ZERO;
+  private CpuCost cpuCost;
   private boolean paused;
 
   Host(SimulatedCluster cluster, String name, String zone, Role role) {
@@ -60,6 +62,7 @@ public abstract sealed class Host permits ServerHost, ClientHost {
       paused = false;
       eventLoop = new SimulatedEventLoop(cluster.getSimulator(), this::handleFatalError);
       setClockOffset(clockOffset);
+      eventLoop.setCpuCost(cpuCost);
       startProcess();
     }
   }
@@ -88,6 +91,12 @@ public abstract sealed class Host permits ServerHost, ClientHost {
     clockOffset = offset;
     long wallTimeMicros = cluster.getTimeNanos() / 1000 + offset.toNanos() / 1000;
     eventLoop.shiftWallClock(wallTimeMicros - eventLoop.getWallTimeMicros());
+  }
+
+  /** Sets the cost of the loop's input and output, also for later processes. */
+  public void setCpuCost(CpuCost cost) {
+    cpuCost = cost;
+    eventLoop.setCpuCost(cost);
   }
 
   @Override

@@ -172,16 +172,20 @@ public final class ServerHost extends Host {
     kill();
   }
 
+  /** Returns the configuration of the next process. */
+  public NodeConfig createNodeConfig() {
+    return new NodeConfig(
+        cluster.getClusterId(),
+        nodeId,
+        configuredZone,
+        getAddress(),
+        getAddress(),
+        getControllerAddresses(),
+        cluster.getFailureTimeout());
+  }
+
   private Node startNode() {
-    NodeConfig config =
-        new NodeConfig(
-            cluster.getClusterId(),
-            nodeId,
-            configuredZone,
-            getAddress(),
-            getAddress(),
-            getControllerAddresses(),
-            cluster.getFailureTimeout());
+    NodeConfig config = createNodeConfig();
     Network network =
         createNetwork(
             new Identity(cluster.getClusterId(), getRole(), nodeId), config.getIdleTimeout());

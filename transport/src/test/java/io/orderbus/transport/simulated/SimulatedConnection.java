@@ -34,11 +34,14 @@ final class SimulatedConnection implements Connection {
   private final String remoteHost;
   private final ConnectionHandler handler;
   private final Queue<Packet> packetsInFlight = new ArrayDeque<>();
+  private final Queue<Runnable> unreadInput = new ArrayDeque<>();
   private final KeepaliveTimer tickTimer;
   private SimulatedConnection remote;
   private State state = State.OPENING;
   private long queuedBytes;
   private int partialMessageBytes;
+  private long receivedBytes;
+  private long lastWriteIteration = -1;
 
   /** Changes only with {@code queuedBytes}, so a new watermark loses no writable event. */
   private boolean aboveWatermark;
@@ -88,7 +91,8 @@ final class SimulatedConnection implements Connection {
     ByteBuf frame = Unpooled.buffer();
     Message.CODEC.encode(message, frame);
     int length = frame.readableBytes();
-    getEventLoop().chargeTransfer(length);
+    network.recordTraffic(local.host(), remoteHost, message, length);
+    getEventLoop().chargeMessage(length);
     blocked |= network.exceedsMtu(local.host(), remoteHost, length);
     addQueuedBytes(length);
     if (length > local.identity().getMaxFrameBytes() || queuedBytes > MAX_QUEUED_BYTES) {
@@ -96,7 +100,7 @@ final class SimulatedConnection implements Connection {
       return;
     }
     transferEndNanos =
-        Math.max(transferEndNanos, network.getSimulator().getTimeNanos())
+        Math.max(transferEndNanos, getEventLoop().getTimeNanos())
             + network.computeTransferNanos(length);
     if (outbound) {
       transferEndNanos += network.computeListenPortNanos(local.host(), remoteHost, length);
@@ -219,7 +223,8 @@ final class SimulatedConnection implements Connection {
     if (state != State.OPEN) {
       return;
     }
-    getEventLoop().chargeTransfer(frame.readableBytes());
+    receivedBytes += frame.readableBytes();
+    getEventLoop().chargeMessage(frame.readableBytes());
     try {
       handler.handleMessage(this, Message.CODEC.decode(frame));
     } catch (MalformedDataException e) {
@@ -296,24 +301,56 @@ final class SimulatedConnection implements Connection {
       return;
     }
     network.countFrame();
+    chargeWrite();
     transmitPacket(
         () ->
-            remote
-                .getEventLoop()
-                .execute(
-                    () -> {
-                      remote.recordRead();
-                      if (outbound) {
-                        remote.tickTimer.setStandby(standby);
-                      }
-                      task.run();
-                    }));
+            remote.addInput(
+                () -> {
+                  remote.recordRead();
+                  if (outbound) {
+                    remote.tickTimer.setStandby(standby);
+                  }
+                  task.run();
+                }));
+  }
+
+  private void chargeWrite() {
+    SimulatedEventLoop eventLoop = getEventLoop();
+    if (eventLoop.getCpuCost() != null && lastWriteIteration != eventLoop.getIterationCount()) {
+      lastWriteIteration = eventLoop.getIterationCount();
+      eventLoop.chargeCpuNanos(eventLoop.getCpuCost().nanosPerSocketCall());
+    }
+  }
+
+  private void addInput(Runnable task) {
+    if (getEventLoop().getCpuCost() == null) {
+      getEventLoop().execute(task);
+      return;
+    }
+    unreadInput.add(task);
+    if (unreadInput.size() == 1) {
+      getEventLoop().execute(this::readInput);
+    }
+  }
+
+  /** Runs once in each iteration while there is input. */
+  private void readInput() {
+    SimulatedEventLoop eventLoop = getEventLoop();
+    eventLoop.chargeCpuNanos(eventLoop.getCpuCost().nanosPerSocketCall());
+    long endBytes = receivedBytes + eventLoop.getCpuCost().maxReadBytes();
+    while (!unreadInput.isEmpty() && receivedBytes < endBytes && !eventLoop.isStopped()) {
+      unreadInput.remove().run();
+    }
+    if (!unreadInput.isEmpty()) {
+      eventLoop.execute(this::readInput);
+    }
   }
 
   private void transmitPacket(Runnable onArrival) {
     Simulator simulator = network.getSimulator();
     long delayNanos =
-        Math.max(0, transferEndNanos - simulator.getTimeNanos())
+        Math.max(transferEndNanos, getEventLoop().getTimeNanos())
+            - simulator.getTimeNanos()
             + network.drawDelayNanos(local.host(), remoteHost);
     packetsInFlight.add(new Packet(simulator.getTimeNanos() + delayNanos, onArrival));
     if (packetsInFlight.size() == 1) {

@@ -23,7 +23,10 @@ public final class SimulatedEventLoop implements EventLoop {
   private boolean iterationScheduled;
   private long wallClockOffsetMicros;
   private double cpuNanosPerByte;
+  private CpuCost cpuCost;
   private long busyEndNanos;
+  private long cpuNanos;
+  private long iterationCount;
   private boolean running;
   private boolean paused;
   private boolean stopped;
@@ -43,14 +46,46 @@ public final class SimulatedEventLoop implements EventLoop {
 
   /**
    * Sets how long each byte that the loop sends or receives delays its next iteration; by default
-   * 0.
+   * 0. Unlike {@link #setCpuCost}, this delays neither the loop's clock nor its output.
    */
   public void setCpuNanosPerByte(double nanos) {
     cpuNanosPerByte = nanos;
   }
 
-  void chargeTransfer(int byteCount) {
-    busyEndNanos = Math.max(busyEndNanos, getTimeNanos()) + (long) (byteCount * cpuNanosPerByte);
+  /**
+   * Makes input and output take time. The loop's clock advances within an iteration, a message
+   * leaves when the work before it is done, and the next iteration takes all that arrived
+   * meanwhile.
+   */
+  public void setCpuCost(CpuCost cost) {
+    cpuCost = cost;
+  }
+
+  /** Returns the time that has been charged to this loop. */
+  public long getCpuNanos() {
+    return cpuNanos;
+  }
+
+  /** Keeps the loop busy for {@code nanos} more, as a slow task or a stolen core would. */
+  public void chargeCpuNanos(long nanos) {
+    cpuNanos += nanos;
+    busyEndNanos = Math.max(busyEndNanos, simulator.getTimeNanos()) + nanos;
+  }
+
+  /** Returns null if input and output take no time. */
+  CpuCost getCpuCost() {
+    return cpuCost;
+  }
+
+  long getIterationCount() {
+    return iterationCount;
+  }
+
+  void chargeMessage(int byteCount) {
+    chargeCpuNanos(
+        cpuCost == null
+            ? (long) (byteCount * cpuNanosPerByte)
+            : cpuCost.computeMessageNanos(byteCount));
   }
 
   /** Runs no further task. {@link SimulatedNetwork#closeSockets} tells the peers. */
@@ -83,12 +118,12 @@ public final class SimulatedEventLoop implements EventLoop {
 
   @Override
   public long getTimeNanos() {
-    return simulator.getTimeNanos();
+    return Math.max(simulator.getTimeNanos(), cpuCost == null ? 0 : busyEndNanos);
   }
 
   @Override
   public long getWallTimeMicros() {
-    return simulator.getTimeNanos() / 1000 + wallClockOffsetMicros;
+    return getTimeNanos() / 1000 + wallClockOffsetMicros;
   }
 
   @Override
@@ -132,12 +167,13 @@ public final class SimulatedEventLoop implements EventLoop {
     if (!iterationScheduled && !paused && !(readyTasks.isEmpty() && deferredTasks.isEmpty())) {
       iterationScheduled = true;
       simulator.schedule(
-          Math.max(ITERATION_NANOS, busyEndNanos - getTimeNanos()), this::runIteration);
+          Math.max(ITERATION_NANOS, busyEndNanos - simulator.getTimeNanos()), this::runIteration);
     }
   }
 
   private void runIteration() {
     running = true;
+    iterationCount++;
     try {
       for (int count = readyTasks.size(); count > 0 && !paused && !stopped; count--) {
         readyTasks.remove().run();
@@ -167,7 +203,8 @@ public final class SimulatedEventLoop implements EventLoop {
     }
 
     Timer start() {
-      simulator.schedule(delayNanos, this::handleExpiry);
+      simulator.schedule(
+          getTimeNanos() - simulator.getTimeNanos() + delayNanos, this::handleExpiry);
       return this;
     }
 

@@ -40,6 +40,12 @@ public final class SimulatedNetwork {
     void handleSend(String sourceHost, String destinationHost, Message message);
   }
 
+  /** Like {@link MessageObserver}, with the size of the encoded message. */
+  @FunctionalInterface
+  public interface TrafficObserver {
+    void handleSend(String sourceHost, String destinationHost, Message message, int byteCount);
+  }
+
   private static final int SMALL_MTU_BYTES = 1400;
 
   private final Simulator simulator;
@@ -53,6 +59,7 @@ public final class SimulatedNetwork {
   private final Map<BiPredicate<String, String>, Long> listenPortRates = new LinkedHashMap<>();
   private final List<BandwidthLimit> bandwidthLimits = new ArrayList<>();
   private final List<MessageObserver> observers = new ArrayList<>();
+  private final List<TrafficObserver> trafficObservers = new ArrayList<>();
   private ToLongBiFunction<String, String> delayFunction;
   private long connectionBytesPerSecond = Long.MAX_VALUE;
   private long frameCount;
@@ -193,6 +200,10 @@ public final class SimulatedNetwork {
     observers.add(observer);
   }
 
+  public void addTrafficObserver(TrafficObserver observer) {
+    trafficObservers.add(observer);
+  }
+
   /** Returns the number of messages and keepalives that all connections have sent. */
   public long getFrameCount() {
     return frameCount;
@@ -280,6 +291,12 @@ public final class SimulatedNetwork {
 
   void notifyObservers(String sourceHost, String destinationHost, Message message) {
     observers.forEach(observer -> observer.handleSend(sourceHost, destinationHost, message));
+  }
+
+  void recordTraffic(String sourceHost, String destinationHost, Message message, int byteCount) {
+    for (TrafficObserver observer : trafficObservers) {
+      observer.handleSend(sourceHost, destinationHost, message, byteCount);
+    }
   }
 
   void countFrame() {
