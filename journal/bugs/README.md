@@ -267,3 +267,4 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [No test found a lost write in a roll, or a buffer leak](tests-miss-rolls-and-leaks.md)
 - [Two faults of the socket thread](socket-thread-pause.md)
 - [A replaced AWS credentials file was not reloaded](credentials-file-not-reloaded.md)
+- [`accept-older-metadata` would have reused stream ids with a higher stream limit](stream-ids-reused-after-loss.md)

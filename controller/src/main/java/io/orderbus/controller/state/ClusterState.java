@@ -207,7 +207,7 @@ public final class ClusterState {
 
   private void recordSkip(Change change, MetadataUpdate update) {
     boolean isLoss = change instanceof Change.AcceptMetadataLoss;
-    if (isLoss || change instanceof Change.SkipVersions) {
+    if (isLoss || update.version() > update.baseVersion() + 1) {
       history.addSkip(new VersionHistory.Skip(update.baseVersion(), update.version(), isLoss));
     }
     if (isLoss) {
@@ -226,8 +226,7 @@ public final class ClusterState {
       case Change.AcceptMetadataLoss(long nextVersion) ->
           Optional.of(
               MetadataLossTransitions.acceptLoss(metadata, creationNonces.size(), nextVersion));
-      case UpdateNode update ->
-          nodeTransitions.updateNode(update, version).map(ClusterState::toUpdate);
+      case UpdateNode update -> nodeTransitions.updateNode(update, version).map(this::toUpdate);
       case Change.ApplyCommand(OperatorCommand command) ->
           toUpdate(operatorTransitions.decideCommand(command, version));
       case ApplyCommandInOrder(OperatorCommand command) ->
@@ -237,14 +236,14 @@ public final class ClusterState {
           metadata
               .findStream(assign.streamId())
               .flatMap(stream -> StreamTransitions.assignOwner(stream, assign, version))
-              .map(ClusterState::toUpdate);
+              .map(this::toUpdate);
       case UpdateStream(ProposeChange proposal) ->
           metadata
               .findStream(proposal.streamId())
               .flatMap(
                   stream -> StreamTransitions.applyProposal(metadata, stream, proposal, version))
               .or(() -> StreamTransitions.applyToTombstone(metadata, proposal, version))
-              .map(ClusterState::toUpdate);
+              .map(this::toUpdate);
     };
   }
 
@@ -254,11 +253,12 @@ public final class ClusterState {
       return new Decision.Answer(result.get());
     }
     int streamId = creationNonces.size() + 1;
+    long creationVersion = MetadataLossTransitions.getCreationVersion(streamId, version);
     return new Decision.PutStream(
-        new StreamMetadata(streamId, command.name(), 0, "", 0, List.of(), 0, 0, version));
+        new StreamMetadata(streamId, command.name(), 0, "", 0, List.of(), 0, 0, creationVersion));
   }
 
-  private static Optional<MetadataUpdate> toUpdate(Decision decision) {
+  private Optional<MetadataUpdate> toUpdate(Decision decision) {
     return switch (decision) {
       case Decision.Answer _ -> Optional.empty();
       case Decision.PutStream(StreamMetadata stream) -> Optional.of(toUpdate(stream));
@@ -266,11 +266,11 @@ public final class ClusterState {
     };
   }
 
-  private static MetadataUpdate toUpdate(StreamMetadata stream) {
-    return new MetadataUpdate(stream.version() - 1, stream.version(), List.of(), List.of(stream));
+  private MetadataUpdate toUpdate(StreamMetadata stream) {
+    return new MetadataUpdate(metadata.getVersion(), stream.version(), List.of(), List.of(stream));
   }
 
-  private static MetadataUpdate toUpdate(NodeMetadata node) {
-    return new MetadataUpdate(node.version() - 1, node.version(), List.of(node), List.of());
+  private MetadataUpdate toUpdate(NodeMetadata node) {
+    return new MetadataUpdate(metadata.getVersion(), node.version(), List.of(node), List.of());
   }
 }

@@ -24,13 +24,24 @@ import java.util.Optional;
  * of the {@link VersionHistory}. That also passes the ids after an acceptance that is itself lost.
  */
 final class MetadataLossTransitions {
-  /** Exceeds the sum of the limits of streams and of deleted streams. */
+  /** Stored logs depend on this value. {@link #getCreationVersion} enforces it. */
   private static final int STREAM_IDS_PER_BLOCK = 40_000;
 
   private static final int EPOCHS_PER_BLOCK = 1_000_000;
   private static final long SNAPSHOT_IDS_PER_BLOCK = 1_000_000_000;
 
   private MetadataLossTransitions() {}
+
+  /**
+   * Returns the version of the change that assigns {@code streamId}, where any other change would
+   * get {@code nextVersion}. Each multiple of {@link #STREAM_IDS_PER_BLOCK} starts the next block,
+   * so no block assigns more ids than {@link #acceptLoss} skips for it, whatever the stream limit.
+   */
+  static long getCreationVersion(int streamId, long nextVersion) {
+    return streamId % STREAM_IDS_PER_BLOCK == 0
+        ? VersionHistory.shiftToNextBlock(nextVersion)
+        : nextVersion;
+  }
 
   /** Returns the update to {@code version}. Its last stream is a tombstone for the skipped ids. */
   static MetadataUpdate acceptLoss(ClusterMetadata metadata, int lastStreamId, long version) {

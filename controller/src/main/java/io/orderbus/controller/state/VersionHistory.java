@@ -36,9 +36,17 @@ public final class VersionHistory {
     return random.nextLong(MIN_SKIPPED_COUNT, MAX_SKIPPED_COUNT);
   }
 
-  /** Returns the version with which a log continues after the loss of {@code lostVersion}. */
+  /**
+   * Returns the version with which a log continues after the loss of {@code lostVersion}. It skips
+   * a whole block, which the lost log may have started before a target could record that.
+   */
   public static long drawVersionAfterLoss(long lostVersion, RandomGenerator random) {
-    return (getBlockIndex(lostVersion) + 1) * BLOCK_VERSION_COUNT + drawSkippedCount(random);
+    return (getBlockIndex(lostVersion) + 2) * BLOCK_VERSION_COUNT + drawSkippedCount(random);
+  }
+
+  /** Keeps the position within the block, in which two logs that continue one copy differ. */
+  static long shiftToNextBlock(long version) {
+    return Math.addExact(version, BLOCK_VERSION_COUNT);
   }
 
   static int getBlockIndex(long version) {
