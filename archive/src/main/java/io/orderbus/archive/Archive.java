@@ -41,7 +41,7 @@ public final class Archive {
   public Archive(
       String clusterId,
       EventLoop loop,
-      ObjectStore objectStore,
+      ProvingStore objectStore,
       IntFunction<List<Origin>> origins) {
     this.clusterId = clusterId;
     this.loop = loop;

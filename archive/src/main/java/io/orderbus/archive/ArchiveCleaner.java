@@ -22,7 +22,7 @@ import java.util.function.Supplier;
 final class ArchiveCleaner {
   private final String clusterId;
   private final EventLoop loop;
-  private final ObjectStore store;
+  private final ProvingStore store;
   private final RetryScheduler retries;
   private final Archive archive;
   private final Map<Integer, SweepProgress> progressByStreamId = new HashMap<>();
@@ -30,7 +30,7 @@ final class ArchiveCleaner {
   ArchiveCleaner(
       String clusterId,
       EventLoop loop,
-      ObjectStore store,
+      ProvingStore store,
       RetryScheduler retries,
       Archive archive) {
     this.clusterId = clusterId;

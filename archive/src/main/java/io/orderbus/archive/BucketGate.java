@@ -32,7 +32,7 @@ import java.util.function.Supplier;
  * the bucket is the cluster's, and fails them otherwise. An endpoint can lead to another bucket at
  * any time, so every change needs a recent check.
  */
-public final class BucketGate implements ObjectStore {
+public final class BucketGate implements ProvingStore {
   /** A linearizable read of the controllers' metadata into the broker's copy. */
   public interface MetadataRefresher {
     /** Passes to {@code callback} whether the read succeeded. */

@@ -15,14 +15,14 @@ final class ConfirmedPut {
     PROOF
   }
 
-  private final ObjectStore store;
+  private final ProvingStore store;
   private final int streamId;
   private final String key;
   private final Supplier<ByteBuf> encoder;
   private Stage stage;
 
   ConfirmedPut(
-      ObjectStore store, int streamId, String key, Supplier<ByteBuf> encoder, Stage firstStage) {
+      ProvingStore store, int streamId, String key, Supplier<ByteBuf> encoder, Stage firstStage) {
     this.store = store;
     this.streamId = streamId;
     this.key = key;

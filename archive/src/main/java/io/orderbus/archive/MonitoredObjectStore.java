@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * lists while nothing else does, so the results are current without traffic. See
  * journal/object-store-state.md.
  */
-final class MonitoredObjectStore implements ObjectStore {
+final class MonitoredObjectStore implements ProvingStore {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final int MAX_FAILURE_LENGTH = 200;
@@ -87,7 +87,7 @@ final class MonitoredObjectStore implements ObjectStore {
     }
   }
 
-  private final ObjectStore store;
+  private final ProvingStore store;
   private final EventLoop loop;
   private final String clusterPrefix;
   private final String probeKey;
@@ -116,7 +116,7 @@ final class MonitoredObjectStore implements ObjectStore {
 
   private boolean isScopeProbePending;
 
-  MonitoredObjectStore(ObjectStore store, String clusterId, EventLoop loop) {
+  MonitoredObjectStore(ProvingStore store, String clusterId, EventLoop loop) {
     this.store = store;
     this.loop = loop;
     this.clusterPrefix = clusterId + "/";

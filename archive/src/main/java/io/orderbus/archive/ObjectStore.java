@@ -61,52 +61,6 @@ public interface ObjectStore {
       Consumer<RuntimeException> onFailure);
 
   /**
-   * Like {@link #list}, but the response also proves that its server got every object that the
-   * metadata counts. Only a {@link BucketGate} can tell that server from another.
-   *
-   * @param directory a prefix that ends with a slash
-   */
-  default void listProven(
-      String directory,
-      String startAfter,
-      Consumer<Page> onPage,
-      Consumer<RuntimeException> onFailure) {
-    list(directory, startAfter, OffloadConfirmation.MAX_KEY_COUNT, onPage, onFailure);
-  }
-
-  /**
-   * Like {@link #listProven}, but after {@link #advanceGeneration}. So the metadata may count the
-   * listed objects that were stored before this call.
-   */
-  default void listConfirmed(
-      int streamId,
-      String directory,
-      String startAfter,
-      Consumer<Page> onPage,
-      Consumer<RuntimeException> onFailure) {
-    listProven(directory, startAfter, onPage, onFailure);
-  }
-
-  /**
-   * Makes a later proof of an object that was stored before this call final: every server that
-   * passes a proof after that has the object too. {@code onAdvanced} may run within the call.
-   *
-   * @param streamId the stream that records this, which must have an owner or be deleted
-   */
-  default void advanceGeneration(
-      int streamId, Runnable onAdvanced, Consumer<RuntimeException> onFailure) {
-    onAdvanced.run();
-  }
-
-  /**
-   * Shows that the server which {@link #listProven} proves has the small object {@code key}. Fails
-   * with {@link NoSuchObjectException} if it may not. {@code onProven} may run within the call.
-   */
-  default void proveObject(String key, Runnable onProven, Consumer<RuntimeException> onFailure) {
-    onProven.run();
-  }
-
-  /**
    * Copies an object within one server. Fails with {@link NoSuchObjectException} if that server
    * lacks {@code sourceKey}.
    */

@@ -12,11 +12,11 @@ import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** Shows {@link OriginCopies} under their original keys, and renews them. */
-final class OriginCopyStore implements ObjectStore {
-  private final ObjectStore store;
+final class OriginCopyStore implements ProvingStore {
+  private final ProvingStore store;
   private final IntFunction<OriginCopies> copies;
 
-  OriginCopyStore(ObjectStore store, IntFunction<OriginCopies> copies) {
+  OriginCopyStore(ProvingStore store, IntFunction<OriginCopies> copies) {
     this.store = store;
     this.copies = copies;
   }

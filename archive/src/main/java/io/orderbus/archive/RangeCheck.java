@@ -43,7 +43,7 @@ public final class RangeCheck {
    */
   static final int PAGE_KEY_COUNT = 1000;
 
-  private final ObjectStore store;
+  private final ProvingStore store;
   private final int streamId;
   private final KeyRange keyRange;
   private final LogPosition start;
@@ -56,7 +56,7 @@ public final class RangeCheck {
   private boolean needsProof;
 
   RangeCheck(
-      ObjectStore store,
+      ProvingStore store,
       String clusterId,
       StreamMetadata stream,
       LogPosition position,

@@ -21,14 +21,14 @@ import java.util.function.Predicate;
  */
 public final class SnapshotArchive {
   private final String clusterId;
-  private final ObjectStore store;
+  private final ProvingStore store;
   private final RetryScheduler retries;
   private final IntFunction<OriginCopies> copies;
   private final PartChecksums checksums;
 
   SnapshotArchive(
       String clusterId,
-      ObjectStore store,
+      ProvingStore store,
       RetryScheduler retries,
       IntFunction<OriginCopies> copies) {
     this.clusterId = clusterId;

@@ -48,7 +48,7 @@ public record WatermarkMarkers(String clusterId, int streamId) {
 
   /** Passes on the position of the last marker, or {@code start} if none is later. One attempt. */
   void findLastPosition(
-      ObjectStore store,
+      ProvingStore store,
       LogPosition start,
       Consumer<LogPosition> onFound,
       Consumer<RuntimeException> onFailure) {
@@ -56,7 +56,7 @@ public record WatermarkMarkers(String clusterId, int streamId) {
   }
 
   private void findLastPositionAfter(
-      ObjectStore store,
+      ProvingStore store,
       LogPosition start,
       String startAfter,
       Consumer<LogPosition> onFound,
@@ -80,7 +80,7 @@ public record WatermarkMarkers(String clusterId, int streamId) {
 
   /** A proven page can be falsely empty. The next one starts directly before any later marker. */
   private void skipDeleteMarkers(
-      ObjectStore store,
+      ProvingStore store,
       LogPosition start,
       String startAfter,
       Consumer<LogPosition> onFound,

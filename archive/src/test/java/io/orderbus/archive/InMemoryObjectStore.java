@@ -248,8 +248,8 @@ public final class InMemoryObjectStore {
         matches.subList(0, Math.min(maxKeyCount, matches.size())), matches.size() > maxKeyCount);
   }
 
-  /** One process's connection to the bucket. */
-  public final class Client implements ObjectStore {
+  /** One process's connection to the bucket. It has one server, so its proofs are trivial. */
+  public final class Client implements ProvingStore {
     private final EventLoop loop;
     private final Set<String> smallPageStartKeys = new HashSet<>();
     private boolean isPartitioned;
@@ -340,6 +340,36 @@ public final class InMemoryObjectStore {
       }
       scheduleRequest(
           drawFault(), () -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
+    }
+
+    @Override
+    public void listProven(
+        String directory,
+        String startAfter,
+        Consumer<Page> onPage,
+        Consumer<RuntimeException> onFailure) {
+      list(directory, startAfter, OffloadConfirmation.MAX_KEY_COUNT, onPage, onFailure);
+    }
+
+    @Override
+    public void listConfirmed(
+        int streamId,
+        String directory,
+        String startAfter,
+        Consumer<Page> onPage,
+        Consumer<RuntimeException> onFailure) {
+      listProven(directory, startAfter, onPage, onFailure);
+    }
+
+    @Override
+    public void advanceGeneration(
+        int streamId, Runnable onAdvanced, Consumer<RuntimeException> onFailure) {
+      onAdvanced.run();
+    }
+
+    @Override
+    public void proveObject(String key, Runnable onProven, Consumer<RuntimeException> onFailure) {
+      onProven.run();
     }
 
     @Override

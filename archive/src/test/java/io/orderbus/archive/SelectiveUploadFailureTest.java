@@ -87,15 +87,15 @@ final class SelectiveUploadFailureTest {
         .toString();
   }
 
-  private ObjectStore connect() {
+  private ProvingStore connect() {
     var failingStore = new InMemoryObjectStore(loop, simulator.getRandom());
     failingStore.setFault(InMemoryObjectStore.Fault.FAIL, 1);
-    ObjectStore failing = failingStore.connect(loop);
-    ObjectStore working = new InMemoryObjectStore(loop, simulator.getRandom()).connect(loop);
-    return (ObjectStore)
+    ProvingStore failing = failingStore.connect(loop);
+    ProvingStore working = new InMemoryObjectStore(loop, simulator.getRandom()).connect(loop);
+    return (ProvingStore)
         Proxy.newProxyInstance(
-            ObjectStore.class.getClassLoader(),
-            new Class<?>[] {ObjectStore.class},
+            ProvingStore.class.getClassLoader(),
+            new Class<?>[] {ProvingStore.class},
             (_, method, arguments) ->
                 method.invoke(
                     isRefused.test(method.getName(), arguments[0].toString()) ? failing : working,

@@ -29,12 +29,12 @@ class WatermarkMarkersTest {
     var markers = new WatermarkMarkers("venue", 1);
     var last = new LogPosition(5000, 4000);
     bucket.getObjects().put(markers.formatKey(last), new byte[0]);
-    ObjectStore client = bucket.connect(loop);
+    ProvingStore client = bucket.connect(loop);
     var store =
-        (ObjectStore)
+        (ProvingStore)
             Proxy.newProxyInstance(
-                ObjectStore.class.getClassLoader(),
-                new Class<?>[] {ObjectStore.class},
+                ProvingStore.class.getClassLoader(),
+                new Class<?>[] {ProvingStore.class},
                 (_, method, arguments) -> {
                   if (method.getName().equals("listProven")
                       && arguments[1].toString().compareTo(markers.formatStartAfter(5000)) < 0) {
