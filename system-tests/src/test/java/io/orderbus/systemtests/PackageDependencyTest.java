@@ -52,7 +52,7 @@ class PackageDependencyTest {
         List.of("controller.state", "controller.consensus controller.ownership", "controller"),
         List.of(
             "broker.log broker.targets broker.history",
-            "broker.read broker.recovery",
+            "broker.read broker.offline",
             "broker.role",
             "broker.owner.. broker.follower broker.session broker.snapshot",
             "broker"),
@@ -96,7 +96,7 @@ class PackageDependencyTest {
     "transport.netty, transport.netty client.internal.. server..",
     "archive.s3, archive.s3 server.. cli..",
     "client.internal.., client.. server.warmup",
-    "broker.recovery, broker.recovery cli.bucket"
+    "broker.offline, broker.offline cli.bucket"
   })
   void implementationHasOnlyItsListedUsers(String implementation, String users) {
     noClasses()

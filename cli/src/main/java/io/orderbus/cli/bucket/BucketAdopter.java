@@ -2,7 +2,7 @@ package io.orderbus.cli.bucket;
 
 import io.orderbus.archive.BucketMarkers;
 import io.orderbus.archive.BucketMarkers.Adoption;
-import io.orderbus.broker.recovery.Bucket;
+import io.orderbus.broker.offline.Bucket;
 import io.orderbus.cli.console.Output;
 import io.orderbus.server.config.ConfigFiles.BucketFile;
 import io.orderbus.server.process.CommandException;

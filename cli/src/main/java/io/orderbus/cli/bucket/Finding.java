@@ -1,6 +1,6 @@
 package io.orderbus.cli.bucket;
 
-import io.orderbus.broker.recovery.Problem;
+import io.orderbus.broker.offline.Problem;
 import io.orderbus.server.process.ExitCode;
 import java.util.List;
 import java.util.Locale;

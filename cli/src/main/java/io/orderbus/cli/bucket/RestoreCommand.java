@@ -1,10 +1,10 @@
 package io.orderbus.cli.bucket;
 
 import io.orderbus.archive.KeyRange;
-import io.orderbus.broker.recovery.ClusterRestorer;
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
-import io.orderbus.broker.recovery.ClusterRestorer.OmittedStream;
-import io.orderbus.broker.recovery.ClusterRestorer.StreamPlan;
+import io.orderbus.broker.offline.ClusterRestorer;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.ClusterRestorer.OmittedStream;
+import io.orderbus.broker.offline.ClusterRestorer.StreamPlan;
 import io.orderbus.cli.console.Output;
 import io.orderbus.controller.consensus.InitialLog;
 import io.orderbus.node.disk.LocalDisk;

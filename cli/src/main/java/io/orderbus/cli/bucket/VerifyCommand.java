@@ -1,7 +1,7 @@
 package io.orderbus.cli.bucket;
 
-import io.orderbus.broker.recovery.BucketVerifier;
-import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.broker.offline.BucketVerifier;
+import io.orderbus.broker.offline.BucketVerifier.StreamReport;
 import io.orderbus.cli.console.Output;
 import io.orderbus.protocol.Limits;
 import io.orderbus.server.config.ConfigFiles;

@@ -8,7 +8,7 @@ import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.SnapshotObjects;
 import io.orderbus.archive.StreamDescriptor;
-import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.broker.offline.BucketVerifier.StreamReport;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;

@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.ObjectKey;
-import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.broker.offline.BucketVerifier.StreamReport;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;

@@ -3,7 +3,7 @@ package io.orderbus.simulation.archive;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.broker.offline.BucketVerifier.StreamReport;
 import io.orderbus.client.Producer;
 import org.junit.jupiter.api.Test;
 

@@ -4,7 +4,7 @@ import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.client.Admin;
 import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.OrderbusException.Code;

@@ -5,8 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.ObjectKey;
-import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.BucketVerifier.StreamReport;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

@@ -14,7 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.StreamDescriptor;
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.Producer;

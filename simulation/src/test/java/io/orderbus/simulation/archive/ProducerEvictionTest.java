@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orderbus.archive.InMemoryObjectStore.Fault;
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusException;

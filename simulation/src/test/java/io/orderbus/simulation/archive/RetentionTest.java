@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.StreamDescriptor;
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ReaderOptions;

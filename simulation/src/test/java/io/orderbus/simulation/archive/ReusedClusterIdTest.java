@@ -6,7 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore;
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.client.Admin;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.ClusterStatus;

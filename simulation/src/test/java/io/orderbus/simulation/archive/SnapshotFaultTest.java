@@ -14,7 +14,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.InMemoryObjectStore.Fault;
 import io.orderbus.archive.ObjectStore;
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.snapshot.SnapshotSweeper;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;

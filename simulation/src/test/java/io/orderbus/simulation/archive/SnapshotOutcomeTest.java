@@ -8,7 +8,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.SnapshotObjects.Marker;
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;
 import io.orderbus.client.SnapshotInfo;

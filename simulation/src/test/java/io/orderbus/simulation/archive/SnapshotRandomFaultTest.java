@@ -10,7 +10,7 @@ import static java.time.Duration.ofMillis;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore.Fault;
-import io.orderbus.broker.recovery.MapBucket;
+import io.orderbus.broker.offline.MapBucket;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;

@@ -11,8 +11,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.Unpooled;
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
-import io.orderbus.broker.recovery.Problem;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.Problem;
 import io.orderbus.broker.snapshot.SnapshotSweeper;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;

@@ -2,7 +2,7 @@ package io.orderbus.simulation.archive;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.protocol.UnsupportedFormatException;
 import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;

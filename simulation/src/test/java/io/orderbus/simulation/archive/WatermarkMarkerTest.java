@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.tuple;
 
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.WatermarkMarkers;
-import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
-import io.orderbus.broker.recovery.Problem;
+import io.orderbus.broker.offline.BucketVerifier.StreamReport;
+import io.orderbus.broker.offline.Problem;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.log.LogPosition;

@@ -4,7 +4,7 @@ import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.client.AppendResult;
 import io.orderbus.client.Producer;
 import io.orderbus.client.RecordBatch;

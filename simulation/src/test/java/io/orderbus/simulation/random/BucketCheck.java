@@ -1,9 +1,9 @@
 package io.orderbus.simulation.random;
 
 import io.orderbus.archive.ObjectKey;
-import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
-import io.orderbus.broker.recovery.MapBucket;
-import io.orderbus.broker.recovery.Problem;
+import io.orderbus.broker.offline.BucketVerifier.StreamReport;
+import io.orderbus.broker.offline.MapBucket;
+import io.orderbus.broker.offline.Problem;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.SimulatedCluster;

@@ -1,4 +1,4 @@
-package io.orderbus.broker.recovery;
+package io.orderbus.broker.offline;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -6,8 +6,8 @@ import io.orderbus.archive.ArchivedObject;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.StreamDescriptor;
-import io.orderbus.broker.recovery.ClusterRestorer.GapPolicy;
-import io.orderbus.broker.recovery.StoredStream.StoredObject;
+import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
+import io.orderbus.broker.offline.StoredStream.StoredObject;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.log.Entry;

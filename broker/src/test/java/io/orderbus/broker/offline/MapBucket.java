@@ -1,4 +1,4 @@
-package io.orderbus.broker.recovery;
+package io.orderbus.broker.offline;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -6,7 +6,7 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
-import io.orderbus.broker.recovery.BucketVerifier.StreamReport;
+import io.orderbus.broker.offline.BucketVerifier.StreamReport;
 import java.time.Duration;
 import java.util.List;
 import java.util.NavigableMap;

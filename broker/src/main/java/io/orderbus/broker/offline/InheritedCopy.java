@@ -1,4 +1,4 @@
-package io.orderbus.broker.recovery;
+package io.orderbus.broker.offline;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;

@@ -1,4 +1,4 @@
-package io.orderbus.broker.recovery;
+package io.orderbus.broker.offline;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ArchivedObject;
@@ -7,7 +7,7 @@ import io.orderbus.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.archive.WatermarkMarkers;
-import io.orderbus.broker.recovery.StoredStream.StoredObject;
+import io.orderbus.broker.offline.StoredStream.StoredObject;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;

@@ -1,4 +1,4 @@
-package io.orderbus.broker.recovery;
+package io.orderbus.broker.offline;
 
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.StreamDescriptor;
