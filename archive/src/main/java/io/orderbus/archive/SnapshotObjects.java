@@ -5,7 +5,6 @@ import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.node.disk.ChecksummedFile;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.UnsupportedFormatException;
-import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.log.SnapshotPart;
 import io.orderbus.protocol.metadata.Snapshot;
 import java.io.IOException;
@@ -43,11 +42,11 @@ public final class SnapshotObjects {
 
   /** Counts as committed by itself. */
   private static final ChecksummedFile<Snapshot> MANIFEST_FORMAT =
-      new ChecksummedFile<>(Codec.of(Snapshot.class), 1);
+      new ChecksummedFile<>(Snapshot.class, 1);
 
   /** Counts as committed only with a {@link Marker#COMMIT}. */
   private static final ChecksummedFile<Snapshot> PENDING_MANIFEST_FORMAT =
-      new ChecksummedFile<>(MANIFEST_FORMAT.codec(), 2);
+      new ChecksummedFile<>(Snapshot.class, 2);
 
   private static final Pattern KEY_SYNTAX =
       Pattern.compile(

@@ -5,7 +5,6 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.ChecksummedFile;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.UnsupportedFormatException;
-import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -29,7 +28,7 @@ import java.util.regex.Pattern;
 public record StreamDescriptor(
     String clusterId, int streamId, String name, LogPosition start, List<Origin> origins) {
   private static final ChecksummedFile<StreamDescriptor> FORMAT =
-      new ChecksummedFile<>(Codec.of(StreamDescriptor.class), 1);
+      new ChecksummedFile<>(StreamDescriptor.class, 1);
   private static final Pattern KEY_SYNTAX =
       Pattern.compile("[^/]+/streams/([01][0-9]{9})-([0-9]{10}-[0-9]{19}|deleted)");
 

@@ -2,15 +2,12 @@ package io.orderbus.protocol;
 
 /** The wire versions that a release can use, inclusive. */
 public record WireVersions(int min, int max) {
-  /**
-   * This release's range. A release that changes the framing or any message raises {@code max}. It
-   * also raises {@code min}, unless it still encodes and decodes the previous version's messages of
-   * clients.
-   */
-  public static final WireVersions CURRENT = new WireVersions(2, 3);
+  /** This release's range. */
+  public static final WireVersions CURRENT =
+      new WireVersions(SchemaVersions.OLDEST, SchemaVersions.CURRENT);
 
   /** Only a client may use a lower version. */
-  public static final int MIN_SERVER_VERSION = 3;
+  public static final int MIN_SERVER_VERSION = 4;
 
   /**
    * Returns the highest version that both ranges have.

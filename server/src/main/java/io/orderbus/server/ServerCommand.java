@@ -4,6 +4,7 @@ import io.orderbus.controller.ControllerNode;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
+import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.Message;
@@ -81,6 +82,14 @@ abstract class ServerCommand implements Callable<Void> {
               + " are fast. Default: true with more than 4 cores.")
   boolean warmUpEnabled = HAS_SPARE_CORES;
 
+  private static void deriveCodecs() {
+    for (int version = WireVersions.CURRENT.max();
+        version >= WireVersions.CURRENT.min();
+        version--) {
+      Message.CODEC.forVersion(version).deriveVariants();
+    }
+  }
+
   /**
    * Starts a node on a new event loop, and never returns.
    *
@@ -91,7 +100,7 @@ abstract class ServerCommand implements Callable<Void> {
     Logging.enableServerEvents();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
     // Many message types are first used in a failover, which must not wait for their codecs.
-    Thread.ofPlatform().name("codec-derivation").daemon().start(Message.CODEC::deriveVariants);
+    Thread.ofPlatform().name("codec-derivation").daemon().start(ServerCommand::deriveCodecs);
     NodeSecurity security = NodeSecurity.open(configFile, role, config);
     var controllerAddresses =
         new FileWatcher<>(

@@ -1,6 +1,7 @@
 package io.orderbus.transport;
 
 import io.orderbus.protocol.WireVersions;
+import io.orderbus.protocol.codec.Declarations;
 import io.orderbus.protocol.message.Message;
 
 /** An ordered, reliable sequence of messages in each direction, until it closes. */
@@ -23,6 +24,15 @@ public interface Connection {
    */
   default int getWireVersion() {
     return WireVersions.CURRENT.max();
+  }
+
+  /**
+   * Returns whether the peer can decode {@code variant}, a message, command or result. Sending one
+   * that it cannot decode closes the connection. In the simulation, sending a client a variant that
+   * an older client lacks fails the test, unless the sender has called this method for it.
+   */
+  default boolean supports(Class<?> variant) {
+    return Declarations.getVariantVersion(variant) <= getWireVersion();
   }
 
   /**

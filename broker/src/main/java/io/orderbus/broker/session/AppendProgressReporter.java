@@ -8,7 +8,6 @@ import java.util.concurrent.TimeUnit;
 
 /** Tells a client how far a slow append has arrived, which its socket's buffers hide from it. */
 final class AppendProgressReporter {
-  private static final int MIN_WIRE_VERSION = 3;
   private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
   private final Connection connection;
@@ -25,7 +24,7 @@ final class AppendProgressReporter {
 
   /** Call it once the connection has a producer session. Idempotent. */
   void start() {
-    if (!started && connection.getWireVersion() >= MIN_WIRE_VERSION) {
+    if (!started) {
       started = true;
       timer = eventLoop.scheduleRepeating(INTERVAL_NANOS, this::reportProgress);
     }

@@ -7,7 +7,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Sends a client the producers' fair share while acknowledgements are late. */
 final class FairShareReporter {
-  private static final int MIN_WIRE_VERSION = 3;
 
   private final Connection connection;
   private @Nullable FairShareMeter meter;
@@ -20,9 +19,7 @@ final class FairShareReporter {
 
   /** Call it once the connection has a producer session. Idempotent. */
   void start(FairShareMeter brokerMeter) {
-    if (connection.getWireVersion() >= MIN_WIRE_VERSION) {
-      meter = brokerMeter;
-    }
+    meter = brokerMeter;
   }
 
   /** Call it before each message with acknowledgements. */

@@ -3,7 +3,7 @@ package io.orderbus.controller.consensus;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.codec.StoredCodec;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -17,6 +17,10 @@ import java.util.zip.CRC32C;
  * 4  int32  CRC32C of the body
  * 8         body: the format version as an int32 in the header, and otherwise a LogRecord
  * </pre>
+ *
+ * A record that needs a later schema version than the oldest is preceded by the byte 0, which is no
+ * type id, and by its format version as an int16. So the header never changes, and an earlier
+ * release refuses exactly the logs that have such a record.
  */
 final class LogFormat {
   /**
@@ -33,7 +37,10 @@ final class LogFormat {
 
   static final int FRAME_HEADER_BYTES = 2 * Integer.BYTES;
 
-  private static final Codec<LogRecord> CODEC = Codec.of(LogRecord.class);
+  private static final int VERSION_PREFIX = 0;
+  private static final int VERSION_PREFIX_BYTES = 1 + Short.BYTES;
+
+  private static final StoredCodec<LogRecord> CODEC = new StoredCodec<>(LogRecord.class, VERSION);
 
   private LogFormat() {}
 
@@ -48,7 +55,8 @@ final class LogFormat {
     ByteBuf output = Unpooled.buffer();
     ByteBuf body = Unpooled.buffer();
     for (LogRecord record : records) {
-      CODEC.encode(record, body.clear());
+      int version = CODEC.encode(record, body.clear().writeByte(VERSION_PREFIX).writeShort(0));
+      body.setShort(1, version).skipBytes(version == VERSION ? VERSION_PREFIX_BYTES : 0);
       writeFrame(body, output);
     }
     return output;
@@ -85,7 +93,7 @@ final class LogFormat {
   private static void applyFrame(LogState state, ByteBuf body, int framePosition)
       throws IOException {
     try {
-      state.applyRecord(CODEC.decode(body));
+      state.applyRecord(decodeRecord(body));
     } catch (MalformedDataException e) {
       throw new IOException(
           ("the Raft log has an intact frame at position=%d that this release cannot read: %s."
@@ -93,6 +101,18 @@ final class LogFormat {
               .formatted(framePosition, e.getMessage()),
           e);
     }
+  }
+
+  private static LogRecord decodeRecord(ByteBuf body) {
+    boolean hasPrefix =
+        body.readableBytes() >= VERSION_PREFIX_BYTES && body.getByte(0) == VERSION_PREFIX;
+    int version = hasPrefix ? body.skipBytes(1).readUnsignedShort() : VERSION;
+    if (!CODEC.supportsFormat(version)) {
+      throw new MalformedDataException(
+          "it has format version=%d; this release reads version=%s"
+              .formatted(version, CODEC.formatVersions()));
+    }
+    return CODEC.decode(body, version);
   }
 
   private static void checkVersion(ByteBuf header) throws IOException {

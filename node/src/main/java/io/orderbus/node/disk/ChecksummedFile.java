@@ -3,7 +3,7 @@ package io.orderbus.node.disk;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.codec.StoredCodec;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.zip.CRC32C;
@@ -18,10 +18,15 @@ import java.util.zip.CRC32C;
  * 12         the value, as {@code codec} encodes it
  * </pre>
  */
-public record ChecksummedFile<T>(Codec<T> codec, int formatVersion) {
+public record ChecksummedFile<T>(StoredCodec<T> codec) {
   private static final int LENGTH = 4;
   private static final int VERSION = 8;
   private static final int HEADER_BYTES = 12;
+
+  /** See {@link StoredCodec#StoredCodec}. */
+  public ChecksummedFile(Class<T> type, int oldestFormatVersion) {
+    this(new StoredCodec<>(type, oldestFormatVersion));
+  }
 
   /** Creates or replaces {@code file} atomically and durably. */
   public void write(Disk disk, Path file, T value) throws IOException {
@@ -33,16 +38,16 @@ public record ChecksummedFile<T>(Codec<T> codec, int formatVersion) {
     return decode(Unpooled.wrappedBuffer(disk.readFile(file)), file);
   }
 
-  /** Returns whether the unverified header of {@code input} has this format's version. */
+  /** Returns whether the unverified header of {@code input} has a version of this format. */
   public boolean hasVersion(ByteBuf input) {
     return input.readableBytes() >= HEADER_BYTES
-        && input.getInt(input.readerIndex() + VERSION) == formatVersion;
+        && codec.supportsFormat(input.getInt(input.readerIndex() + VERSION));
   }
 
   /** Returns a heap buffer, which needs no release. */
   public ByteBuf encode(T value) {
-    ByteBuf bytes = Unpooled.buffer().writeInt(0).writeInt(0).writeInt(formatVersion);
-    codec.encode(value, bytes);
+    ByteBuf bytes = Unpooled.buffer().writeZero(HEADER_BYTES);
+    bytes.setInt(VERSION, codec.encode(value, bytes));
     bytes.setInt(LENGTH, bytes.writerIndex());
     return bytes.setInt(0, computeChecksum(bytes, bytes.writerIndex()));
   }
@@ -61,13 +66,14 @@ public record ChecksummedFile<T>(Codec<T> codec, int formatVersion) {
         || bytes.getInt(0) != computeChecksum(bytes, length)) {
       throw new MalformedDataException(file + " is corrupt: checksum mismatch");
     }
-    if (bytes.getInt(VERSION) != formatVersion) {
+    int formatVersion = bytes.getInt(VERSION);
+    if (!codec.supportsFormat(formatVersion)) {
       throw new IOException(
-          "%s has format version=%d; this release reads version=%d"
-              .formatted(file, bytes.getInt(VERSION), formatVersion));
+          "%s has format version=%d; this release reads version=%s"
+              .formatted(file, formatVersion, codec.formatVersions()));
     }
     try {
-      return codec.decode(bytes.setIndex(HEADER_BYTES, length));
+      return codec.decode(bytes.setIndex(HEADER_BYTES, length), formatVersion);
     } catch (MalformedDataException e) {
       throw new IOException(
           "%s is intact, and this release cannot read it: %s".formatted(file, e.getMessage()), e);

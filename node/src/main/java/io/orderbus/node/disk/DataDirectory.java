@@ -3,7 +3,6 @@ package io.orderbus.node.disk;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.metadata.Incarnation;
 import java.io.Closeable;
 import java.io.IOException;
@@ -28,8 +27,7 @@ public final class DataDirectory implements Closeable {
   public record Identity(String clusterId, String nodeId, long diskId, long incarnation) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
-  private static final ChecksummedFile<Identity> FORMAT =
-      new ChecksummedFile<>(Codec.of(Identity.class), 2);
+  private static final ChecksummedFile<Identity> FORMAT = new ChecksummedFile<>(Identity.class, 2);
   private static final String LOCK_FILE = "lock";
   private static final List<String> IDENTITY_FILES = List.of("identity", "identity.copy");
 

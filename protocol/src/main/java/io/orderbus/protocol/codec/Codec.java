@@ -4,9 +4,12 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.MalformedDataException;
 import java.lang.invoke.MethodHandle;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * The big-endian binary encoding of one type.
+ * The big-endian binary encoding of one type in one schema version. It leaves out each declaration
+ * that is {@link Since} a later version.
  *
  * <ul>
  *   <li>{@code boolean}, {@code int}, {@code long}: 1, 4 and 8 bytes.
@@ -21,19 +24,37 @@ import java.lang.invoke.MethodHandle;
  */
 public final class Codec<T> {
   private final Class<T> type;
+  private final EncodingOptions options;
   private final MethodHandle writer;
   private final MethodHandle reader;
+  private final Map<Integer, Codec<T>> otherVersions = new ConcurrentHashMap<>();
 
-  private Codec(Class<T> type) {
-    Encoding encoding = Encoding.derive(type).erase();
+  Codec(Class<T> type, EncodingOptions options) {
+    Encoding encoding = Encoding.derive(type, options).erase();
+    this.options = options;
     this.type = type;
     this.writer = encoding.writer();
     this.reader = encoding.reader();
   }
 
-  /** Derives the codec of a public record or sealed interface. Slow: keep it in a constant. */
+  /**
+   * Derives the codec of a public record or sealed interface in the current schema version. Slow:
+   * keep it in a constant.
+   */
   public static <T> Codec<T> of(Class<T> type) {
-    return new Codec<>(type);
+    return new Codec<>(type, EncodingOptions.CURRENT);
+  }
+
+  /** Returns the codec for a peer that uses {@code version}. It is derived only once. */
+  public Codec<T> forVersion(int version) {
+    return version == getVersion()
+        ? this
+        : otherVersions.computeIfAbsent(
+            version, unused -> new Codec<>(type, new EncodingOptions(version, false)));
+  }
+
+  public int getVersion() {
+    return options.version();
   }
 
   /**
@@ -41,10 +62,15 @@ public final class Codec<T> {
    * use of each derives it, which delays an event loop by milliseconds. Thread-safe.
    */
   public void deriveVariants() {
-    Union.deriveVariants(type);
+    Union.deriveVariants(type, options);
   }
 
-  /** Appends {@code value} to {@code output}. Does not move the indexes of buffers in it. */
+  /**
+   * Appends {@code value} to {@code output}. Does not move the indexes of buffers in it.
+   *
+   * @throws UnsupportedValueException if this version lacks a variant in {@code value}, or an enum
+   *     constant that has no fallback
+   */
   public void encode(T value, ByteBuf output) {
     try {
       writer.invokeExact(output, (Object) value);

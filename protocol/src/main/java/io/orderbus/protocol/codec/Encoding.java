@@ -30,22 +30,22 @@ record Encoding(MethodHandle writer, MethodHandle reader) {
           String.class, "String",
           ByteBuf.class, "Bytes");
 
-  static Encoding derive(Type type) {
+  static Encoding derive(Type type, EncodingOptions options) {
     if (type instanceof ParameterizedType list && list.getRawType() == List.class) {
-      return bind("List", derive(list.getActualTypeArguments()[0]).erase());
+      return deriveList(list.getActualTypeArguments()[0], options);
     }
     Class<?> javaClass = (Class<?>) type;
     if (SCALAR_NAMES.containsKey(javaClass)) {
       return find(SCALAR_NAMES.get(javaClass)).adapt(javaClass);
     }
     if (javaClass.isEnum()) {
-      return bind("Enum", javaClass.getEnumConstants()).adapt(javaClass);
+      return bind("Enum", new EnumTable(javaClass, options)).adapt(javaClass);
     }
     if (javaClass.isSealed()) {
-      return bind("Union", Union.of(javaClass)).adapt(javaClass);
+      return bind("Union", Union.of(javaClass, options)).adapt(javaClass);
     }
     if (javaClass.isRecord()) {
-      return deriveRecord(javaClass);
+      return deriveRecord(javaClass, options);
     }
     throw new IllegalArgumentException("type has no encoding: " + type);
   }
@@ -61,7 +61,33 @@ record Encoding(MethodHandle writer, MethodHandle reader) {
         reader.asType(MethodType.methodType(type, ByteBuf.class)));
   }
 
-  private static Encoding deriveRecord(Class<?> type) {
+  private static Encoding deriveList(Type elementType, EncodingOptions options) {
+    Encoding encoding = bind("List", derive(elementType, options).erase());
+    if (options.lossless()
+        || options.equals(EncodingOptions.CURRENT)
+        || !(elementType instanceof Class<?> union && union.isAnnotationPresent(Omittable.class))) {
+      return encoding;
+    }
+    MethodHandle filter = findMethod("omitLaterVariants").bindTo(options);
+    return new Encoding(MethodHandles.filterArguments(encoding.writer, 1, filter), encoding.reader);
+  }
+
+  /** Returns the encoding of a component that the version lacks, which has no bytes. */
+  private static Encoding deriveAbsent(RecordComponent component, EncodingOptions options) {
+    Class<?> type = component.getType();
+    Object fallback = Declarations.getFallback(component);
+    MethodHandle writer =
+        options.lossless()
+            ? MethodHandles.insertArguments(
+                findMethod("checkFallback"), 0, component, fallback, options)
+            : MethodHandles.empty(MethodType.methodType(void.class, type));
+    return new Encoding(
+            MethodHandles.dropArguments(writer, 0, ByteBuf.class),
+            MethodHandles.dropArguments(MethodHandles.constant(type, fallback), 0, ByteBuf.class))
+        .adapt(type);
+  }
+
+  private static Encoding deriveRecord(Class<?> type, EncodingOptions options) {
     RecordComponent[] components = type.getRecordComponents();
     Class<?>[] componentTypes = new Class<?>[components.length];
     MethodHandle[] readers = new MethodHandle[components.length];
@@ -71,7 +97,10 @@ record Encoding(MethodHandle writer, MethodHandle reader) {
       // foldArguments runs its second handle first, so the writer is built from the last component.
       for (int index = components.length - 1; index >= 0; index--) {
         RecordComponent component = components[index];
-        Encoding encoding = derive(component.getGenericType());
+        Encoding encoding =
+            options.includes(component)
+                ? derive(component.getGenericType(), options)
+                : deriveAbsent(component, options);
         MethodHandle accessor = LOOKUP.unreflect(component.getAccessor());
         writer =
             MethodHandles.foldArguments(

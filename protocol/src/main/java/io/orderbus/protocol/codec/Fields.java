@@ -3,9 +3,9 @@ package io.orderbus.protocol.codec;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.orderbus.protocol.MalformedDataException;
+import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Writes and reads each kind of field. {@link Encoding} finds these methods by name. */
@@ -63,18 +63,25 @@ final class Fields {
     return input.readSlice(readLength(input));
   }
 
-  static void writeEnum(Enum<?>[] constants, ByteBuf output, Enum<?> value) {
-    output.writeByte(Arrays.asList(constants).indexOf(value));
+  static void writeEnum(EnumTable table, ByteBuf output, Enum<?> value) {
+    output.writeByte(table.getEncodedOrdinal(value));
   }
 
-  static Enum<?> readEnum(Enum<?>[] constants, ByteBuf input) {
-    int ordinal = input.readUnsignedByte();
-    if (ordinal >= constants.length) {
-      throw new MalformedDataException(
-          "unknown %s ordinal=%d"
-              .formatted(constants[0].getDeclaringClass().getSimpleName(), ordinal));
+  static Enum<?> readEnum(EnumTable table, ByteBuf input) {
+    return table.getConstant(input.readUnsignedByte());
+  }
+
+  static void checkFallback(
+      RecordComponent component, Object fallback, EncodingOptions options, Object value) {
+    if (!fallback.equals(value)) {
+      throw new UnsupportedValueException(
+          component.getDeclaringRecord().getSimpleName() + "." + component.getName(),
+          options.version());
     }
-    return constants[ordinal];
+  }
+
+  static List<?> omitLaterVariants(EncodingOptions options, List<?> values) {
+    return values.stream().filter(value -> options.includes(value.getClass())).toList();
   }
 
   static void writeList(Encoding element, ByteBuf output, List<?> values) throws Throwable {

@@ -3,7 +3,7 @@ package io.orderbus.protocol.log;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.codec.StoredCodec;
 import java.util.Map;
 import java.util.function.Function;
 
@@ -11,8 +11,7 @@ import java.util.function.Function;
  * The encoding of a control entry's body: the negated format version as an int32, then the value.
  */
 public final class BodyCodec<T> {
-  private final int formatVersion;
-  private final Codec<T> codec;
+  private final StoredCodec<T> codec;
   private final Map<Integer, Function<ByteBuf, T>> olderDecoders;
 
   BodyCodec(Class<T> type, int formatVersion) {
@@ -21,14 +20,14 @@ public final class BodyCodec<T> {
 
   /** Also reads the versions that are keys of {@code olderDecoders}. */
   BodyCodec(Class<T> type, int formatVersion, Map<Integer, Function<ByteBuf, T>> olderDecoders) {
-    this.formatVersion = formatVersion;
-    this.codec = Codec.of(type);
+    this.codec = new StoredCodec<>(type, formatVersion);
     this.olderDecoders = olderDecoders;
   }
 
   /** Appends {@code value} to {@code output}. */
   public void encode(T value, ByteBuf output) {
-    codec.encode(value, output.writeInt(-formatVersion));
+    int start = output.writerIndex();
+    output.setInt(start, -codec.encode(value, output.writeInt(0)));
   }
 
   /** Returns {@code value} in a new heap buffer, which needs no release. */
@@ -49,12 +48,14 @@ public final class BodyCodec<T> {
     }
     // Version 1 started with a length or a count, which is never negative.
     int version = Math.max(1, -input.readInt());
-    Function<ByteBuf, T> decoder =
-        version == formatVersion ? codec::decode : olderDecoders.get(version);
+    if (codec.supportsFormat(version)) {
+      return codec.decode(input, version);
+    }
+    Function<ByteBuf, T> decoder = olderDecoders.get(version);
     if (decoder == null) {
       throw new MalformedDataException(
-          "control entry has format version=%d; this release reads version=%d"
-              .formatted(version, formatVersion));
+          "control entry has format version=%d; this release reads version=%s"
+              .formatted(version, codec.formatVersions()));
     }
     return decoder.apply(input);
   }

@@ -1,6 +1,7 @@
 package io.orderbus.protocol.log;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.codec.Codec;
 import java.util.List;
 import java.util.Map;
@@ -39,7 +40,8 @@ public record Checkpoint(
 
   /** A checkpoint in format version 2. */
   public record Version2(List<ProducerState> producers) {
-    private static final Codec<Version2> CODEC = Codec.of(Version2.class);
+    private static final Codec<Version2> CODEC =
+        Codec.of(Version2.class).forVersion(SchemaVersions.OLDEST);
 
     private static Checkpoint decodeCheckpoint(ByteBuf input) {
       return new Checkpoint(CODEC.decode(input).producers()).withLastEvent(UNKNOWN_EVENT);
@@ -49,7 +51,8 @@ public record Checkpoint(
   /** A checkpoint in format version 3. */
   public record Version3(
       List<ProducerState> producers, List<ProducerPage> pages, TimestampResets timestampResets) {
-    private static final Codec<Version3> CODEC = Codec.of(Version3.class);
+    private static final Codec<Version3> CODEC =
+        Codec.of(Version3.class).forVersion(SchemaVersions.OLDEST);
 
     private static Checkpoint decodeCheckpoint(ByteBuf input) {
       Version3 body = CODEC.decode(input);

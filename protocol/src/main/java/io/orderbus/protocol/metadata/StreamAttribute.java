@@ -1,5 +1,6 @@
 package io.orderbus.protocol.metadata;
 
+import io.orderbus.protocol.codec.Omittable;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
@@ -9,8 +10,9 @@ import java.util.stream.Stream;
 
 /**
  * An optional part of a stream's metadata. A stream has at most one attribute of each type. The
- * controllers' log holds these records, so a change needs a new record with a new type id.
+ * controllers' log holds these records, so each addition needs a {@code Since} annotation.
  */
+@Omittable
 public sealed interface StreamAttribute {
 
   /** The metadata version at which the last operator's command for the stream was committed. */

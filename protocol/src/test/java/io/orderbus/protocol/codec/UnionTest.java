@@ -19,7 +19,8 @@ public class UnionTest {
   @Test
   void derivesNestedVariantsBeforeTheirFirstUse() {
     Codec<Outer> codec = Codec.of(Outer.class);
-    Union.Variant element = Union.of(Inner.class).getVariant(Inner.Element.class);
+    Union.Variant element =
+        Union.of(Inner.class, EncodingOptions.CURRENT).getVariant(Inner.Element.class);
     assertThat(element.isDerived()).isFalse();
 
     codec.deriveVariants();

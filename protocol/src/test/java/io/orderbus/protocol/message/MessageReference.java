@@ -1,11 +1,14 @@
 package io.orderbus.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.codec.Declarations;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.PagingChange;
+import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
@@ -120,9 +123,18 @@ final class MessageReference {
     blocks.add(heading + " " + title);
     String fields =
         Arrays.stream(record.getRecordComponents())
-            .map(field -> "`%s` %s".formatted(field.getName(), formatType(field.getGenericType())))
+            .map(
+                field ->
+                    "`%s` %s%s"
+                        .formatted(
+                            field.getName(),
+                            formatType(field.getGenericType()),
+                            formatVersion(field)))
             .collect(Collectors.joining(", "));
     blocks.add(fields.isEmpty() ? "No fields." : fields);
+    if (record.isAnnotationPresent(Since.class)) {
+      blocks.add("Since version %d.".formatted(Declarations.getVersion(record)));
+    }
     addComment(record);
   }
 
@@ -133,7 +145,13 @@ final class MessageReference {
     for (Object value : type.getEnumConstants()) {
       Enum<?> constant = (Enum<?>) value;
       String meaning = comments.getMarkdown(type.getCanonicalName() + "." + constant.name());
-      rows.add("| %d | `%s` | %s |".formatted(constant.ordinal(), constant.name(), meaning));
+      rows.add(
+          "| %d | `%s`%s | %s |"
+              .formatted(
+                  constant.ordinal(),
+                  constant.name(),
+                  formatVersion(Declarations.getField(constant)),
+                  meaning));
     }
     blocks.add(String.join("\n", rows));
   }
@@ -143,6 +161,15 @@ final class MessageReference {
     if (!comment.isEmpty()) {
       blocks.add(comment);
     }
+  }
+
+  private static String formatVersion(AnnotatedElement declaration) {
+    Since since = declaration.getAnnotation(Since.class);
+    if (since == null) {
+      return "";
+    }
+    String fallback = since.fallback().isEmpty() ? "" : ", earlier `" + since.fallback() + "`";
+    return " (since version %d%s)".formatted(since.value(), fallback);
   }
 
   private static String formatType(Type type) {

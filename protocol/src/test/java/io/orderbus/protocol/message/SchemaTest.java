@@ -1,5 +1,6 @@
 package io.orderbus.protocol.message;
 
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
@@ -8,28 +9,25 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Bytes;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.health.ControllerReport;
-import io.orderbus.protocol.log.CloseReason;
-import io.orderbus.protocol.log.EntryType;
-import io.orderbus.protocol.metadata.NodeMode;
-import io.orderbus.protocol.metadata.NodeStatus;
-import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.WireVersions;
+import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.codec.Declarations;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.stream.IntStream;
+import java.util.Map;
 import java.util.stream.Stream;
 import net.jqwik.api.ForAll;
 import net.jqwik.api.Property;
 import org.junit.jupiter.api.Test;
 
 class SchemaTest {
-  private static final Path GOLDEN_FILE = Path.of("src/test/resources/schema-golden.txt");
-  private static final Path ACTUAL_FILE = Path.of("target/schema-golden.txt");
+  /** Encoded by release 0.3.0: the types that its clients use or that it stores. Never changes. */
+  private static final Path RELEASED_SAMPLES = Path.of("src/test/resources/samples-version-3.txt");
+
   private static final Path REFERENCE_FILE = Path.of("../docs/messages.md");
 
   @Property(seed = "1", tries = 200)
@@ -59,40 +57,41 @@ class SchemaTest {
   }
 
   @Test
-  void matchesGoldenFile() throws Exception {
-    List<String> lines = new ArrayList<>();
-    for (Samples.SchemaType schemaType : Samples.SCHEMA_TYPES) {
-      // The longest of several samples has few empty lists, so it covers the nested records.
-      byte[] sample =
-          IntStream.range(0, 8)
-              .mapToObj(schemaType::encodeSample)
-              .max(Comparator.comparingInt(bytes -> bytes.length))
-              .orElseThrow();
-      lines.add(schemaType + " " + HexFormat.of().formatHex(sample));
-    }
-    Stream.of(
-            ClientMessage.SubscriptionState.class,
-            CloseReason.class,
-            ControllerReport.State.class,
-            EntryType.class,
-            ErrorCode.class,
-            NodeMode.class,
-            NodeStatus.class,
-            Role.class,
-            SuspendReason.class,
-            TargetMessage.RejectReason.class,
-            TargetMessage.WatchLevel.class)
-        .forEach(
-            type ->
-                lines.add(type.getSimpleName() + " " + Arrays.toString(type.getEnumConstants())));
-    Files.write(ACTUAL_FILE, lines);
+  void reproducesTheBytesOfVersion3() throws Exception {
+    Map<String, Samples.SchemaType> typesByName =
+        Samples.SCHEMA_TYPES.stream().collect(toMap(Object::toString, type -> type));
+    for (String line : Files.readAllLines(RELEASED_SAMPLES)) {
+      String name = line.substring(0, line.indexOf(' '));
+      byte[] bytes = HexFormat.of().parseHex(line.substring(name.length() + 1));
+      Codec<Object> codec = typesByName.get(name).codec().forVersion(3);
 
-    assertThat(ACTUAL_FILE)
-        .as(
-            "A changed encoding needs a new wire or format version; a new record or a renamed"
-                + " component does not. To accept the change, copy protocol/%s to protocol/%s",
-            ACTUAL_FILE, GOLDEN_FILE)
-        .hasSameTextualContentAs(GOLDEN_FILE);
+      Object value = codec.decode(Unpooled.wrappedBuffer(bytes));
+
+      assertThat(value).isInstanceOf(typesByName.get(name).type());
+      assertThat(Bytes.encode(codec, value)).as(name).isEqualTo(bytes);
+    }
+  }
+
+  /** A server cannot omit these, so each new enum constant in them needs a fallback. */
+  @Property(seed = "3", tries = 200)
+  void encodesEveryValueOfAnOldResponseForAnOldClient(@ForAll long seed) {
+    Codec<Message> codec = Message.CODEC.forVersion(WireVersions.CURRENT.min());
+    Stream.concat(
+            Samples.getRecordTypes(ClientMessage.class).stream(),
+            Stream.of(
+                Result.Failure.class,
+                Result.StreamRoute.class,
+                Result.ProducerInfo.class,
+                Result.ClusterDescribed.class,
+                Result.ClusterInspected.class,
+                Result.ClusterObserved.class))
+        .filter(type -> Declarations.getVersion(type) <= codec.getVersion())
+        .map(type -> Samples.createValue(type, seed))
+        .map(
+            value ->
+                value instanceof Result result ? new Message.Response(1, result) : (Message) value)
+        .forEach(
+            message -> assertThat(codec.decode(codec.encode(message))).hasSameClassAs(message));
   }
 
   @Test
@@ -101,7 +100,9 @@ class SchemaTest {
     String generated = MessageReference.createMarkdown(new DocComments(Path.of("src/main/java")));
     if (!generated.equals(committed)) {
       Files.writeString(REFERENCE_FILE, generated);
-      fail("docs/messages.md did not match the schema, and has been regenerated. Commit it.");
+      if (!Boolean.getBoolean("schema.update")) {
+        fail("docs/messages.md did not match the schema, and has been regenerated. Commit it.");
+      }
     }
   }
 

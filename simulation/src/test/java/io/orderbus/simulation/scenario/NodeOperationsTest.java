@@ -8,11 +8,7 @@ import io.orderbus.client.ClusterStatus.Problem;
 import io.orderbus.client.ClusterStatus.State;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.controller.ControllerNode;
-import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.AnnounceIncarnation;
-import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.message.Version2Responses;
-import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.ServerHost;
@@ -221,11 +217,6 @@ final class NodeOperationsTest {
     assertThat(operator.waitForProblem("node_drained").subjects()).containsExactly("target-c1");
 
     assertThat(cluster.getMetadata().isLost("target-c1")).isTrue();
-    var described = new Result.ClusterDescribed("", cluster.getMetadata().createUpdate(0));
-    var converted =
-        (Message.Response) Version2Responses.convertMessage(new Message.Response(1, described));
-    assertThat(((Result.ClusterDescribed) converted.result()).update().nodes())
-        .anyMatch(node -> node.mode() == NodeMode.LOST);
     loaded.getTarget("c").start();
     operator.waitForState("target-c1", State.DRAINED);
   }

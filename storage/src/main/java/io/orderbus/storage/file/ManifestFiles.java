@@ -9,7 +9,6 @@ import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
 import io.orderbus.node.disk.UnreadableCopyException;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.codec.Codec;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -32,12 +31,11 @@ public final class ManifestFiles {
   public record ContentsV2(DiskIds diskIds, long streamVersion, Manifest manifest) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ManifestFiles.class);
-  private static final ChecksummedFile<Contents> FORMAT =
-      new ChecksummedFile<>(Codec.of(Contents.class), 3);
+  private static final ChecksummedFile<Contents> FORMAT = new ChecksummedFile<>(Contents.class, 3);
   private static final ChecksummedFile<ContentsV2> FORMAT_V2 =
-      new ChecksummedFile<>(Codec.of(ContentsV2.class), 2);
+      new ChecksummedFile<>(ContentsV2.class, 2);
   private static final ChecksummedFile<Manifest> FORMAT_V1 =
-      new ChecksummedFile<>(Codec.of(Manifest.class), 1);
+      new ChecksummedFile<>(Manifest.class, 1);
 
   private static final int WAL_RECORD_BYTES = 32;
 

@@ -2,7 +2,6 @@ package io.orderbus.storage.spill;
 
 import io.orderbus.node.disk.ChecksummedFile;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.codec.Codec;
 import io.orderbus.storage.file.Blocks;
 import io.orderbus.storage.file.FileWindow;
 import io.orderbus.storage.file.Manifest.SpillRecord;
@@ -19,9 +18,8 @@ public final class SpillFormat {
   /** The distance between the seek points of a section. */
   static final int SEEK_INTERVAL_BYTES = 64 << 10;
 
-  static final ChecksummedFile<Footer> FOOTER = new ChecksummedFile<>(Codec.of(Footer.class), 1);
-  static final ChecksummedFile<SeekIndex> SEEK_INDEX =
-      new ChecksummedFile<>(Codec.of(SeekIndex.class), 1);
+  static final ChecksummedFile<Footer> FOOTER = new ChecksummedFile<>(Footer.class, 1);
+  static final ChecksummedFile<SeekIndex> SEEK_INDEX = new ChecksummedFile<>(SeekIndex.class, 1);
 
   // Upper bounds of the encoded sizes.
   private static final int FILE_OVERHEAD_BYTES = 32;

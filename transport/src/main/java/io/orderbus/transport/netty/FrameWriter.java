@@ -6,6 +6,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.orderbus.protocol.WireVersions;
+import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Identity;
 import java.util.ArrayDeque;
@@ -47,12 +48,12 @@ final class FrameWriter {
   }
 
   /** Adds nothing and returns false if the frame would exceed {@code maxFrameBytes}. */
-  boolean addMessage(Message message, int maxFrameBytes) {
+  boolean addMessage(Codec<Message> codec, Message message, int maxFrameBytes) {
     ByteBuf output = getOutput();
     int start = beginFrame(output, WireFormat.MESSAGE);
     boolean added = false;
     try {
-      Message.CODEC.encode(message, output);
+      codec.encode(message, output);
       added = output.writerIndex() - start <= maxFrameBytes;
     } finally {
       if (added) {

@@ -7,8 +7,9 @@ import io.netty.channel.ChannelOption;
 import io.netty.util.concurrent.Future;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.WireVersions;
+import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.codec.UnsupportedValueException;
 import io.orderbus.protocol.message.Message;
-import io.orderbus.protocol.message.Version2Responses;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.AdaptiveTimeout;
 import io.orderbus.transport.Connection;
@@ -69,6 +70,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   private @Nullable TlsSession tls;
   private @Nullable Identity peer;
   private int wireVersion;
+  private Codec<Message> codec = Message.CODEC;
   private int ticksSinceRead;
   private int ticksSinceWrite;
   private boolean standbyRequested;
@@ -130,9 +132,15 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
     if (outbound) {
       tickTimer.setStandby(false);
     }
-    if (!writer.addMessage(
-        wireVersion == 2 ? Version2Responses.convertMessage(message) : message,
-        identity.getMaxFrameBytes())) {
+    boolean added;
+    try {
+      added = writer.addMessage(codec, message, identity.getMaxFrameBytes());
+    } catch (UnsupportedValueException e) {
+      // A defect of the sender, but an older peer must not be able to stop this process.
+      closeOnViolation(describeError(e));
+      return;
+    }
+    if (!added) {
       closeOnViolation(
           "%s exceeds the frame limit of %d bytes"
               .formatted(message.getClass().getSimpleName(), identity.getMaxFrameBytes()));
@@ -313,7 +321,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
       tickTimer.setStandby(isStandby);
     }
     if (state == State.OPEN && type == WireFormat.MESSAGE) {
-      handler.handleMessage(this, Message.CODEC.decode(body));
+      handler.handleMessage(this, codec.decode(body));
     } else if (state == State.OPEN && type == WireFormat.CLOSE) {
       abort(body.toString(StandardCharsets.UTF_8));
     } else if (state == State.OPENING && type == WireFormat.HELLO) {
@@ -338,6 +346,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
                   wireVersion,
                   WireVersions.MIN_SERVER_VERSION));
     }
+    codec = Message.CODEC.forVersion(wireVersion);
     peer = peerIdentity;
     reader.setMaxFrameBytes(peerIdentity.getMaxFrameBytes());
     if (!outbound && !getChannel().parent().isOpen()) {

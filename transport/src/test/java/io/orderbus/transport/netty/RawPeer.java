@@ -10,7 +10,7 @@ import java.util.HexFormat;
 /** A blocking socket that writes literal bytes, and reads only when it is told to. */
 final class RawPeer implements AutoCloseable {
   /** The preamble, and the HELLO frame of a client. */
-  static final String CLIENT_HANDSHAKE = "4f425553 00000002 0000000e 00 00000000 00 00000000";
+  static final String CLIENT_HANDSHAKE = "4f425553 00000003 0000000e 00 00000000 00 00000000";
 
   private final Socket socket;
   private final DataInputStream input;

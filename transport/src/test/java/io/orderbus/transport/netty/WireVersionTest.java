@@ -9,20 +9,9 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.WireVersions;
-import io.orderbus.protocol.health.AccessDigests;
-import io.orderbus.protocol.health.ClusterReport;
-import io.orderbus.protocol.health.NodeCondition;
-import io.orderbus.protocol.health.Problem.Kind;
-import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.metadata.MetadataUpdate;
-import io.orderbus.protocol.metadata.StreamAttribute;
-import io.orderbus.protocol.metadata.StreamAttribute.AcceptedLoss;
-import io.orderbus.protocol.metadata.StreamAttribute.MetadataLoss;
-import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
-import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -30,7 +19,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 /** Connections between releases, as during a rolling upgrade. */
 class WireVersionTest extends LoopbackTestBase {
   @ParameterizedTest
-  @CsvSource({"3, 3, 3, 4, 3", "3, 4, 3, 3, 3", "3, 4, 3, 4, 4", "3, 4, 4, 5, 4", "4, 7, 3, 5, 5"})
+  @CsvSource({"4, 4, 4, 5, 4", "4, 5, 4, 4, 4", "4, 5, 4, 5, 5", "4, 5, 5, 6, 5", "5, 8, 4, 6, 6"})
   void usesHighestCommonVersionAtBothEnds(
       int clientMin, int clientMax, int serverMin, int serverMax, int expected) throws Exception {
     connect(new WireVersions(clientMin, clientMax), new WireVersions(serverMin, serverMax));
@@ -52,32 +41,13 @@ class WireVersionTest extends LoopbackTestBase {
   }
 
   @Test
-  void acceptsVersion2OnlyFromAClient() throws Exception {
-    connect(WireVersions.CURRENT, new WireVersions(2, 2));
+  void acceptsVersion3OnlyFromAClient() throws Exception {
+    connect(WireVersions.CURRENT, new WireVersions(3, 3));
 
-    assertThat(serverHandler.takeOpened().getWireVersion()).isEqualTo(2);
+    assertThat(serverHandler.takeOpened().getWireVersion()).isEqualTo(3);
     assertThat(clientHandler.takeClosed().reason())
         .isEqualTo(
-            "wire version mismatch: broker broker-a1 has version=2, and a server needs version=3");
-  }
-
-  @Test
-  void sendsNoLaterVariantToAClientOfVersion2() throws Exception {
-    try (RawPeer peer = RawPeer.connect(server.listen(LONG_TIMEOUT, serverHandler))) {
-      peer.writeHex(RawPeer.CLIENT_HANDSHAKE);
-      Connection connection = serverHandler.takeOpened();
-      var loss = new AcceptedLoss(1);
-      server.runOnLoop(
-          () ->
-              connection.send(
-                  createReport(Kind.DUPLICATE_NODE, List.of(loss, new MetadataLoss(true)))));
-
-      assertThat(connection.getWireVersion()).isEqualTo(2);
-      Message expected = createReport(Kind.NODE_NOT_REPORTING, List.of(loss));
-      assertThat(
-              Message.CODEC.decode(Unpooled.wrappedBuffer(peer.readFirstFrame(WireFormat.MESSAGE))))
-          .isEqualTo(expected);
-    }
+            "wire version mismatch: broker broker-a1 has version=3, and a server needs version=4");
   }
 
   @Test
@@ -92,23 +62,6 @@ class WireVersionTest extends LoopbackTestBase {
     server.runOnLoop(() -> connection.send(response));
 
     assertThat(clientHandler.takeEvent(Message.Response.class).requestId()).isEqualTo(1);
-  }
-
-  private static Message createReport(Kind kind, List<StreamAttribute> attributes) {
-    var stream = new StreamMetadata(1, "orders", 0, "", 0, List.of(), 0, 0, attributes, 1);
-    var condition =
-        NodeCondition.create(
-            "a",
-            /* full= */ false,
-            List.of(ReportedProblem.ofNode(kind, "cause", "action")),
-            AccessDigests.NONE);
-    return new Message.Response(
-        1,
-        new Result.ClusterInspected(
-            new ClusterReport(
-                List.of(),
-                new MetadataUpdate(0, 1, List.of(), List.of(stream)),
-                List.of(condition))));
   }
 
   private void connect(WireVersions clientVersions, WireVersions serverVersions) {

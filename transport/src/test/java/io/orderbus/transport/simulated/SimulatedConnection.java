@@ -5,6 +5,7 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
@@ -36,6 +37,7 @@ final class SimulatedConnection implements Connection {
   private final Queue<Packet> packetsInFlight = new ArrayDeque<>();
   private final Queue<Runnable> unreadInput = new ArrayDeque<>();
   private final KeepaliveTimer tickTimer;
+  private final OlderClientCheck olderClientCheck = new OlderClientCheck();
   private SimulatedConnection remote;
   private State state = State.OPENING;
   private long queuedBytes;
@@ -83,9 +85,18 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public boolean supports(Class<?> variant) {
+    olderClientCheck.recordQuery(variant);
+    return Connection.super.supports(variant);
+  }
+
+  @Override
   public void send(Message message) {
     if (state != State.OPEN) {
       return;
+    }
+    if (getPeer().role() == Role.CLIENT) {
+      olderClientCheck.checkSentMessage(message);
     }
     network.notifyObservers(local.host(), remoteHost, message);
     ByteBuf frame = Unpooled.buffer();
@@ -226,7 +237,9 @@ final class SimulatedConnection implements Connection {
     receivedBytes += frame.readableBytes();
     getEventLoop().chargeMessage(frame.readableBytes());
     try {
-      handler.handleMessage(this, Message.CODEC.decode(frame));
+      Message message = Message.CODEC.decode(frame);
+      olderClientCheck.recordReceivedMessage(message);
+      handler.handleMessage(this, message);
     } catch (MalformedDataException e) {
       close(e.getMessage());
     }
