@@ -19,11 +19,11 @@ final class DelayLine {
   private static final int MIN_CORES_TO_SPIN = 16;
 
   /** A thread also runs the receiver's TCP input, which limits it to about 100,000 packets/s. */
-  private static final int CORES_PER_QUEUE = 11;
+  private static final int CORES_PER_THREAD = 11;
 
   private static final Pattern LATENESS_BUCKET = Pattern.compile("(\\d+):(\\d+)");
 
-  private final int queueCount;
+  private final int threadCount;
   private final PrintWriter commands;
   private final BufferedReader replies;
   private final ProcessHandle process;
@@ -33,11 +33,11 @@ final class DelayLine {
         Commands.compileResource(
             "delay_line.c", directory.resolve("delay_line"), "-pthread", "-fno-strict-aliasing");
     int coreCount = Runtime.getRuntime().availableProcessors();
-    queueCount = Math.ceilDiv(coreCount, CORES_PER_QUEUE);
+    threadCount = Math.ceilDiv(coreCount, CORES_PER_THREAD);
     long spinNanos = coreCount < MIN_CORES_TO_SPIN ? 0 : SPIN_NANOS;
     try {
       Process started =
-          new ProcessBuilder(program.toString(), "" + queueCount, "" + spinNanos)
+          new ProcessBuilder(program.toString(), "" + threadCount, "" + spinNanos)
               .redirectError(Redirect.INHERIT)
               .start();
       commands = new PrintWriter(started.outputWriter());
@@ -50,12 +50,12 @@ final class DelayLine {
   }
 
   int getThreadCount() {
-    return queueCount;
+    return threadCount;
   }
 
-  /** Returns the netfilter queue in which the delayed packets of a link must wait. */
-  int getQueueNumber(Host source, Host destination) {
-    return (source.index() + destination.index()) % queueCount;
+  /** Returns the netfilter queue in which the delayed packets of {@code source} must wait. */
+  static int getQueueNumber(Host source) {
+    return source.index();
   }
 
   /** Takes effect by the next {@link #flushCommands()}. */

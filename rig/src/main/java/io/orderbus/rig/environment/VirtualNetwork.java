@@ -187,7 +187,7 @@ public final class VirtualNetwork {
               .formatted(
                   link.source.index(),
                   link.destination.getAddress(),
-                  delayLine.getQueueNumber(link.source, link.destination)));
+                  DelayLine.getQueueNumber(link.source)));
     }
     Commands.runWithInput(rules + "COMMIT\n", List.of("iptables-restore", "--wait", "--noflush"));
   }

@@ -1,10 +1,12 @@
 // Delays and drops IPv4 packets, for kernels without netem.
 //
-// Usage: delay_line QUEUE_COUNT SPIN_NANOS
+// Usage: delay_line THREAD_COUNT SPIN_NANOS
 //
-// A packet waits in one of the kernel's netfilter queues, numbered from 0. The queue's thread reads
-// only its IP header and arrival time, and accepts it at its deadline, never earlier. A thread
-// busy-polls for the last SPIN_NANOS before a deadline, and otherwise sleeps.
+// A packet waits in the kernel's netfilter queue with the number of its source. So two hosts never
+// contend for a queue's lock, whose holder the hypervisor may have descheduled. The queue's thread
+// reads only the packet's IP header and arrival time, and accepts it at its deadline, never earlier.
+// A thread busy-polls for the last SPIN_NANOS before a deadline, and otherwise sleeps. While it
+// polls, it reads its socket only every SPIN_NANOS, because each read takes a lock that senders need.
 //
 // Commands arrive on standard input, one per line. End of input ends the process. SOURCE and
 // DESTINATION are the last byte of an address.
@@ -55,10 +57,12 @@ struct link {
 
 struct packet {
   int64_t deadline_nanos;
+  int queue_number;
   struct nfqnl_msg_verdict_hdr verdict;
 };
 
-struct queue {
+// One thread, with the packets of all its netfilter queues.
+struct forwarder {
   int number;
   int socket_fd;
   unsigned short random_state[3];
@@ -77,23 +81,25 @@ static int64_t get_time_nanos(clockid_t clock) {
   return (int64_t)time.tv_sec * NANOS_PER_SECOND + time.tv_nsec;
 }
 
-static void push_packet(struct queue *queue, struct packet packet) {
-  if (queue->packet_count == MAX_QUEUED_PACKETS) errx(1, "queue=%d is full", queue->number);
-  size_t index = queue->packet_count++;
-  while (index > 0 && queue->heap[(index - 1) / 2].deadline_nanos > packet.deadline_nanos) {
-    queue->heap[index] = queue->heap[(index - 1) / 2];
+static void push_packet(struct forwarder *forwarder, struct packet packet) {
+  if (forwarder->packet_count == MAX_QUEUED_PACKETS) {
+    errx(1, "forwarder=%d is full", forwarder->number);
+  }
+  size_t index = forwarder->packet_count++;
+  while (index > 0 && forwarder->heap[(index - 1) / 2].deadline_nanos > packet.deadline_nanos) {
+    forwarder->heap[index] = forwarder->heap[(index - 1) / 2];
     index = (index - 1) / 2;
   }
-  queue->heap[index] = packet;
+  forwarder->heap[index] = packet;
 }
 
-static struct packet pop_packet(struct queue *queue) {
-  struct packet *heap = queue->heap;
+static struct packet pop_packet(struct forwarder *forwarder) {
+  struct packet *heap = forwarder->heap;
   struct packet first = heap[0];
-  struct packet last = heap[--queue->packet_count];
+  struct packet last = heap[--forwarder->packet_count];
   size_t index = 0;
-  for (size_t child = 1; child < queue->packet_count; child = 2 * index + 1) {
-    if (child + 1 < queue->packet_count &&
+  for (size_t child = 1; child < forwarder->packet_count; child = 2 * index + 1) {
+    if (child + 1 < forwarder->packet_count &&
         heap[child + 1].deadline_nanos < heap[child].deadline_nanos) {
       child++;
     }
@@ -105,12 +111,12 @@ static struct packet pop_packet(struct queue *queue) {
   return first;
 }
 
-static struct nlmsghdr *start_message(struct queue *queue, void *buffer, int type) {
+static struct nlmsghdr *start_message(int queue_number, void *buffer, int type) {
   struct nlmsghdr *message = buffer;
   *message = (struct nlmsghdr){.nlmsg_len = NLMSG_LENGTH(sizeof(struct nfgenmsg)),
                                .nlmsg_type = NFNL_SUBSYS_QUEUE << 8 | type,
                                .nlmsg_flags = NLM_F_REQUEST};
-  *(struct nfgenmsg *)NLMSG_DATA(message) = (struct nfgenmsg){.res_id = htons(queue->number)};
+  *(struct nfgenmsg *)NLMSG_DATA(message) = (struct nfgenmsg){.res_id = htons(queue_number)};
   return message;
 }
 
@@ -145,31 +151,32 @@ static int64_t get_arrival_nanos(struct nlmsghdr *message) {
   return get_time_nanos(CLOCK_MONOTONIC) - (age_nanos > 0 ? age_nanos : 0);
 }
 
-static void schedule_packet(struct queue *queue, struct nlmsghdr *message) {
+static void schedule_packet(struct forwarder *forwarder, struct nlmsghdr *message) {
   if (message->nlmsg_type == NLMSG_ERROR) {
     errno = -((struct nlmsgerr *)NLMSG_DATA(message))->error;
     // The kernel drops the queued packets of a deleted device, and then refuses their verdicts.
     if (errno == ENOENT) return;
-    err(1, "netfilter refused a request for queue=%d", queue->number);
+    err(1, "netfilter refused a request for forwarder=%d", forwarder->number);
   }
   struct packet packet;
   unsigned char ip_header[IP_HEADER_BYTES];
   if (!read_attribute(message, NFQA_PACKET_HDR, &packet.verdict.id, sizeof packet.verdict.id) ||
       !read_attribute(message, NFQA_PAYLOAD, ip_header, sizeof ip_header)) {
-    errx(1, "a message of queue=%d describes no packet", queue->number);
+    errx(1, "a message of forwarder=%d describes no packet", forwarder->number);
   }
   // Increasing arrival times keep the packets of one link in order in the heap.
   int64_t arrival_nanos = get_arrival_nanos(message);
-  queue->arrival_nanos =
-      arrival_nanos > queue->arrival_nanos ? arrival_nanos : queue->arrival_nanos + 1;
-  struct link *link = &links[ip_header[SOURCE_INDEX_OFFSET]][ip_header[DESTINATION_INDEX_OFFSET]];
-  packet.deadline_nanos = queue->arrival_nanos + link->delay_nanos;
-  packet.verdict.verdict = htonl(erand48(queue->random_state) < link->loss ? NF_DROP : NF_ACCEPT);
-  push_packet(queue, packet);
+  forwarder->arrival_nanos =
+      arrival_nanos > forwarder->arrival_nanos ? arrival_nanos : forwarder->arrival_nanos + 1;
+  packet.queue_number = ip_header[SOURCE_INDEX_OFFSET];
+  struct link *link = &links[packet.queue_number][ip_header[DESTINATION_INDEX_OFFSET]];
+  packet.deadline_nanos = forwarder->arrival_nanos + link->delay_nanos;
+  packet.verdict.verdict = htonl(erand48(forwarder->random_state) < link->loss ? NF_DROP : NF_ACCEPT);
+  push_packet(forwarder, packet);
 }
 
-// Returns whether any packet has arrived.
-static bool receive_packets(struct queue *queue) {
+// Returns whether more packets may be waiting.
+static bool receive_packets(struct forwarder *forwarder) {
   _Alignas(struct nlmsghdr) char buffers[MAX_MESSAGES_PER_CALL][MESSAGE_BYTES];
   struct iovec vectors[MAX_MESSAGES_PER_CALL];
   struct mmsghdr headers[MAX_MESSAGES_PER_CALL];
@@ -177,27 +184,27 @@ static bool receive_packets(struct queue *queue) {
     vectors[index] = (struct iovec){buffers[index], MESSAGE_BYTES};
     headers[index] = (struct mmsghdr){.msg_hdr = {.msg_iov = &vectors[index], .msg_iovlen = 1}};
   }
-  int count = recvmmsg(queue->socket_fd, headers, MAX_MESSAGES_PER_CALL, MSG_DONTWAIT, NULL);
+  int count = recvmmsg(forwarder->socket_fd, headers, MAX_MESSAGES_PER_CALL, MSG_DONTWAIT, NULL);
   if (count < 0 && errno != EAGAIN && errno != ENOBUFS) err(1, "recvmmsg failed");
-  for (int index = 0; index < count; index++) schedule_packet(queue, (void *)buffers[index]);
-  return count > 0;
+  for (int index = 0; index < count; index++) schedule_packet(forwarder, (void *)buffers[index]);
+  return count == MAX_MESSAGES_PER_CALL;
 }
 
 // The kernel delivers the packets during the call of send.
-static void release_packets(struct queue *queue, int64_t now_nanos) {
+static void release_packets(struct forwarder *forwarder, int64_t now_nanos) {
   _Alignas(struct nlmsghdr) char buffer[MAX_MESSAGES_PER_CALL * MESSAGE_BYTES];
   int64_t deadlines_nanos[MAX_MESSAGES_PER_CALL];
   size_t length = 0;
   int count = 0;
-  while (count < MAX_MESSAGES_PER_CALL && queue->packet_count > 0 &&
-         queue->heap[0].deadline_nanos <= now_nanos) {
-    struct packet packet = pop_packet(queue);
-    struct nlmsghdr *message = start_message(queue, buffer + length, NFQNL_MSG_VERDICT);
+  while (count < MAX_MESSAGES_PER_CALL && forwarder->packet_count > 0 &&
+         forwarder->heap[0].deadline_nanos <= now_nanos) {
+    struct packet packet = pop_packet(forwarder);
+    struct nlmsghdr *message = start_message(packet.queue_number, buffer + length, NFQNL_MSG_VERDICT);
     add_attribute(message, NFQA_VERDICT_HDR, &packet.verdict, sizeof packet.verdict);
     length += message->nlmsg_len;
     deadlines_nanos[count++] = packet.deadline_nanos;
   }
-  if (send(queue->socket_fd, buffer, length, 0) < 0) err(1, "cannot send verdicts");
+  if (send(forwarder->socket_fd, buffer, length, 0) < 0) err(1, "cannot send verdicts");
   int64_t end_nanos = get_time_nanos(CLOCK_MONOTONIC);
   for (int index = 0; index < count; index++) {
     int64_t bucket = (end_nanos - deadlines_nanos[index]) / (1000 * LATENESS_BUCKET_MICROS);
@@ -206,43 +213,58 @@ static void release_packets(struct queue *queue, int64_t now_nanos) {
 }
 
 static void *forward_packets(void *argument) {
-  struct queue *queue = argument;
+  struct forwarder *forwarder = argument;
   prctl(PR_SET_TIMERSLACK, 1);
   // A wire does not compete for CPU. In a user namespace this call fails, which only adds jitter.
   setpriority(PRIO_PROCESS, gettid(), THREAD_NICE_VALUE);
-  struct pollfd readable = {.fd = queue->socket_fd, .events = POLLIN};
+  struct pollfd readable = {.fd = forwarder->socket_fd, .events = POLLIN};
+  int64_t next_receive_nanos = 0;
   for (;;) {
-    bool has_received = receive_packets(queue);
     int64_t now_nanos = get_time_nanos(CLOCK_MONOTONIC);
+    bool has_backlog = false;
+    if (now_nanos >= next_receive_nanos) {
+      has_backlog = receive_packets(forwarder);
+      now_nanos = get_time_nanos(CLOCK_MONOTONIC);
+      next_receive_nanos = has_backlog ? 0 : now_nanos + spin_nanos;
+    }
     int64_t remaining_nanos =
-        queue->packet_count > 0 ? queue->heap[0].deadline_nanos - now_nanos : NANOS_PER_SECOND;
+        forwarder->packet_count > 0 ? forwarder->heap[0].deadline_nanos - now_nanos
+                                    : NANOS_PER_SECOND;
     int64_t sleep_nanos = remaining_nanos - spin_nanos;
     if (remaining_nanos <= 0) {
-      release_packets(queue, now_nanos);
-    } else if (!has_received && sleep_nanos > 0) {
+      release_packets(forwarder, now_nanos);
+    } else if (!has_backlog && sleep_nanos > 0) {
       struct timespec timeout = {sleep_nanos / NANOS_PER_SECOND, sleep_nanos % NANOS_PER_SECOND};
       ppoll(&readable, 1, &timeout, NULL);
-    } else if (!has_received) {
+      next_receive_nanos = 0;
+    } else if (!has_backlog) {
       sched_yield();  // The kernel may have queued the receiver of a packet on this core.
     }
   }
   return NULL;
 }
 
-static void start_queue(int number) {
-  struct queue *queue = calloc(1, sizeof *queue);
-  if (!queue) err(1, "calloc failed: queue=%d", number);
-  queue->number = number;
-  queue->random_state[2] = number + 1;
-  int fd = queue->socket_fd = socket(AF_NETLINK, SOCK_RAW, NETLINK_NETFILTER);
+static struct forwarder *start_forwarder(int number) {
+  struct forwarder *forwarder = calloc(1, sizeof *forwarder);
+  if (!forwarder) err(1, "calloc failed: forwarder=%d", number);
+  forwarder->number = number;
+  forwarder->random_state[2] = number + 1;
+  int fd = forwarder->socket_fd = socket(AF_NETLINK, SOCK_RAW, NETLINK_NETFILTER);
   if (fd < 0) err(1, "cannot open a netfilter socket");
   // The first call is limited to net.core.rmem_max, and the second succeeds only for root.
   int buffer_bytes = RECEIVE_BUFFER_BYTES;
   setsockopt(fd, SOL_SOCKET, SO_RCVBUF, &buffer_bytes, sizeof buffer_bytes);
   setsockopt(fd, SOL_SOCKET, SO_RCVBUFFORCE, &buffer_bytes, sizeof buffer_bytes);
+  pthread_t thread;
+  errno = pthread_create(&thread, NULL, forward_packets, forwarder);
+  if (errno != 0) err(1, "pthread_create failed: forwarder=%d", number);
+  return forwarder;
+}
 
+// Makes the kernel announce the packets of a netfilter queue on socket_fd.
+static void bind_queue(int socket_fd, int queue_number) {
   _Alignas(struct nlmsghdr) char buffer[MESSAGE_BYTES] = {0};
-  struct nlmsghdr *message = start_message(queue, buffer, NFQNL_MSG_CONFIG);
+  struct nlmsghdr *message = start_message(queue_number, buffer, NFQNL_MSG_CONFIG);
   struct nfqnl_msg_config_cmd command = {.command = NFQNL_CFG_CMD_BIND};
   struct nfqnl_msg_config_params parameters = {htonl(IP_HEADER_BYTES), NFQNL_COPY_PACKET};
   // Without this flag, the kernel would segment each packet and compute its checksum.
@@ -253,10 +275,9 @@ static void start_queue(int number) {
   add_attribute(message, NFQA_CFG_FLAGS, &flags, sizeof flags);
   add_attribute(message, NFQA_CFG_MASK, &flags, sizeof flags);
   add_attribute(message, NFQA_CFG_QUEUE_MAXLEN, &max_length, sizeof max_length);
-  if (send(fd, message, message->nlmsg_len, 0) < 0) err(1, "cannot bind queue=%d", number);
-  pthread_t thread;
-  errno = pthread_create(&thread, NULL, forward_packets, queue);
-  if (errno != 0) err(1, "pthread_create failed: queue=%d", number);
+  if (send(socket_fd, message, message->nlmsg_len, 0) < 0) {
+    err(1, "cannot bind queue_number=%d", queue_number);
+  }
 }
 
 // Columns 6 and 7 count the packets that did not fit in a queue, and in its socket.
@@ -281,12 +302,15 @@ static void print_lateness(void) {
 }
 
 int main(int argument_count, char **arguments) {
-  if (argument_count != 3) errx(1, "usage: delay_line QUEUE_COUNT SPIN_NANOS");
+  if (argument_count != 3) errx(1, "usage: delay_line THREAD_COUNT SPIN_NANOS");
   spin_nanos = atoll(arguments[2]);
   // The kernel records arrival times only while some socket asks for them.
   int enabled = 1;
   setsockopt(socket(AF_INET, SOCK_DGRAM, 0), SOL_SOCKET, SO_TIMESTAMP, &enabled, sizeof enabled);
-  for (int number = 0; number < atoi(arguments[1]); number++) start_queue(number);
+  int thread_count = atoi(arguments[1]);
+  struct forwarder *forwarders[thread_count];
+  for (int number = 0; number < thread_count; number++) forwarders[number] = start_forwarder(number);
+  bool is_bound[MAX_HOST_COUNT] = {false};
   char line[128];
   while (fgets(line, sizeof line, stdin)) {
     unsigned char source, destination;
@@ -296,6 +320,8 @@ int main(int argument_count, char **arguments) {
                &loss) == 4) {
       links[source][destination].delay_nanos = delay_nanos;
       links[source][destination].loss = loss;
+      if (!is_bound[source]) bind_queue(forwarders[source % thread_count]->socket_fd, source);
+      is_bound[source] = true;
     } else if (strcmp(line, "sync\n") == 0) {
       print_overflow_count();
     } else if (strcmp(line, "lateness\n") == 0) {
