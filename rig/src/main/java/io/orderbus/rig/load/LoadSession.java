@@ -55,6 +55,9 @@ public final class LoadSession implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("matcher-takeover").daemon().factory());
 
+  /** The time, from time 0, at which every wait for the workers ends. */
+  private long finishDeadlineNanos = Long.MAX_VALUE;
+
   private LoadSession(String workloadName, String systemName, LoadPlan plan, Path directory) {
     this.workloadName = workloadName;
     this.systemName = systemName;
@@ -191,6 +194,13 @@ public final class LoadSession implements AutoCloseable {
   }
 
   /**
+   * Makes {@link #finishRun} fail the run {@code timeout} after the traffic, even if it progresses.
+   */
+  public void setFinishTimeout(Duration timeout) {
+    finishDeadlineNanos = plan.workload().durationNanos() + timeout.toNanos();
+  }
+
+  /**
    * Drains the traffic, reads each stream from offset 0 and ends the workers. Heal faults first.
    */
   public RunHistory finishRun() throws InterruptedException {
@@ -245,14 +255,20 @@ public final class LoadSession implements AutoCloseable {
       recordCount =
           localProgress.countRecords()
               + remoteRecordCounts.values().stream().mapToLong(Long::longValue).sum();
-    } while (recordCount > previousRecordCount && !waitForWorkers(phase, PROGRESS_TIMEOUT));
-    return recordCount > previousRecordCount;
+    } while (recordCount > previousRecordCount
+        && !hasFinishTimedOut()
+        && !waitForWorkers(phase, PROGRESS_TIMEOUT));
+    return findIncompleteWorkers(phase).isEmpty();
+  }
+
+  private boolean hasFinishTimedOut() {
+    return control.getNowNanos() >= finishDeadlineNanos;
   }
 
   private boolean waitForWorkers(Phase phase, Duration timeout) throws InterruptedException {
     long deadlineNanoTime = System.nanoTime() + timeout.toNanos();
     while (!findIncompleteWorkers(phase).isEmpty()) {
-      if (System.nanoTime() - deadlineNanoTime >= 0) {
+      if (System.nanoTime() - deadlineNanoTime >= 0 || hasFinishTimedOut()) {
         return false;
       }
       Thread.sleep(POLL_MILLIS);

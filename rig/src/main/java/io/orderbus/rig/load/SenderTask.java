@@ -4,7 +4,7 @@ import io.orderbus.rig.plan.WorkerPlan;
 import java.nio.ByteBuffer;
 import java.util.List;
 
-/** Sends the orders of all producers of a worker, and skips those due while it was suspended. */
+/** Sends the orders of some producers of a worker, and skips those due while it was suspended. */
 final class SenderTask implements Task {
   private static final long REQUEST_POLL_INTERVAL_NANOS = 1_000_000;
 
@@ -14,12 +14,18 @@ final class SenderTask implements Task {
   private final WorkerContext context;
   private final WorkerPlan worker;
   private final OrderProducer[] producers;
+  private final WorkerStartRecorder startRecorder;
   private final ByteBuffer payloadBuffer;
   private final long reopenDeadlineNanos;
   private long runningVersion;
   private long nextRequestPollNanoTime = System.nanoTime();
 
-  SenderTask(WorkerContext context, WorkerPlan worker, List<OrderProducer> producers) {
+  SenderTask(
+      WorkerContext context,
+      WorkerPlan worker,
+      List<OrderProducer> producers,
+      WorkerStartRecorder startRecorder) {
+    this.startRecorder = startRecorder;
     this.context = context;
     this.worker = worker;
     this.producers = producers.toArray(OrderProducer[]::new);
@@ -90,7 +96,7 @@ final class SenderTask implements Task {
         && (hasCompleted(Phase.CONNECT) || nowNanos >= reopenDeadlineNanos)
         && context.control().getNowNanos() - nowNanos < REQUEST_POLL_INTERVAL_NANOS) {
       runningVersion = version;
-      context.files().recordWorkerStart(worker, nowNanos);
+      startRecorder.addRunningSender(version, nowNanos);
     }
   }
 }

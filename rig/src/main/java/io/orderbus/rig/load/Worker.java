@@ -17,10 +17,11 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
- * The clients of one worker process, on three threads: one sends orders, one runs the matchers and
- * tail readers, and one runs the readers whose latency is not measured.
+ * The clients of one worker process. One thread runs the matchers and tail readers, one the readers
+ * whose latency is not measured, and one or two send orders.
  */
 final class Worker {
   private static final long PHASE_POLL_MILLIS = 10;
@@ -31,6 +32,12 @@ final class Worker {
   private static final long TAIL_IDLE_NANOS = 20_000;
   private static final long LIGHT_LOAD_TAIL_IDLE_NANOS = 200_000;
   private static final double LIGHT_LOAD_RECORDS_PER_SECOND = 20_000;
+
+  // At a heavy load, one sender falls behind in a burst, and the wake-ups of short sleeps take the
+  // cores of the client library.
+  private static final double HEAVY_LOAD_RECORDS_PER_SECOND = 1_000_000;
+  private static final int HEAVY_LOAD_SENDER_COUNT = 2;
+  private static final long HEAVY_LOAD_MIN_IDLE_NANOS = 100_000;
 
   private final WorkerContext context;
   private final WorkerPlan worker;
@@ -72,29 +79,47 @@ final class Worker {
   }
 
   private List<TaskLoop> createLoops() {
-    List<OrderProducer> producers = new ArrayList<>();
+    LoadPlan plan = context.plan();
+    boolean isHeavyLoad =
+        plan.rateFactor() * plan.workload().getPeakRecordsPerSecond()
+            >= HEAVY_LOAD_RECORDS_PER_SECOND;
+    int senderCount = isHeavyLoad ? HEAVY_LOAD_SENDER_COUNT : 1;
+    long minIdleNanos = isHeavyLoad ? HEAVY_LOAD_MIN_IDLE_NANOS : 0;
+    List<List<OrderProducer>> producersBySender =
+        Stream.<List<OrderProducer>>generate(ArrayList::new).limit(senderCount).toList();
     List<Task> tailTasks = new ArrayList<>();
     List<Task> backgroundTasks = new ArrayList<>();
-    for (StreamPlan stream : context.plan().streams()) {
+    for (StreamPlan stream : plan.streams()) {
       for (ProducerPlan producer : stream.producers()) {
         if (producer.worker().equals(worker)) {
           BusClient client = getClient("gateway-" + producer.gatewayIndex());
-          producers.add(new OrderProducer(context, client, stream, producer));
+          producersBySender
+              .get(producer.gatewayIndex() % senderCount)
+              .add(new OrderProducer(context, client, stream, producer));
         }
       }
       addReaderTasks(stream, tailTasks, backgroundTasks);
     }
-    SenderTask sender = new SenderTask(context, worker, producers);
     long tailIdleNanos =
         tailTasks.isEmpty()
             ? BACKGROUND_IDLE_NANOS
-            : context.plan().getRecordsPerSecond() < LIGHT_LOAD_RECORDS_PER_SECOND
+            : plan.getRecordsPerSecond() < LIGHT_LOAD_RECORDS_PER_SECOND
                 ? LIGHT_LOAD_TAIL_IDLE_NANOS
-                : TAIL_IDLE_NANOS;
-    return List.of(
-        new TaskLoop(context.control(), List.of(sender), sender::getIdleNanos),
-        new TaskLoop(context.control(), tailTasks, () -> tailIdleNanos),
-        new TaskLoop(context.control(), backgroundTasks, () -> BACKGROUND_IDLE_NANOS));
+                : Math.max(TAIL_IDLE_NANOS, minIdleNanos);
+    List<TaskLoop> loops = new ArrayList<>();
+    loops.add(new TaskLoop(context.control(), tailTasks, () -> tailIdleNanos));
+    loops.add(new TaskLoop(context.control(), backgroundTasks, () -> BACKGROUND_IDLE_NANOS));
+    WorkerStartRecorder startRecorder =
+        new WorkerStartRecorder(context.files(), worker, senderCount);
+    for (List<OrderProducer> producers : producersBySender) {
+      SenderTask sender = new SenderTask(context, worker, producers, startRecorder);
+      loops.add(
+          new TaskLoop(
+              context.control(),
+              List.of(sender),
+              () -> Math.max(sender.getIdleNanos(), minIdleNanos)));
+    }
+    return loops;
   }
 
   private void addReaderTasks(StreamPlan stream, List<Task> tailTasks, List<Task> backgroundTasks) {

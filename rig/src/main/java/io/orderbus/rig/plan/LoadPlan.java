@@ -1,5 +1,6 @@
 package io.orderbus.rig.plan;
 
+import io.orderbus.rig.workload.StreamGroup;
 import io.orderbus.rig.workload.Workload;
 import java.util.List;
 
@@ -22,8 +23,6 @@ public record LoadPlan(
   /** Returns the mean rate of orders plus outputs over all streams, with the ramp at 1. */
   public double getRecordsPerSecond() {
     return rateFactor
-        * workload.streamGroups().stream()
-            .mapToDouble(group -> group.ordersPerSecond() * (1 + group.getOutputsPerOrder()))
-            .sum();
+        * workload.streamGroups().stream().mapToDouble(StreamGroup::getRecordsPerSecond).sum();
   }
 }

@@ -10,9 +10,8 @@ import org.jspecify.annotations.Nullable;
 final class RateProfile {
   private static final long MAX_STEP_NANOS = 10_000_000;
 
-  private final long seed;
-  private final long[] rampTimesNanos;
-  private final double[] rampMultipliers;
+  private final Workload workload;
+  private final StreamGroup group;
   private final @Nullable Burst burst;
 
   /** The longest burst of any group with this interval: all of them must start together. */
@@ -20,9 +19,8 @@ final class RateProfile {
 
   RateProfile(Workload workload, StreamGroup group) {
     Burst ownBurst = group.burst();
-    seed = workload.seed();
-    rampTimesNanos = group.ramp().keySet().stream().mapToLong(Long::longValue).toArray();
-    rampMultipliers = group.ramp().values().stream().mapToDouble(Double::doubleValue).toArray();
+    this.workload = workload;
+    this.group = group;
     burst = ownBurst;
     longestBurstNanos =
         workload.streamGroups().stream()
@@ -53,7 +51,7 @@ final class RateProfile {
 
   /** Returns the mean multiplier of a step; the midpoint is exact for a linear ramp. */
   double getMultiplier(long startNanos, long endNanos) {
-    double multiplier = getRampMultiplier(startNanos + (endNanos - startNanos) / 2);
+    double multiplier = workload.getRateMultiplier(group, startNanos + (endNanos - startNanos) / 2);
     if (burst == null) {
       return multiplier;
     }
@@ -70,23 +68,8 @@ final class RateProfile {
     long intervalIndex = Math.floorDiv(timeNanos, burst.intervalNanos());
     double position =
         SeededHash.computeFraction(
-            SeededHash.computeHash(seed, -burst.intervalNanos()), intervalIndex);
+            SeededHash.computeHash(workload.seed(), -burst.intervalNanos()), intervalIndex);
     return intervalIndex * burst.intervalNanos()
         + (long) (position * (burst.intervalNanos() - longestBurstNanos));
-  }
-
-  private double getRampMultiplier(long timeNanos) {
-    if (timeNanos <= rampTimesNanos[0]) {
-      return rampMultipliers[0];
-    }
-    for (int i = 1; i < rampTimesNanos.length; i++) {
-      if (timeNanos < rampTimesNanos[i]) {
-        double fraction =
-            (double) (timeNanos - rampTimesNanos[i - 1])
-                / (rampTimesNanos[i] - rampTimesNanos[i - 1]);
-        return rampMultipliers[i - 1] + fraction * (rampMultipliers[i] - rampMultipliers[i - 1]);
-      }
-    }
-    return rampMultipliers[rampMultipliers.length - 1];
   }
 }

@@ -40,6 +40,13 @@ final class RunOptions {
           "Keeps the servers' disks on a tmpfs, and delays each sync by N microseconds. The report says that it is emulated and not durable.")
   @Nullable Long emulatedSyncMicros;
 
+  @Option(
+      names = "--finish-timeout-seconds",
+      paramLabel = "N",
+      description =
+          "Fails and reports the run if its drain and final read take over N seconds. Default: waits while they progress.")
+  @Nullable Integer finishTimeoutSeconds;
+
   /** Returns null if the servers use a real disk. */
   @Nullable Duration getEmulatedSyncLatency() {
     return emulatedSyncMicros == null ? null : Duration.of(emulatedSyncMicros, ChronoUnit.MICROS);

@@ -302,6 +302,9 @@ final class WorkloadRun {
     log.printProgress("traffic ended");
     assignment.cores().confineProcess(ProcessHandle.current().pid());
     isFinishing = true;
+    if (options.finishTimeoutSeconds != null) {
+      load.setFinishTimeout(Duration.ofSeconds(options.finishTimeoutSeconds));
+    }
     RunHistory history = load.finishRun();
     log.printProgress("checking the history");
     return Report.create(

@@ -57,6 +57,22 @@ public record StreamGroup(
     return matcher == null ? 0 : matcher.outputsPerOrder();
   }
 
+  /** Returns the group's mean rate of orders plus outputs, with the ramp at 1. */
+  public double getRecordsPerSecond() {
+    return ordersPerSecond * (1 + getOutputsPerOrder());
+  }
+
+  double getRampMultiplier(long timeNanos) {
+    Map.Entry<Long, Double> previous = ramp.floorEntry(timeNanos);
+    Map.Entry<Long, Double> next = ramp.higherEntry(timeNanos);
+    if (previous == null || next == null) {
+      return (previous == null ? ramp.firstEntry() : previous).getValue();
+    }
+    double fraction =
+        (double) (timeNanos - previous.getKey()) / (next.getKey() - previous.getKey());
+    return previous.getValue() + fraction * (next.getValue() - previous.getValue());
+  }
+
   /** Returns the group's mean payload rate of orders plus outputs, with the ramp at 1. */
   public double getBytesPerSecond() {
     double outputBytes =

@@ -1,16 +1,43 @@
 package io.orderbus.rig.workload;
 
+import java.util.Collections;
 import java.util.List;
 
-/** A parsed workload file. {@link WorkloadParser} has applied all defaults. */
+/**
+ * A parsed workload file. {@link WorkloadParser} has applied all defaults.
+ *
+ * @param warmupNanos the time of traffic before time 0: the lead-in, and then the file's warm-up
+ * @param leadInNanos the time in which the rate rises to that of the file's warm-up
+ */
 public record Workload(
     long seed,
     long warmupNanos,
+    long leadInNanos,
     long durationNanos,
     Topology topology,
     List<StreamGroup> streamGroups,
     List<Fault> faults,
     List<Window> windows) {
+
+  private static final double INITIAL_LEAD_IN_MULTIPLIER = 0.01;
+  private static final long INTEGRATION_STEP_NANOS = 10_000_000;
+
+  /** Returns the multiplier on the rate of {@code group} at {@code timeNanos}, without bursts. */
+  public double getRateMultiplier(StreamGroup group, long timeNanos) {
+    long remainingLeadInNanos = leadInNanos - warmupNanos - timeNanos;
+    double multiplier = group.getRampMultiplier(timeNanos);
+    return remainingLeadInNanos > 0
+        ? multiplier
+            * Math.pow(INITIAL_LEAD_IN_MULTIPLIER, (double) remainingLeadInNanos / leadInNanos)
+        : multiplier;
+  }
+
+  /** Returns the rate of orders plus outputs, with each group's ramp at its maximum. */
+  public double getPeakRecordsPerSecond() {
+    return streamGroups.stream()
+        .mapToDouble(group -> group.getRecordsPerSecond() * Collections.max(group.ramp().values()))
+        .sum();
+  }
 
   public int getStreamCount() {
     return streamGroups.stream().mapToInt(StreamGroup::count).sum();
@@ -18,16 +45,21 @@ public record Workload(
 
   /** Returns {@code wal_capacity} as payload bytes of one copy, with every rate scaled. */
   public long getWalCapacityBytes(double rateFactor) {
-    return getPayloadBytes(rateFactor, topology.walCapacityNanos());
-  }
-
-  /** Returns the payload bytes of the whole run, without ramps. */
-  public long getPayloadBytes(double rateFactor) {
-    return getPayloadBytes(rateFactor, warmupNanos + durationNanos);
-  }
-
-  private long getPayloadBytes(double rateFactor, long periodNanos) {
     double bytesPerSecond = streamGroups.stream().mapToDouble(StreamGroup::getBytesPerSecond).sum();
-    return Math.round(bytesPerSecond * rateFactor * periodNanos / 1e9);
+    return Math.round(bytesPerSecond * rateFactor * topology.walCapacityNanos() / 1e9);
+  }
+
+  /** Returns the payload bytes of the whole run. */
+  public long getPayloadBytes(double rateFactor) {
+    double payloadBytes = 0;
+    for (StreamGroup group : streamGroups) {
+      double stepBytes = group.getBytesPerSecond() * INTEGRATION_STEP_NANOS / 1e9;
+      for (long timeNanos = -warmupNanos;
+          timeNanos < durationNanos;
+          timeNanos += INTEGRATION_STEP_NANOS) {
+        payloadBytes += stepBytes * getRateMultiplier(group, timeNanos);
+      }
+    }
+    return Math.round(payloadBytes * rateFactor);
   }
 }

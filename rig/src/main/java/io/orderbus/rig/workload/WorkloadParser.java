@@ -21,6 +21,11 @@ public final class WorkloadParser {
   private static final long MILLISECOND = 1_000_000L;
   private static final long SECOND = 1_000 * MILLISECOND;
   private static final int MAX_PROCESSES_PER_ZONE = 32;
+
+  /** A generator that is not yet compiled falls behind such a rate, and then sends its backlog. */
+  private static final double MIN_ORDERS_PER_SECOND_FOR_LEAD_IN = 100_000;
+
+  private static final long LEAD_IN_NANOS = 3 * SECOND;
   private static final YAMLMapper MAPPER =
       YAMLMapper.builder().enable(StreamReadFeature.STRICT_DUPLICATE_DETECTION).build();
 
@@ -38,7 +43,17 @@ public final class WorkloadParser {
     YamlValue root =
         readYaml(text)
             .checkKeys("seed", "warmup", "duration", "topology", "streams", "faults", "expected");
-    long warmupNanos = root.find("warmup").map(YamlValue::toDurationNanos).orElse(10 * SECOND);
+    Workload workload = parseWorkload(root, 0);
+    double ordersPerSecond =
+        workload.streamGroups().stream().mapToDouble(StreamGroup::ordersPerSecond).sum();
+    return ordersPerSecond < MIN_ORDERS_PER_SECOND_FOR_LEAD_IN
+        ? workload
+        : parseWorkload(root, LEAD_IN_NANOS);
+  }
+
+  private static Workload parseWorkload(YamlValue root, long leadInNanos) {
+    long warmupNanos =
+        leadInNanos + root.find("warmup").map(YamlValue::toDurationNanos).orElse(10 * SECOND);
     long durationNanos = root.get("duration").toPositiveDurationNanos();
     List<StreamGroup> groups =
         root.get("streams").toList().stream()
@@ -50,6 +65,7 @@ public final class WorkloadParser {
     return new Workload(
         root.find("seed").map(YamlValue::toLong).orElse(1L),
         warmupNanos,
+        leadInNanos,
         durationNanos,
         parseTopology(root.find("topology").orElse(emptyMap)),
         groups,

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.within;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assertions.assertTimeoutPreemptively;
 
 import io.orderbus.rig.history.DeliveryLog;
 import io.orderbus.rig.history.HistoryFiles;
@@ -162,6 +163,17 @@ class LoadSessionTest {
 
     assertThat(history.errors()).contains("phase COMMIT_OUTPUTS timed out on workers [clients-a]");
     assertThat(Violations.findAll(history)).isEmpty();
+  }
+
+  @Test
+  void endsARunAtItsFinishTimeout() throws Exception {
+    startRun("streams: [{rate: 1000, producers: {b: 1}, matcher: {}}]");
+    bus.setBehavior(Zone.A, Behavior.REFUSE);
+    session.setFinishTimeout(Duration.ofSeconds(1));
+
+    RunHistory history = assertTimeoutPreemptively(Duration.ofSeconds(30), () -> finishRun());
+
+    assertThat(history.errors()).contains("phase COMMIT_OUTPUTS timed out on workers [clients-a]");
   }
 
   @Test

@@ -99,6 +99,24 @@ class LoadPlanTest {
   }
 
   @Test
+  void precedesTheWarmUpOfAHighRateWithALeadIn() {
+    long[] times =
+        drawSchedule(
+            createPlan("streams: [{rate: 100000, producers: {a: 1}, arrival: constant}]"), 0);
+
+    assertThat(times[0]).isBetween(-4 * SECOND, -3 * SECOND);
+    assertThat(countBetween(times, -4 * SECOND, -3 * SECOND)).isBetween(1_000L, 3_000L);
+    assertThat(countBetween(times, -SECOND, 0)).isCloseTo(100_000, within(1L));
+  }
+
+  @Test
+  void countsTheRampInThePayloadBytes() {
+    LoadPlan plan = createPlan("streams: [{rate: 1000, size: 100, ramp: {0s: 0, 10s: 8}}]");
+
+    assertThat(plan.workload().getPayloadBytes(1)).isCloseTo(4_000_000, within(10_000L));
+  }
+
+  @Test
   void startsBurstsOfOneIntervalTogetherAndKeepsTheMean() {
     LoadPlan plan =
         createPlan(
