@@ -1,11 +1,10 @@
 # Formats an array of rig reports as a Markdown table. Ratios divide the first report's system.
 
-def to_number: if . == "Infinity" then infinite else . end;
-def to_millis: if . == null then null else to_number / 1000 end;
+include "report-format";
+
 def compute_median: sort | (.[(length - 1) / 2 | floor] + .[length / 2 | floor]) / 2;
 def format_number:
   if isinfinite then "infinite" elif isnan then "-" else . * 100 | round / 100 | tostring end;
-def format_row: "| " + join(" | ") + " |";
 
 # Maps a report to an object from each row's label to its value.
 def extract_figures:
