@@ -5,6 +5,7 @@ import io.orderbus.controller.consensus.LogRecord.Vote;
 import io.orderbus.controller.state.CommandHistory;
 import io.orderbus.controller.state.StateSnapshot;
 import io.orderbus.node.disk.Disk;
+import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.io.IOException;
@@ -40,7 +41,7 @@ public final class InitialLog {
     var state =
         new StateSnapshot(
             incarnation,
-            new MetadataUpdate(0, 1, List.of(), streams),
+            new MetadataUpdate(0, 1, List.of(), streams, SchemaVersions.CURRENT),
             Collections.nCopies(lastStreamId, 0L),
             List.of(),
             List.of(),

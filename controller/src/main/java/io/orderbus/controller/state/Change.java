@@ -1,5 +1,7 @@
 package io.orderbus.controller.state;
 
+import io.orderbus.protocol.SchemaVersions;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.OperatorCommand;
@@ -12,12 +14,18 @@ import io.orderbus.protocol.metadata.NodeStatus;
 public sealed interface Change {
   /** Returns the incarnation of a cluster whose first change this is. */
   default long getInitialIncarnation() {
-    return this instanceof Initialize(long incarnation) ? incarnation : Incarnation.UNKNOWN;
+    return this instanceof Initialize initialize ? initialize.incarnation() : Incarnation.UNKNOWN;
   }
 
-  /** Sets the cluster's incarnation, if this is its first change. */
+  /** Sets the cluster's incarnation and feature level, if this is its first change. */
   @TypeId(5)
-  record Initialize(long incarnation) implements Change {}
+  record Initialize(long incarnation, @Since(value = 4, fallback = "3") int featureLevel)
+      implements Change {
+    /** Starts a cluster at this release's feature level. */
+    public Initialize(long incarnation) {
+      this(incarnation, SchemaVersions.CURRENT);
+    }
+  }
 
   /** Raises the metadata version by {@code count}. See {@link VersionHistory}. */
   @TypeId(20)

@@ -94,6 +94,9 @@ public final class ClusterState {
   public void applyChange(Change change) {
     if (incarnation == Incarnation.UNKNOWN) {
       incarnation = change.getInitialIncarnation();
+      if (change instanceof Change.Initialize initialize) {
+        metadata.raiseFeatureLevel(initialize.featureLevel());
+      }
     }
     computeUpdate(change)
         .ifPresent(
@@ -171,6 +174,8 @@ public final class ClusterState {
   public void installSnapshot(StateSnapshot snapshot) {
     incarnation = snapshot.incarnation();
     metadata.apply(snapshot.metadata());
+    // A snapshot at version 0 is not applied.
+    metadata.raiseFeatureLevel(snapshot.metadata().featureLevel());
     lastCommandVersion = metadata.getVersion();
     snapshot.metadata().streams().forEach(chainBudget::putStream);
     creationNonces.clear();

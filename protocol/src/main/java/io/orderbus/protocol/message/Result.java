@@ -62,7 +62,8 @@ public sealed interface Result {
               update.baseVersion(),
               update.version(),
               update.nodes().stream().map(this::applyFailure).toList(),
-              update.streams()));
+              update.streams(),
+              update.featureLevel()));
     }
 
     private NodeMetadata applyFailure(NodeMetadata node) {

@@ -1,5 +1,6 @@
 package io.orderbus.protocol.metadata;
 
+import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import java.util.Collection;
 import java.util.Collections;
@@ -42,6 +43,7 @@ public final class ClusterMetadata {
               .thenComparingInt(StreamVersion::streamId));
 
   private long version;
+  private int featureLevel = SchemaVersions.OLDEST;
   private BucketGeneration bucketGeneration = BucketGeneration.NONE;
 
   /** Applies {@code update}, unless it is outdated or leaves a gap. Returns whether it did. */
@@ -56,6 +58,7 @@ public final class ClusterMetadata {
       targetAssignmentsByZone.clear();
     }
     version = update.version();
+    raiseFeatureLevel(update.featureLevel());
     return true;
   }
 
@@ -75,11 +78,25 @@ public final class ClusterMetadata {
             .sorted(
                 Comparator.comparing((StreamMetadata stream) -> !stream.isDeleted())
                     .thenComparingInt(StreamMetadata::streamId))
-            .toList());
+            .toList(),
+        featureLevel);
   }
 
   public long getVersion() {
     return version;
+  }
+
+  /**
+   * Returns the newest schema version whose content a node may store. It never falls. Until a node
+   * has the metadata, it is the oldest version.
+   */
+  public int getFeatureLevel() {
+    return featureLevel;
+  }
+
+  /** Does nothing if {@code level} is below the current one. */
+  public void raiseFeatureLevel(int level) {
+    featureLevel = Math.max(featureLevel, level);
   }
 
   public BucketGeneration getBucketGeneration() {
