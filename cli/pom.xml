@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.orderbus</groupId>
     <artifactId>orderbus-parent</artifactId>
-    <version>0.1.0-SNAPSHOT</version>
+    <version>0.4.0</version>
   </parent>
 
   <artifactId>orderbus-cli</artifactId>

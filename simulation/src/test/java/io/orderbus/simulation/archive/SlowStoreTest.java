@@ -36,7 +36,7 @@ final class SlowStoreTest {
       watermarks.add(venue.getMetadata().offloadedOffset());
     }
 
-    // Release 68925da has 31.
+    // Release 0.2.0 has 31.
     assertThat(watermarks.size()).as("distinct watermarks").isGreaterThan(20);
   }
 
