@@ -13,6 +13,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Cluster time](cluster-time.md)
 - [A broker that has missed the end of a stream](stale-brokers.md)
 - [Review of the tests that the fixes changed](changed-tests-review.md)
+- [TLS keys change before their limits](tls-key-limits.md)
 - [What the fixes cost on the append path](cost-of-fixes.md)
 
 ## Storage targets

@@ -15,12 +15,12 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /** A directory that {@code cluster init} has created for nodes on loopback. */
-record TestDeployment(Path directory) {
+public record TestDeployment(Path directory) {
   record CommandResult(int exitCode, String output) {}
 
   private static final int PORT_COUNT = 206;
 
-  static TestDeployment create(Path directory, String clusterId) throws IOException {
+  public static TestDeployment create(Path directory, String clusterId) throws IOException {
     TestDeployment deployment = new TestDeployment(directory);
     deployment.runSuccessfully(
         ("init --cluster-id %s --base-port %s --zone a=127.0.0.1 --zone b=127.0.0.1"
@@ -58,7 +58,7 @@ record TestDeployment(Path directory) {
     return directory.resolve("rights.yaml");
   }
 
-  Path getCredentials(String name) {
+  public Path getCredentials(String name) {
     return directory.resolve("credentials").resolve(name);
   }
 

@@ -70,6 +70,12 @@ final class FrameWriter {
     finishFrame(output, beginFrame(output, standby ? WireFormat.STANDBY : WireFormat.KEEPALIVE));
   }
 
+  void addFrame(int type, byte[] body) {
+    ByteBuf output = getOutput();
+    int start = beginFrame(output, type);
+    finishFrame(output.writeBytes(body), start);
+  }
+
   void addClose(String reason) {
     ByteBuf output = getOutput();
     int start = beginFrame(output, WireFormat.CLOSE);

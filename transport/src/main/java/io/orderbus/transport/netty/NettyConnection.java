@@ -26,7 +26,7 @@ import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The life cycle of one TCP connection: handshake, keepalives, backpressure and closing. */
-final class NettyConnection implements Connection, SocketHandler.Listener {
+final class NettyConnection implements Connection, SocketHandler.Listener, TlsRenewal.Host {
   /** States only advance, and any can be skipped. */
   private enum State {
     /** Resolving, connecting, or waiting for the peer's {@code HELLO}. */
@@ -54,7 +54,6 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   private final NettyEventLoop eventLoop;
   private final WireVersions wireVersions;
   private final Identity identity;
-  private final @Nullable CredentialStore credentials;
   private final RateLimitedLog refusalLog;
   private final AdaptiveTimeout idleTimeout;
   private final ConnectionHandler handler;
@@ -67,7 +66,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   private Runnable onOpenFailure = () -> {};
   private State state = State.OPENING;
   private @Nullable Channel channel;
-  private @Nullable TlsSession tls;
+  private @Nullable TlsRenewal tls;
   private @Nullable Identity peer;
   private int wireVersion;
   private Codec<Message> codec = Message.CODEC;
@@ -77,6 +76,9 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   private boolean hasSentSinceTick;
   private boolean flushRequested;
   private boolean writableEventPending;
+
+  /** Set while the next write must end the TLS session. Runs after that write. */
+  private @Nullable Runnable onSessionEnd;
 
   /** Whether the socket thread may have input that it has not read yet. */
   private boolean socketPollPending;
@@ -91,7 +93,6 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
       NettyEventLoop eventLoop,
       WireVersions wireVersions,
       Identity identity,
-      @Nullable CredentialStore credentials,
       RateLimitedLog refusalLog,
       AdaptiveTimeout idleTimeout,
       ConnectionHandler handler,
@@ -99,7 +100,6 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
     this.eventLoop = eventLoop;
     this.wireVersions = wireVersions;
     this.identity = identity;
-    this.credentials = credentials;
     this.refusalLog = refusalLog;
     this.idleTimeout = idleTimeout;
     this.handler = handler;
@@ -129,9 +129,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
     if (state != State.OPEN) {
       return;
     }
-    if (outbound) {
-      tickTimer.setStandby(false);
-    }
+    leaveStandby();
     boolean added;
     try {
       added = writer.addMessage(codec, message, identity.getMaxFrameBytes());
@@ -213,10 +211,10 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
         .formatted(peer, channel == null ? "no address" : channel.remoteAddress());
   }
 
-  void attach(Channel socket) {
+  void attach(Channel socket, @Nullable CredentialStore credentials, TlsKeyLimits keyLimits) {
     channel = socket;
     if (credentials != null) {
-      tls = new TlsSession(eventLoop, credentials, socket, outbound);
+      tls = new TlsRenewal(eventLoop, credentials, keyLimits, socket, outbound, this);
     }
     socket.pipeline().addLast(new SocketHandler(eventLoop, this));
   }
@@ -263,7 +261,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   private void abortOnPeerFailure(String cause) {
     String reason = cause;
     if (state == State.OPENING) {
-      reason = tls == null ? cause : tls.findLocalExpiry().orElse(cause);
+      reason = tls == null ? cause : tls.getSession().findLocalExpiry().orElse(cause);
       logRefusal(reason);
     }
     abort(reason);
@@ -311,6 +309,38 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
     }
   }
 
+  @Override
+  public void sendFrame(int type, byte[] body) {
+    leaveStandby();
+    writer.addFrame(type, body);
+    requestFlush();
+  }
+
+  @Override
+  public void endSession(Runnable onWritten) {
+    leaveStandby();
+    onSessionEnd = onWritten;
+    requestFlush();
+  }
+
+  @Override
+  public void runWhileOpen(Runnable step) {
+    if (state == State.OPEN) {
+      try {
+        step.run();
+      } catch (MalformedDataException e) {
+        closeOnViolation(describeError(e));
+      }
+    }
+  }
+
+  /** The accepting end leaves standby with any frame but {@code STANDBY}. */
+  private void leaveStandby() {
+    if (outbound) {
+      tickTimer.setStandby(false);
+    }
+  }
+
   private boolean handleFrame(int type, ByteBuf body) {
     boolean isStandby =
         type == WireFormat.STANDBY
@@ -326,7 +356,10 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
       abort(body.toString(StandardCharsets.UTF_8));
     } else if (state == State.OPENING && type == WireFormat.HELLO) {
       handleHello(WireFormat.IDENTITY_CODEC.decode(body));
-    } else if (state != State.OPEN || (type != WireFormat.KEEPALIVE && !isStandby)) {
+    } else if (state != State.OPEN
+        || !(type == WireFormat.KEEPALIVE
+            || isStandby
+            || (tls != null && tls.handleFrame(type, body)))) {
       throw new MalformedDataException("unexpected frame type=" + type);
     }
     return isReading();
@@ -334,7 +367,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
 
   private void handleHello(Identity peerIdentity) {
     if (tls != null) {
-      tls.authenticatePeer(peerIdentity);
+      tls.getSession().authenticatePeer(peerIdentity);
     }
     WireFormat.checkCluster(identity, peerIdentity);
     if (peerIdentity.role() != Role.CLIENT && wireVersion < WireVersions.MIN_SERVER_VERSION) {
@@ -382,7 +415,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
                   TimeUnit.NANOSECONDS.toMillis(silenceNanos)),
           /* timedOut= */ true);
     } else if (state == State.OPEN && tls != null) {
-      tls.findCloseReason().ifPresent(this::closeOnViolation);
+      tls.checkLimits().ifPresent(this::closeOnViolation);
     }
     if (state == State.OPEN && ++ticksSinceWrite >= KEEPALIVE_TICKS && getQueuedBytes() == 0) {
       sendKeepalive();
@@ -412,23 +445,35 @@ final class NettyConnection implements Connection, SocketHandler.Listener {
   }
 
   private void writeFrames() {
-    if (inFlightBytes == 0 && writer.getQueuedBytes() > 0) {
+    if (inFlightBytes == 0 && hasOutput()) {
+      Runnable onWritten = state == State.OPEN ? onSessionEnd : null;
+      onSessionEnd = null;
+      if (onWritten != null) {
+        writer.addFrame(WireFormat.SESSION_END, new byte[0]);
+      }
       ticksSinceWrite = 0;
       inFlightBytes = writer.getQueuedBytes();
       iterationBytes += inFlightBytes;
       writer
           .writeTo(getChannel())
-          .addListener(write -> eventLoop.runOnLoop(() -> handleWriteCompletion(write)));
+          .addListener(write -> eventLoop.runOnLoop(() -> handleWriteCompletion(write, onWritten)));
     }
   }
 
-  private void handleWriteCompletion(Future<?> write) {
+  private boolean hasOutput() {
+    return writer.getQueuedBytes() > 0 || (onSessionEnd != null && state == State.OPEN);
+  }
+
+  private void handleWriteCompletion(Future<?> write, @Nullable Runnable onWritten) {
     if (write.isSuccess()) {
       eventLoop.recordOutput(inFlightBytes);
+      if (onWritten != null && getChannel().isActive()) {
+        onWritten.run();
+      }
     }
     inFlightBytes = 0;
     abortOnFailure(write);
-    if (writer.getQueuedBytes() > 0) {
+    if (hasOutput()) {
       requestFlush();
     }
     requestWritableEvent();

@@ -37,6 +37,7 @@ final class NettyNetwork implements Network {
   private final WireVersions wireVersions;
   private final Identity identity;
   private final @Nullable CredentialStore credentials;
+  private final TlsKeyLimits keyLimits;
   private final RateLimitedLog refusalLog;
   private final AdaptiveTimeout idleTimeout;
 
@@ -47,6 +48,7 @@ final class NettyNetwork implements Network {
       WireVersions wireVersions,
       Identity identity,
       @Nullable CredentialStore credentials,
+      TlsKeyLimits keyLimits,
       long idleTimeoutNanos) {
     if (idleTimeoutNanos < 2 * KEEPALIVE_INTERVAL_NANOS) {
       throw new IllegalArgumentException(
@@ -59,6 +61,7 @@ final class NettyNetwork implements Network {
     this.wireVersions = wireVersions;
     this.identity = identity;
     this.credentials = credentials;
+    this.keyLimits = keyLimits;
     this.refusalLog = new RateLimitedLog(NettyConnection.class, eventLoop);
     this.idleTimeout = new AdaptiveTimeout(idleTimeoutNanos, eventLoop::getTimeNanos);
     WireFormat.warmUp(identity);
@@ -109,7 +112,7 @@ final class NettyNetwork implements Network {
 
   private NettyConnection createConnection(ConnectionHandler handler, boolean outbound) {
     return new NettyConnection(
-        eventLoop, wireVersions, identity, credentials, refusalLog, idleTimeout, handler, outbound);
+        eventLoop, wireVersions, identity, refusalLog, idleTimeout, handler, outbound);
   }
 
   private void connectSocket(NettyConnection connection, InetSocketAddress address) {
@@ -132,7 +135,7 @@ final class NettyNetwork implements Network {
 
   private void attachSocket(NettyConnection connection, Channel channel) {
     connection.getSocketLoop().getSocketBuffers().configureChannel(channel.config());
-    connection.attach(channel);
+    connection.attach(channel, credentials, keyLimits);
     channel.config().setConnectTimeoutMillis(0); // The connection's idle timeout applies.
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     connection.getSocketLoop().register(channel).addListener(connection::abortOnFailure);

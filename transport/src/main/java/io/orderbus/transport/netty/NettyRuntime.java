@@ -82,14 +82,33 @@ public final class NettyRuntime implements AutoCloseable {
   /** The same, as a release with {@code versions} would. */
   Network createNetwork(WireVersions versions, Identity identity, long idleTimeoutNanos) {
     return new NettyNetwork(
-        eventLoop, driver, resolver, versions, identity, null, idleTimeoutNanos);
+        eventLoop,
+        driver,
+        resolver,
+        versions,
+        identity,
+        null,
+        TlsKeyLimits.DEFAULT,
+        idleTimeoutNanos);
   }
 
   /** Returns a network whose connections use mutual TLS, and present the certificate's identity. */
   public Network createNetwork(CredentialStore credentials, long idleTimeoutNanos) {
+    return createNetwork(credentials, TlsKeyLimits.DEFAULT, idleTimeoutNanos);
+  }
+
+  Network createNetwork(
+      CredentialStore credentials, TlsKeyLimits keyLimits, long idleTimeoutNanos) {
     Identity identity = credentials.getCredentials().getIdentity();
     return new NettyNetwork(
-        eventLoop, driver, resolver, WireVersions.CURRENT, identity, credentials, idleTimeoutNanos);
+        eventLoop,
+        driver,
+        resolver,
+        WireVersions.CURRENT,
+        identity,
+        credentials,
+        keyLimits,
+        idleTimeoutNanos);
   }
 
   /**

@@ -29,7 +29,7 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLException;
 
-/** The TLS layer of one {@link NettyConnection}. */
+/** One TLS session of a {@link NettyConnection}, and the checks of its peer. */
 final class TlsSession {
   /** Added to the first idle timeout: the first handshake of a JVM runs in its interpreter. */
   static final long HANDSHAKE_ALLOWANCE_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -63,8 +63,7 @@ final class TlsSession {
   private final Instant renewalTime;
   private Instant peerExpiry = Instant.MAX;
 
-  /** Adds TLS to the empty pipeline of {@code channel}. */
-  TlsSession(EventLoop eventLoop, CredentialStore store, Channel channel, boolean outbound) {
+  TlsSession(EventLoop eventLoop, CredentialStore store, boolean outbound) {
     this.eventLoop = eventLoop;
     this.store = store;
     this.outbound = outbound;
@@ -88,11 +87,18 @@ final class TlsSession {
     // The frames are already in large buffers. By default, SslHandler allocates for each 16 KiB of
     // them, and makes a system call for each 64 KiB.
     handler.setWrapDataSize(0);
+  }
+
+  /** Prepares the empty pipeline of {@code channel} for its first session. */
+  static void configureChannel(Channel channel, boolean outbound) {
     channel.config().setWriteBufferHighWaterMark(MAX_ENCRYPTED_BYTES);
     if (!outbound) {
       channel.pipeline().addLast(new PlaintextRefuser());
     }
-    channel.pipeline().addLast(handler);
+  }
+
+  SslHandler getHandler() {
+    return handler;
   }
 
   /** Returns whether the TLS layer raised {@code error} because of its input or its load. */

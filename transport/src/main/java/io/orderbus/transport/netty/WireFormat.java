@@ -23,6 +23,10 @@ import io.orderbus.transport.Identity;
  * type 2     KEEPALIVE  no body
  * type 3     CLOSE      the reason in UTF-8; the last frame
  * type 4     STANDBY    no body; a keepalive from the dialing node, until whose next frame both are in standby
+ *
+ * type 5     RENEWAL        TLS records of the next session's handshake; see {@link TlsRenewal}
+ * type 6     RENEWAL_READY  no body; the accepting end has completed that handshake
+ * type 7     SESSION_END    no body; the sender's last frame in this TLS session
  * </pre>
  */
 final class WireFormat {
@@ -40,6 +44,12 @@ final class WireFormat {
   static final int KEEPALIVE = 2;
   static final int CLOSE = 3;
   static final int STANDBY = 4;
+  static final int RENEWAL = 5;
+  static final int RENEWAL_READY = 6;
+  static final int SESSION_END = 7;
+
+  /** The byte between the records of two TLS sessions. No record has this content type. */
+  static final int SESSION_SEPARATOR = 0xFF;
 
   static final Codec<Identity> IDENTITY_CODEC = Codec.of(Identity.class);
 

@@ -1,5 +1,7 @@
 package io.orderbus.transport.tls;
 
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.orderbus.transport.Identity;
 import java.io.IOException;
@@ -39,6 +41,11 @@ public final class CredentialStore implements AutoCloseable {
    * @throws IOException with a message for the operator
    */
   public static CredentialStore open(Path directory) throws IOException {
+    return open(directory, SslContext.defaultClientProvider());
+  }
+
+  /** The same with {@code provider}, instead of BoringSSL if available, and otherwise the JDK. */
+  public static CredentialStore open(Path directory, SslProvider provider) throws IOException {
     return new CredentialStore(
         new FileWatcher<>(
             "credentials of " + directory,
@@ -48,7 +55,7 @@ public final class CredentialStore implements AutoCloseable {
                     Credentials.KEY_FILE)
                 .map(directory::resolve)
                 .toList(),
-            new SameIdentityLoader(directory)));
+            new SameIdentityLoader(directory, provider)));
   }
 
   public Credentials getCredentials() {
@@ -74,15 +81,17 @@ public final class CredentialStore implements AutoCloseable {
   /** Refuses credentials whose identity differs from that of the first ones. */
   private static final class SameIdentityLoader implements FileWatcher.Loader<Credentials> {
     private final Path directory;
+    private final SslProvider provider;
     private @Nullable Identity identity;
 
-    SameIdentityLoader(Path directory) {
+    SameIdentityLoader(Path directory, SslProvider provider) {
+      this.provider = provider;
       this.directory = directory;
     }
 
     @Override
     public Credentials load() throws IOException {
-      Credentials credentials = Credentials.load(directory);
+      Credentials credentials = Credentials.load(directory, provider);
       if (identity != null && !identity.equals(credentials.getIdentity())) {
         throw new IOException(
             "the new certificate is for %s, not for %s"

@@ -3,6 +3,7 @@ package io.orderbus.transport.tls;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
 import io.orderbus.protocol.health.AccessDigests;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Identity;
@@ -49,7 +50,8 @@ public final class Credentials {
   private final SslContext clientContext;
   private final SslContext serverContext;
 
-  private Credentials(Path directory) throws IOException, GeneralSecurityException {
+  private Credentials(Path directory, SslProvider provider)
+      throws IOException, GeneralSecurityException {
     authorities = PemFiles.readCertificates(directory.resolve(AUTHORITIES_FILE));
     authoritiesDigest =
         AccessDigests.computeDigest(
@@ -73,10 +75,14 @@ public final class Credentials {
     clientContext =
         buildContext(
             SslContextBuilder.forClient()
+                .sslProvider(provider)
                 .keyManager(key, chain)
                 .endpointIdentificationAlgorithm(null));
     serverContext =
-        buildContext(SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE));
+        buildContext(
+            SslContextBuilder.forServer(key, chain)
+                .sslProvider(provider)
+                .clientAuth(ClientAuth.REQUIRE));
     if (identity.role() != Role.CLIENT) {
       HandshakeCheck.checkHandshake(clientContext, serverContext);
     }
@@ -88,8 +94,12 @@ public final class Credentials {
    * @throws IOException with a message for the operator
    */
   public static Credentials load(Path directory) throws IOException {
+    return load(directory, SslContext.defaultClientProvider());
+  }
+
+  static Credentials load(Path directory, SslProvider provider) throws IOException {
     try {
-      return new Credentials(directory);
+      return new Credentials(directory, provider);
     } catch (GeneralSecurityException e) {
       throw new IOException(
           "invalid credentials in %s: %s".formatted(directory, e.getMessage()), e);

@@ -1,0 +1,247 @@
+package io.orderbus.transport.netty;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.handler.ssl.SslProvider;
+import io.orderbus.cli.security.TestDeployment;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.message.ClientMessage;
+import io.orderbus.protocol.message.Message;
+import io.orderbus.transport.Connection;
+import io.orderbus.transport.ConnectionHandler;
+import io.orderbus.transport.Network;
+import io.orderbus.transport.tls.CredentialStore;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Is in this module because it needs BoringSSL and the command that issues certificates. */
+class TlsRenewalTest {
+  private static final long NEVER = Long.MAX_VALUE;
+  private static final TlsKeyLimits FREQUENT_RENEWAL = new TlsKeyLimits(NEVER, 100_000, NEVER);
+  private static final TlsKeyLimits NO_LIMITS = new TlsKeyLimits(NEVER, NEVER, NEVER);
+
+  private static TestDeployment deployment;
+
+  private final Deque<AutoCloseable> resources = new ArrayDeque<>();
+
+  @BeforeAll
+  static void createDeployment(@TempDir Path directory) throws IOException {
+    deployment = TestDeployment.create(directory.resolve("venue"), "venue");
+  }
+
+  @AfterEach
+  void closeResources() throws Exception {
+    while (!resources.isEmpty()) {
+      resources.pop().close();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "OPENSSL, OPENSSL, false, true, true",
+    "OPENSSL, OPENSSL, true, true, true",
+    "OPENSSL, OPENSSL, true, true, false",
+    "JDK, OPENSSL, false, false, true",
+    "JDK, JDK, true, true, true",
+    "OPENSSL, JDK, false, true, true"
+  })
+  void keepsEveryMessageAcrossRenewals(
+      SslProvider dialerProvider,
+      SslProvider acceptorProvider,
+      boolean hasSocketThread,
+      boolean dialerSends,
+      boolean acceptorSends)
+      throws Exception {
+    SequenceHandler acceptor = new SequenceHandler(acceptorSends);
+    SequenceHandler dialer = new SequenceHandler(dialerSends);
+    TlsRecordProxy proxy =
+        register(new TlsRecordProxy(listen(acceptorProvider, FREQUENT_RENEWAL, acceptor), false));
+    connect(dialerProvider, FREQUENT_RENEWAL, hasSocketThread, proxy.getAddress(), dialer);
+
+    waitUntil(() -> proxy.acceptorSeparatorCount.get() >= 5, dialer, acceptor);
+    long dialerCount = dialer.sentCount;
+    long acceptorCount = acceptor.sentCount;
+    waitUntil(
+        () -> acceptor.receivedCount >= dialerCount && dialer.receivedCount >= acceptorCount,
+        dialer,
+        acceptor);
+
+    assertThat(proxy.dialerSeparatorCount).hasValueGreaterThanOrEqualTo(5);
+  }
+
+  @Test
+  void closesIfRecordsBeforeSeparatorAreMissing() throws Exception {
+    RecordingHandler acceptor = new RecordingHandler();
+    TlsRecordProxy proxy =
+        register(new TlsRecordProxy(listen(SslProvider.OPENSSL, NO_LIMITS, acceptor), true));
+    connect(
+        SslProvider.OPENSSL,
+        new TlsKeyLimits(NEVER, 1, NEVER),
+        false,
+        proxy.getAddress(),
+        new RecordingHandler());
+
+    acceptor.takeOpened();
+    assertThat(acceptor.takeClosed().reason()).contains("without SESSION_END");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"true, false", "false, true"})
+  void closesConnectionOfClientThatNeverRenews(boolean dialerSends, boolean acceptorSends)
+      throws Exception {
+    SequenceHandler dialer = new SequenceHandler(dialerSends);
+    Address address =
+        listen(
+            SslProvider.OPENSSL,
+            new TlsKeyLimits(NEVER, 1 << 20, 4 << 20),
+            new SequenceHandler(acceptorSends));
+    connect(SslProvider.OPENSSL, NO_LIMITS, false, address, dialer);
+
+    assertThat(dialer.takeClosed().reason()).contains("limit of 4194304 bytes");
+  }
+
+  /** The JDK reads its limit once, so a JVM of its own runs {@link #main}. */
+  @Test
+  void keepsConnectionOfJdkReaderPastJdkKeyLimit(@TempDir Path directory) throws Exception {
+    // The socket buffers can hold 2^25 bytes.
+    Path properties =
+        Files.writeString(
+            directory.resolve("java.security"),
+            "jdk.tls.keyLimits=AES/GCM/NoPadding KeyUpdate 2^26");
+    Process process =
+        new ProcessBuilder(
+                Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+                "--enable-native-access=ALL-UNNAMED",
+                "-Djava.security.properties=" + properties,
+                "-cp",
+                System.getProperty("java.class.path"),
+                TlsRenewalTest.class.getName(),
+                deployment.directory().toString())
+            .redirectErrorStream(true)
+            .start();
+    register(process::destroyForcibly);
+
+    String output = String.join("\n", process.inputReader().lines().toList());
+    assertThat(process.waitFor()).as(output).isZero();
+  }
+
+  public static void main(String[] arguments) throws Exception {
+    deployment = new TestDeployment(Path.of(arguments[0]));
+    TlsRenewalTest test = new TlsRenewalTest();
+    try {
+      SequenceHandler acceptor = new SequenceHandler(true);
+      SequenceHandler dialer = new SequenceHandler(false);
+      Address address = test.listen(SslProvider.OPENSSL, TlsKeyLimits.DEFAULT, acceptor);
+      test.connect(SslProvider.JDK, TlsKeyLimits.DEFAULT, false, address, dialer);
+      waitUntil(() -> dialer.receivedBytes > 3L << 26, dialer, acceptor);
+    } finally {
+      test.closeResources();
+    }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "'AES/GCM/NoPadding KeyUpdate 2^37, ChaCha20-Poly1305 KeyUpdate 2^30', 1073741824",
+    "AES/GCM/NoPadding keyupdate 1000000, 1000000",
+    "'', 9223372036854775807"
+  })
+  void parsesJdkLimit(String property, long expectedBytes) {
+    assertThat(TlsKeyLimits.parseJdkLimit(property)).isEqualTo(expectedBytes);
+  }
+
+  private Address listen(SslProvider provider, TlsKeyLimits limits, ConnectionHandler handler)
+      throws IOException {
+    TestRuntime runtime = register(new TestRuntime(SocketDriver.getDefault(), false));
+    Network network = createNetwork(runtime, "storage-a", provider, limits);
+    Address address = TestRuntime.findFreeAddress();
+    runtime.runOnLoop(() -> network.listen(address, handler));
+    return address;
+  }
+
+  private void connect(
+      SslProvider provider,
+      TlsKeyLimits limits,
+      boolean hasSocketThread,
+      Address address,
+      ConnectionHandler handler)
+      throws IOException {
+    TestRuntime runtime = register(new TestRuntime(SocketDriver.getDefault(), hasSocketThread));
+    Network network = createNetwork(runtime, "broker-a", provider, limits);
+    runtime.runOnLoop(() -> network.connect(address, handler));
+  }
+
+  private Network createNetwork(
+      TestRuntime runtime, String nodeId, SslProvider provider, TlsKeyLimits limits)
+      throws IOException {
+    CredentialStore store = CredentialStore.open(deployment.getCredentials(nodeId), provider);
+    resources.addLast(store);
+    return runtime.runtime.createNetwork(store, limits, TestRuntime.LONG_TIMEOUT.toNanos());
+  }
+
+  private <T extends AutoCloseable> T register(T resource) {
+    resources.push(resource);
+    return resource;
+  }
+
+  /** Fails as soon as a connection has closed. */
+  private static void waitUntil(BooleanSupplier condition, SequenceHandler... handlers)
+      throws InterruptedException {
+    long deadlineNanos = System.nanoTime() + TestRuntime.LONG_TIMEOUT.toNanos();
+    while (!condition.getAsBoolean()) {
+      assertThat(handlers).allSatisfy(handler -> assertThat(handler.events).isEmpty());
+      assertThat(deadlineNanos - System.nanoTime()).as("remaining nanoseconds").isPositive();
+      TimeUnit.MILLISECONDS.sleep(5);
+    }
+  }
+
+  /** Sends numbered messages of many sizes as fast as it can, and checks those that it receives. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
+  private static final class SequenceHandler extends RecordingHandler {
+    private final boolean sends;
+    private volatile long sentCount;
+    private volatile long receivedCount;
+    private volatile long receivedBytes;
+
+    SequenceHandler(boolean sends) {
+      this.sends = sends;
+    }
+
+    @Override
+    public void handleOpen(Connection connection) {
+      handleWritable(connection);
+    }
+
+    @Override
+    public void handleWritable(Connection connection) {
+      while (sends && connection.isWritable()) {
+        ByteBuf body = Unpooled.wrappedBuffer(new byte[getMessageBytes(sentCount)]);
+        connection.send(new ClientMessage.Append(body.setLong(0, sentCount++)));
+      }
+    }
+
+    @Override
+    public void handleMessage(Connection connection, Message message) {
+      ByteBuf body = ((ClientMessage.Append) message).batches();
+      assertThat(body.readableBytes()).isEqualTo(getMessageBytes(receivedCount));
+      assertThat(body.getLong(body.readerIndex())).isEqualTo(receivedCount++);
+      receivedBytes += body.readableBytes();
+    }
+
+    private static int getMessageBytes(long sequence) {
+      return Long.BYTES + (int) (sequence * 7919 % 40_000);
+    }
+  }
+}
