@@ -1,6 +1,6 @@
 # Bugs
 
-Each entry records one bug: its symptom, cause, fix and test. [Known issues](../../README.md#known-issues) lists what is open.
+Each entry records one bug: its symptom, cause, fix and test. [Known issues](../../docs/known-issues.md) lists what is open.
 
 ## Producers and sessions
 
@@ -45,6 +45,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## Readers
 
+- [A reader that resumed at a saved offset skipped records](saved-offset-skips-records.md)
 - [Acknowledgements waited behind the same client's readers](catch-up-readers-delay-acks.md)
 - [Cold readers stopped their broker's offload](cold-readers-stop-offload.md)
 - [Subscriptions behind the cache exhausted a broker's memory](cold-subscriptions-memory.md)

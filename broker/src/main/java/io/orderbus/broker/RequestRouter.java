@@ -166,7 +166,12 @@ final class RequestRouter {
                     .thenComparing(node -> !stream.isOwnedBy(node.info())))
             .map(NodeMetadata::info)
             .toList();
-    return new StreamRoute(stream.streamId(), stream.getGeneration(), preferEachZone(brokers));
+    return new StreamRoute(
+        stream.streamId(),
+        stream.getGeneration(),
+        preferEachZone(brokers),
+        stream.getRetainedStart().offset(),
+        stream.getResumedOffsets());
   }
 
   /** Moves the first brokers of each zone ahead of the rest. */

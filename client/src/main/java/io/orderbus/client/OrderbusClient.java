@@ -73,6 +73,14 @@ public interface OrderbusClient extends AutoCloseable {
   CompletableFuture<Long> getEndOffsetAsync(String streamName);
 
   /**
+   * Returns the stream's first retained position, and where it has resumed after losses. Any right
+   * on the stream suffices.
+   */
+  StreamHistory getStreamHistory(String streamName);
+
+  CompletableFuture<StreamHistory> getStreamHistoryAsync(String streamName);
+
+  /**
    * Returns the final outcome of a write, from any process with its producer's append right, while
    * the write is retained. Unless the write is committed, this ends its producer epoch, so that it
    * never will be. A later epoch of the producer is not affected. Fails with {@code

@@ -18,6 +18,7 @@ public final class OrderbusException extends RuntimeException {
     PRECONDITION_FAILED,
     /**
      * After a restore or an accepted loss of records, the stream's offsets may have been reused.
+     * Also for a saved position of another stream or cluster.
      */
     DATA_LOST,
     LIMIT_EXCEEDED,
@@ -33,7 +34,7 @@ public final class OrderbusException extends RuntimeException {
     INTERRUPTED,
     /**
      * The records are past the retention of their stream. The message names the first retained
-     * offset, and so does {@link StreamDescription#startOffset}.
+     * offset, and so does {@link StreamHistory#start}.
      */
     EXPIRED,
     /**

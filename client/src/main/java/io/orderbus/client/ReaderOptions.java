@@ -15,20 +15,24 @@ import java.util.OptionalLong;
  * }</pre>
  */
 public final class ReaderOptions {
-  private final OptionalLong startOffset;
-  private final Optional<Instant> startTime;
+  /** A reader starts at the end if no component selects another start. */
+  private record Start(
+      OptionalLong offset,
+      Optional<ReaderPosition> position,
+      Optional<Instant> time,
+      boolean isFirstRetained) {}
+
+  private final Start start;
   private final List<Long> tags;
   private final boolean producerEvents;
   private final boolean staleStream;
 
-  private ReaderOptions(
-      OptionalLong startOffset,
-      Optional<Instant> startTime,
-      List<Long> tags,
-      boolean producerEvents,
-      boolean staleStream) {
-    this.startOffset = startOffset;
-    this.startTime = startTime;
+  private ReaderOptions(Start start) {
+    this(start, List.of(), false, false);
+  }
+
+  private ReaderOptions(Start start, List<Long> tags, boolean producerEvents, boolean staleStream) {
+    this.start = start;
     this.tags = tags;
     this.producerEvents = producerEvents;
     this.staleStream = staleStream;
@@ -36,7 +40,7 @@ public final class ReaderOptions {
 
   /**
    * Starts at {@code offset}, inclusive, and with the events that directly precede that record.
-   * Beyond the end of the stream, the reader waits.
+   * Beyond the end of the stream, the reader waits. To resume a reader, use {@link #fromPosition}.
    *
    * @throws IllegalArgumentException if it is negative
    */
@@ -44,7 +48,25 @@ public final class ReaderOptions {
     if (offset < 0) {
       throw new IllegalArgumentException("fromOffset=%d is negative".formatted(offset));
     }
-    return new ReaderOptions(OptionalLong.of(offset), Optional.empty(), List.of(), false, false);
+    return new ReaderOptions(
+        new Start(OptionalLong.of(offset), Optional.empty(), Optional.empty(), false));
+  }
+
+  /**
+   * Starts at the offset of {@code position}, which {@link StreamReader#getPosition} has returned.
+   * The open fails with {@code DATA_LOST} if the stream has since been restored, has had a loss
+   * accepted, or has been replaced by another of the same name.
+   */
+  public static ReaderOptions fromPosition(ReaderPosition position) {
+    return new ReaderOptions(
+        new Start(
+            OptionalLong.of(position.offset()), Optional.of(position), Optional.empty(), false));
+  }
+
+  /** Starts at the first record that has not expired. */
+  public static ReaderOptions fromStart() {
+    return new ReaderOptions(
+        new Start(OptionalLong.empty(), Optional.empty(), Optional.empty(), true));
   }
 
   /**
@@ -52,7 +74,8 @@ public final class ReaderOptions {
    * yet, the reader waits for it.
    */
   public static ReaderOptions fromTime(Instant time) {
-    return new ReaderOptions(OptionalLong.empty(), Optional.of(time), List.of(), false, false);
+    return new ReaderOptions(
+        new Start(OptionalLong.empty(), Optional.empty(), Optional.of(time), false));
   }
 
   /**
@@ -60,7 +83,8 @@ public final class ReaderOptions {
    * that commits after it has returned.
    */
   public static ReaderOptions fromEnd() {
-    return new ReaderOptions(OptionalLong.empty(), Optional.empty(), List.of(), false, false);
+    return new ReaderOptions(
+        new Start(OptionalLong.empty(), Optional.empty(), Optional.empty(), false));
   }
 
   /**
@@ -75,12 +99,12 @@ public final class ReaderOptions {
           "a filter needs 1 to %d tags, not %d".formatted(Limits.MAX_FILTER_TAGS, tags.length));
     }
     return new ReaderOptions(
-        startOffset, startTime, Arrays.stream(tags).boxed().toList(), producerEvents, staleStream);
+        start, Arrays.stream(tags).boxed().toList(), producerEvents, staleStream);
   }
 
   /** Also delivers the events of all producers, to {@link RecordHandler#handleProducerEvent}. */
   public ReaderOptions withProducerEvents() {
-    return new ReaderOptions(startOffset, startTime, tags, true, staleStream);
+    return new ReaderOptions(start, tags, true, staleStream);
   }
 
   /**
@@ -88,15 +112,27 @@ public final class ReaderOptions {
    * <b>They can be those of a stream that has been deleted, or whose loss has been accepted.</b>
    */
   public ReaderOptions allowStaleStream() {
-    return new ReaderOptions(startOffset, startTime, tags, producerEvents, true);
+    return new ReaderOptions(start, tags, producerEvents, true);
   }
 
   public OptionalLong getStartOffset() {
-    return startOffset;
+    return start.offset();
+  }
+
+  public Optional<ReaderPosition> getStartPosition() {
+    return start.position();
+  }
+
+  public boolean startsAtFirstRetained() {
+    return start.isFirstRetained();
+  }
+
+  public boolean startsAtEnd() {
+    return start.offset().isEmpty() && start.time().isEmpty() && !start.isFirstRetained();
   }
 
   public Optional<Instant> getStartTime() {
-    return startTime;
+    return start.time();
   }
 
   /** Returns an empty list if the reader gets all records. */

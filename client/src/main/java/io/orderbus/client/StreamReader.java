@@ -46,6 +46,12 @@ public interface StreamReader extends AutoCloseable {
    */
   long getNextOffset();
 
+  /**
+   * Returns {@link #getNextOffset} as a position to save, for {@link ReaderOptions#fromPosition}.
+   * In a handler, that is the position of the current record. For the polling thread.
+   */
+  ReaderPosition getPosition();
+
   /** Returns the tag of the record that a handler is handling. Call it from that handler. */
   long getCurrentTag();
 

@@ -170,7 +170,9 @@ final class ScriptedBroker implements ConnectionHandler {
           ? new Result.StreamRoute(
               ScriptedStream.STREAM_ID,
               0,
-              stream.route.stream().map(index -> stream.brokers.get(index).info).toList())
+              stream.route.stream().map(index -> stream.brokers.get(index).info).toList(),
+              0,
+              List.of())
           : new Result.Failure(ErrorCode.STREAM_NOT_FOUND, "no stream " + lookup.name());
     }
     if (isCutOff()) {

@@ -6,6 +6,7 @@ import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.ReaderOptions;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.StreamReader;
 import io.orderbus.examples.Message.ExecutionReport;
 import io.orderbus.examples.Message.Request;
@@ -57,7 +58,7 @@ public final class Gateway implements AutoCloseable {
   /**
    * Fences the previous instance of {@code gatewayId}.
    *
-   * @param start the end of the stream, or the previous instance's {@link #getNextOffset}
+   * @param start the end of the stream, or the previous instance's {@link #getPosition}
    * @param listener gets each request's result, on the client's thread. Acknowledge a request to
    *     the trader when it is committed, and refuse it when it is rejected. After an unknown
    *     result, wait for the final one.
@@ -130,9 +131,10 @@ public final class Gateway implements AutoCloseable {
     return !waitsForEpochCheck && reader.getState() != StreamReader.State.DISCONNECTED;
   }
 
-  /** Returns the offset from which a later instance gets the reports that this one has not. */
-  public long getNextOffset() {
-    return received.isEmpty() ? reader.getNextOffset() : received.element().offset();
+  /** Returns the position from which a later instance gets the reports that this one has not. */
+  public ReaderPosition getPosition() {
+    ReaderPosition next = reader.getPosition();
+    return received.isEmpty() ? next : next.withOffset(received.element().offset());
   }
 
   /** Waits until each queued request has a first result. */

@@ -86,6 +86,7 @@ class RecoveryIT {
       cluster.runCommand("stream", "set-retention", "quotes", "1s", "--force").assertSuccess();
       produce(cluster, "quotes", formatLines(0, 3));
       produce(cluster, "orders", formatLines(0, LINE_COUNT));
+      cluster.runCommand("consume", "orders", "--count=1", formatPositionOption()).assertSuccess();
 
       waitForStream(client, "orders", stream -> stream.offloadedOffset() == LINE_COUNT);
       waitForStream(client, "quotes", stream -> stream.startOffset() == 3);
@@ -143,7 +144,19 @@ class RecoveryIT {
       assertThat(records.equals(formatLines(0, LINE_COUNT + 5))).as("all records").isTrue();
       assertThat(expired.exitCode()).isEqualTo(12);
       assertThat(expired.stderr()).contains("the first retained offset of stream \"quotes\" is 3");
+      produce(cluster, "quotes", "retained\n");
+      assertThat(cluster.runCommand("consume", "quotes", "--from-start").assertSuccess().stdout())
+          .isEqualTo("retained\n");
+
+      Launcher.Result stale = cluster.runCommand("consume", "orders", formatPositionOption());
+      assertThat(stale.exitCode()).isEqualTo(13);
+      assertThat(stale.stdout()).isEmpty();
+      assertThat(stale.stderr()).contains("another cluster", "resumed_offsets=[10000]");
     }
+  }
+
+  private String formatPositionOption() {
+    return "--position-file=" + directory.resolve("position");
   }
 
   /** Writes the files of a local cluster that uses the server, and returns a broker's. */

@@ -63,6 +63,12 @@ class SecureClusterIT {
     assertThat(forged.exitCode()).isEqualTo(8);
     assertThat(runClient(venue, "admin", "", "consume", "orders", "--from=0", "--count=2").stdout())
         .isEqualTo("1\n2\n");
+    assertThat(
+            runClient(venue, "gateway", "", "stream", "describe", "orders", "--json")
+                .assertSuccess()
+                .stdout())
+        .contains("\"start_offset\":0", "\"resumed_offsets\":[]", "\"end_offset\":2")
+        .doesNotContain("owner");
     String keyLine = Files.readAllLines(venue.resolve("credentials/broker-a/tls.key")).get(1);
     for (Launcher.Execution server : servers) {
       assertThat(Files.readString(server.stderrFile()) + Files.readString(server.stdoutFile()))

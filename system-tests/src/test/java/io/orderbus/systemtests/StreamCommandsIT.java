@@ -125,6 +125,29 @@ class StreamCommandsIT {
   }
 
   @Test
+  void resumesAtThePositionFile(@TempDir Path positionDirectory) throws IOException {
+    Path file = positionDirectory.resolve("position");
+    String option = "--position-file=" + file;
+    produceLines("a\nb\nc\nd\n").assertSuccess();
+
+    assertThat(cluster.runCommand("consume", stream, option, "--from=1", "--count=2").stdout())
+        .isEqualTo("b\nc\n");
+    Files.writeString(file, "\uFEFF" + Files.readString(file).strip() + "\r\n");
+    assertThat(cluster.runCommand("consume", stream, option, "--from=1").stdout()).isEqualTo("d\n");
+    assertThat(cluster.runCommand("consume", stream, option).assertSuccess().stdout()).isEmpty();
+
+    client.getAdmin().deleteStream(stream);
+    client.getAdmin().createStream(stream);
+    assertThat(cluster.runCommand("consume", stream, option).exitCode()).isEqualTo(13);
+
+    Files.writeString(file, "4\n");
+    Result invalid = cluster.runCommand("consume", stream, option);
+    assertThat(invalid.exitCode()).isEqualTo(2);
+    assertThat(invalid.stderr()).contains(file.toString());
+    assertThat(file).hasContent("4");
+  }
+
+  @Test
   void preservesTheBytesOfEachLine() throws IOException {
     String largestRecord = "x".repeat(Producer.MAX_RECORD_BYTES);
     produceLines("first\r\n\n\377\1 a\rb\n" + largestRecord + "\r\nlast").assertSuccess();

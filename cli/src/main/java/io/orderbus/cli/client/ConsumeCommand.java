@@ -2,17 +2,20 @@ package io.orderbus.cli.client;
 
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.ReaderOptions;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.StreamReader;
 import io.orderbus.server.process.CommandException;
 import io.orderbus.server.process.ExitCode;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +50,17 @@ public final class ConsumeCommand implements Callable<Integer> {
       paramLabel = "TIME",
       description = "Start at this time, such as 2027-01-08T09:30:00Z or 2027-01-08T10:30+01:00.")
   @Nullable String fromTime;
+
+  @Option(names = "--from-start", description = "Start at the first record that has not expired.")
+  boolean fromStart;
+
+  @Option(
+      names = "--position-file",
+      paramLabel = "FILE",
+      description =
+          "Keep the position after the last printed record in FILE. If FILE exists, resume there"
+              + " instead of at --from, with exit code 13 if the stream has since lost records.")
+  @Nullable Path positionPath;
 
   @Option(names = "--from-end", description = "Start at the current end, and wait for new records.")
   boolean fromEnd;
@@ -101,24 +115,28 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    ReaderOptions options = createReaderOptions();
+    PositionFile positionFile = positionPath == null ? null : new PositionFile(positionPath);
+    ReaderOptions options =
+        createReaderOptions(Optional.ofNullable(positionFile).flatMap(PositionFile::findPosition));
     try (OrderbusClient client = cluster.createClient();
         StreamReader reader = client.openReader(streamName, options)) {
       long endOffset =
           count != null || follow || fromEnd ? Long.MAX_VALUE : client.getEndOffset(streamName);
-      printRecords(client, reader, endOffset);
+      printRecords(client, reader, endOffset, positionFile);
     }
     return ExitCode.SUCCESS.getValue();
   }
 
-  private ReaderOptions createReaderOptions() {
+  private ReaderOptions createReaderOptions(Optional<ReaderPosition> savedPosition) {
     checkArguments(
         (fromOffset == null || fromOffset >= 0) && (count == null || count >= 0),
         "--from and --count must not be negative");
     checkArguments(
-        Stream.of(fromOffset != null, fromTime != null, fromEnd).filter(isSet -> isSet).count()
+        Stream.of(fromOffset != null, fromTime != null, fromStart, fromEnd)
+                .filter(isSet -> isSet)
+                .count()
             <= 1,
-        "give only one of --from, --from-time and --from-end");
+        "give only one of --from, --from-time, --from-start and --from-end");
     checkArguments(
         !json || getFormat() == RecordFormat.JSON, "--json contradicts --format " + format);
     checkArguments(getFormat() == RecordFormat.JSON || !events, "--events needs --json");
@@ -127,7 +145,10 @@ public final class ConsumeCommand implements Callable<Integer> {
       options = ReaderOptions.fromTime(parseTime(fromTime));
     } else if (fromEnd) {
       options = ReaderOptions.fromEnd();
+    } else if (fromStart) {
+      options = ReaderOptions.fromStart();
     }
+    options = savedPosition.map(ReaderOptions::fromPosition).orElse(options);
     options = tags == null ? options : options.withTags(tags);
     options = allowStale ? options.allowStaleStream() : options;
     return events ? options.withProducerEvents() : options;
@@ -137,7 +158,12 @@ public final class ConsumeCommand implements Callable<Integer> {
     return Objects.requireNonNullElse(format, json ? RecordFormat.JSON : RecordFormat.LINES);
   }
 
-  private void printRecords(OrderbusClient client, StreamReader reader, long endOffset) {
+  private void printRecords(
+      OrderbusClient client,
+      StreamReader reader,
+      long endOffset,
+      @Nullable PositionFile positionFile)
+      throws IOException {
     var printer =
         new RecordPrinter(new FileOutputStream(FileDescriptor.out), getFormat(), reader, endOffset);
     var monitor =
@@ -149,12 +175,28 @@ public final class ConsumeCommand implements Callable<Integer> {
             () -> client.getEndOffset(streamName),
             System.nanoTime());
     long maxRecordCount = count == null ? Long.MAX_VALUE : count;
+    // The printer omits the records from endOffset on, although the reader has passed them.
+    long maxSavedOffset = Math.max(endOffset, reader.getNextOffset());
+    savePosition(positionFile, reader, maxSavedOffset);
     while (printer.getRecordCount() < maxRecordCount && !hasReached(reader, endOffset)) {
       int pollLimit =
           (int) Math.min(maxRecordCount - printer.getRecordCount(), MAX_POLL_RECORD_COUNT);
-      int polledCount = reader.pollRecords(printer, pollLimit, POLL_TIMEOUT);
-      printer.flush();
+      int polledCount;
+      try {
+        polledCount = reader.pollRecords(printer, pollLimit, POLL_TIMEOUT);
+      } finally {
+        printer.flush();
+        savePosition(positionFile, reader, maxSavedOffset);
+      }
       monitor.handlePoll(polledCount, reader.getState(), reader.getNextOffset(), System.nanoTime());
+    }
+  }
+
+  private static void savePosition(@Nullable PositionFile file, StreamReader reader, long maxOffset)
+      throws IOException {
+    if (file != null) {
+      file.savePosition(
+          reader.getPosition().withOffset(Math.min(reader.getNextOffset(), maxOffset)));
     }
   }
 

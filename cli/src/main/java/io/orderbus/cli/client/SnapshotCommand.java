@@ -10,12 +10,10 @@ import io.orderbus.client.SnapshotReader;
 import io.orderbus.client.SnapshotStore;
 import io.orderbus.server.process.CommandException;
 import io.orderbus.server.process.ExitCode;
-import java.io.FileOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -123,14 +121,14 @@ public final class SnapshotCommand {
       @Mixin ClusterOptions cluster,
       @Mixin Output output)
       throws IOException {
-    Path destination = resolveDestination(file);
+    AtomicFile destination = AtomicFile.resolvePath(file);
     try (OrderbusClient client = cluster.createClient();
         SnapshotReader content =
             client
                 .getSnapshotStore()
                 .openSnapshot(streamName, producerName)
                 .orElseThrow(() -> createNotFoundError(streamName, producerName))) {
-      replaceFile(destination, content);
+      destination.replaceContent(content);
       output.printFields(Row.of(content.getInfo()));
     }
   }
@@ -178,32 +176,6 @@ public final class SnapshotCommand {
           new Deleted(streamName, producerName),
           "deleted the snapshot of producer " + producerName);
     }
-  }
-
-  /**
-   * Follows symbolic links, and refuses a device or pipe: the rename would replace the link or node
-   * itself.
-   */
-  private static Path resolveDestination(Path file) throws IOException {
-    if (Files.isRegularFile(file)) {
-      return file.toRealPath();
-    }
-    Path destination = file.toAbsolutePath();
-    if (Files.exists(destination) || !Files.isDirectory(destination.resolveSibling("."))) {
-      throw new CommandException(
-          ExitCode.INVALID_INPUT, file + " must be a regular or new file in an existing directory");
-    }
-    return destination;
-  }
-
-  private static void replaceFile(Path file, InputStream content) throws IOException {
-    Path temporaryFile = Files.createTempFile(file.getParent(), ".snapshot-", ".tmp");
-    temporaryFile.toFile().deleteOnExit();
-    try (var temporary = new FileOutputStream(temporaryFile.toFile())) {
-      content.transferTo(temporary);
-      temporary.getFD().sync();
-    }
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   private static CommandException createNotFoundError(String streamName, String producerName) {

@@ -4,7 +4,9 @@ import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import io.orderbus.cli.console.Output;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.OrderbusException;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.StreamDescription;
+import io.orderbus.client.StreamHistory;
 import io.orderbus.server.process.ExitCode;
 import java.io.IOException;
 import java.util.List;
@@ -60,6 +62,14 @@ public final class StreamCommand {
   record Details(
       @JsonUnwrapped Summary summary, List<Long> resumedOffsets, @Nullable Long endOffset) {}
 
+  /** The part of {@link Details} that needs a right on the stream, but not {@code monitor}. */
+  record Offsets(
+      String name,
+      int streamId,
+      long startOffset,
+      List<Long> resumedOffsets,
+      @Nullable Long endOffset) {}
+
   @Command(
       name = "create",
       description = "Create streams.",
@@ -102,8 +112,22 @@ public final class StreamCommand {
       throws IOException {
     try (OrderbusClient client = cluster.createClient()) {
       Long endOffset = findEndOffset(client, name);
+      output.printFields(getDetails(client, name, endOffset));
+    }
+  }
+
+  private static Record getDetails(OrderbusClient client, String name, @Nullable Long endOffset) {
+    try {
       StreamDescription stream = client.getAdmin().describeStream(name);
-      output.printFields(new Details(Summary.of(stream), stream.resumedOffsets(), endOffset));
+      return new Details(Summary.of(stream), stream.resumedOffsets(), endOffset);
+    } catch (OrderbusException e) {
+      if (e.getCode() != OrderbusException.Code.PERMISSION_DENIED) {
+        throw e;
+      }
+      StreamHistory history = client.getStreamHistory(name);
+      ReaderPosition start = history.start();
+      return new Offsets(
+          name, start.streamId(), start.offset(), history.resumedOffsets(), endOffset);
     }
   }
 

@@ -1,8 +1,10 @@
 package io.orderbus.client.internal;
 
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.internal.snapshot.DefaultSnapshotStore;
 import io.orderbus.client.internal.write.MemoryBudget;
 import io.orderbus.client.internal.write.WriteRing;
+import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.FairShareMeter;
@@ -34,6 +36,9 @@ final class ClientContext {
   private @Nullable WriteRing writeRing;
   private boolean memoryReserved;
 
+  /** A broker announces it before any route. */
+  private long incarnation = Incarnation.UNKNOWN;
+
   ClientContext(
       ClientConfig config, EventLoop eventLoop, Network network, MemoryBudget memoryBudget) {
     this.memoryBudget = memoryBudget;
@@ -42,9 +47,10 @@ final class ClientContext {
     this.operations = new OperationRunner(eventLoop, config.requestTimeout().toNanos());
     this.opens = new OpenQueue(eventLoop);
     Network peers =
-        new IncarnationCheckingNetwork(network, eventLoop, Role.CLIENT, incarnation -> {});
+        new IncarnationCheckingNetwork(
+            network, eventLoop, Role.CLIENT, adopted -> incarnation = adopted);
     this.brokers = new BrokerPool(eventLoop, peers, config.bootstrap(), sessions);
-    this.routes = new RouteTable(eventLoop, brokers, config.zone());
+    this.routes = new RouteTable(eventLoop, brokers, config.zone(), () -> incarnation);
     this.snapshots =
         new DefaultSnapshotStore(
             eventLoop, peers, new SnapshotServices(operations, routes), config.requestTimeout());
@@ -52,6 +58,11 @@ final class ClientContext {
 
   ClientConfig getConfig() {
     return config;
+  }
+
+  /** Returns the position of {@code offset} in the history to which {@code route} is bound. */
+  ReaderPosition createPosition(Route route, long offset) {
+    return new ReaderPosition(incarnation, route.getStreamId(), route.getGeneration(), offset);
   }
 
   EventLoop getEventLoop() {

@@ -70,6 +70,6 @@ final class ClusterDescriptions {
             .filter(millis -> millis != Retention.FOREVER)
             .map(Duration::ofMillis),
         stream.getRetainedStart().offset(),
-        stream.getOrigins().stream().map(origin -> origin.end().offset()).toList());
+        stream.getResumedOffsets());
   }
 }

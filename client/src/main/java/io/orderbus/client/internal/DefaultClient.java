@@ -10,6 +10,7 @@ import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.RejectReason;
 import io.orderbus.client.SnapshotStore;
+import io.orderbus.client.StreamHistory;
 import io.orderbus.client.StreamReader;
 import io.orderbus.client.WriteId;
 import io.orderbus.client.internal.write.MemoryBudget;
@@ -154,11 +155,31 @@ public final class DefaultClient implements OrderbusClient {
         operation ->
             context
                 .getRoutes()
-                .lookUpRoute(
+                .lookUpHistory(
                     streamName,
                     options.allowsStaleStream(),
                     operation,
-                    route -> new ReaderOpener(context, operation, route, options).start()));
+                    (route, history) ->
+                        new ReaderOpener(context, operation, route, options).start(history)));
+  }
+
+  @Override
+  public StreamHistory getStreamHistory(String streamName) {
+    return operations.awaitResult(() -> getStreamHistoryAsync(streamName));
+  }
+
+  @Override
+  public CompletableFuture<StreamHistory> getStreamHistoryAsync(String streamName) {
+    Limits.checkName("stream name", streamName);
+    return operations.submit(
+        operation ->
+            context
+                .getRoutes()
+                .lookUpHistory(
+                    streamName,
+                    /* allowsStale= */ false,
+                    operation,
+                    (route, history) -> operation.complete(history)));
   }
 
   @Override

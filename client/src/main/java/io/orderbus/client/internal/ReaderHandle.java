@@ -3,6 +3,7 @@ package io.orderbus.client.internal;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.ProducerEvent;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.RecordHandler;
 import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.log.Entry;
@@ -34,6 +35,7 @@ final class ReaderHandle implements StreamReader {
 
   private final EventLoop eventLoop;
   private final OperationRunner operations;
+  private final ReaderPosition startPosition;
   private final TagFilter tags;
   private final Runnable creditTask;
   private final Runnable closeTask;
@@ -67,12 +69,14 @@ final class ReaderHandle implements StreamReader {
   /** Both tasks will run on the event loop: one as entries are consumed, the other on a close. */
   ReaderHandle(
       ClientContext context,
+      Route route,
       LogPosition start,
       TagFilter tags,
       Runnable creditTask,
       Runnable closeTask) {
     this.eventLoop = context.getEventLoop();
     this.operations = context.getOperations();
+    this.startPosition = context.createPosition(route, start.offset());
     this.nextOffset = start.offset();
     this.nextIndex = Math.max(1, start.index());
     this.tags = tags;
@@ -145,6 +149,11 @@ final class ReaderHandle implements StreamReader {
   @Override
   public long getNextOffset() {
     return nextOffset;
+  }
+
+  @Override
+  public ReaderPosition getPosition() {
+    return startPosition.withOffset(nextOffset);
   }
 
   @Override

@@ -97,15 +97,18 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     this.minTimestampMicros = minTimestampMicros;
     this.startOffset = start.offset();
     this.nextOffset = start.offset();
-    this.links =
-        new ReaderLinks(
-            route, options.getStartOffset().isEmpty() && options.getStartTime().isEmpty());
+    this.links = new ReaderLinks(route, options.startsAtEnd());
     this.nextIndex = start.index();
     this.selector = new BrokerSelector(context.getEventLoop(), route, this);
     this.deniedSessions = new DeniedSessions(selector, this, eventLoop.getTimeNanos());
     this.handle =
         new ReaderHandle(
-            context, start, new TagFilter(options.getTags()), this::grantCredits, this::stop);
+            context,
+            route,
+            start,
+            new TagFilter(options.getTags()),
+            this::grantCredits,
+            this::stop);
     sessions.addParticipant(this);
     selector.start();
   }

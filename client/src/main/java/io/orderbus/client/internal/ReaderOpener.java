@@ -2,6 +2,8 @@ package io.orderbus.client.internal;
 
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.ReaderOptions;
+import io.orderbus.client.ReaderPosition;
+import io.orderbus.client.StreamHistory;
 import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.log.LogPosition;
@@ -32,8 +34,15 @@ final class ReaderOpener {
         options.getStartTime().map(ReaderOpener::toMicros).orElse(Long.MIN_VALUE);
   }
 
-  void start() {
-    if (options.getStartOffset().isPresent()) {
+  void start(StreamHistory history) {
+    // The route is newer than the history if a broker has answered from stale metadata.
+    ReaderPosition current = context.createPosition(route, 0);
+    ReaderPosition saved = options.getStartPosition().orElse(current);
+    if (!saved.withOffset(0).equals(current)) {
+      operation.fail(Code.DATA_LOST, describeStalePosition(saved, current, history));
+    } else if (options.startsAtFirstRetained()) {
+      openReader(LogPosition.atOffset(history.start().offset()));
+    } else if (options.getStartOffset().isPresent()) {
       openReader(LogPosition.atOffset(options.getStartOffset().getAsLong()));
     } else if (options.getStartTime().isPresent()) {
       operation.call(
@@ -62,6 +71,24 @@ final class ReaderOpener {
     if (!operation.complete(reader)) {
       reader.close();
     }
+  }
+
+  private String describeStalePosition(
+      ReaderPosition saved, ReaderPosition current, StreamHistory history) {
+    String cause =
+        saved.streamId() != current.streamId()
+            ? "belongs to another stream, such as a deleted one of this name"
+            : saved.incarnation() != current.incarnation()
+                ? "belongs to another cluster, such as the one before a restore"
+                : "belongs to another generation, such as the one before an accepted loss";
+    return ("position %s %s, so its offset can name another record of stream \"%s\", which has"
+            + " start_offset=%d and resumed_offsets=%s")
+        .formatted(
+            saved,
+            cause,
+            route.getStreamName(),
+            history.start().offset(),
+            history.resumedOffsets());
   }
 
   /** Rounds up, and saturates. */

@@ -1,23 +1,29 @@
 package io.orderbus.client.internal;
 
+import io.orderbus.client.ReaderPosition;
+import io.orderbus.client.StreamHistory;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 
 /** The routes of the streams that the client has used. */
 final class RouteTable {
   private final EventLoop eventLoop;
   private final BrokerPool brokers;
   private final String zone;
+  private final LongSupplier incarnation;
   private final Map<String, Route> routes = new LinkedHashMap<>();
 
-  RouteTable(EventLoop eventLoop, BrokerPool brokers, String zone) {
+  RouteTable(EventLoop eventLoop, BrokerPool brokers, String zone, LongSupplier incarnation) {
     this.eventLoop = eventLoop;
     this.brokers = brokers;
     this.zone = zone;
+    this.incarnation = incarnation;
   }
 
   /**
@@ -47,6 +53,15 @@ final class RouteTable {
   /** Like {@link #resolveRoute}, but asks a broker even if the route is cached. */
   void lookUpRoute(
       String streamName, boolean allowsStale, Operation<?> operation, Consumer<Route> callback) {
+    lookUpHistory(streamName, allowsStale, operation, (route, history) -> callback.accept(route));
+  }
+
+  /** Like {@link #lookUpRoute}, and also passes the history that the broker has reported. */
+  void lookUpHistory(
+      String streamName,
+      boolean allowsStale,
+      Operation<?> operation,
+      BiConsumer<Route, StreamHistory> callback) {
     operation.call(
         brokers::getBrokers,
         new Command.LookupStream(streamName, zone, allowsStale),
@@ -62,7 +77,13 @@ final class RouteTable {
             route = new Route(eventLoop, brokers, routes::size, refresh, result);
             routes.put(streamName, route);
           }
-          callback.accept(route);
+          var start =
+              new ReaderPosition(
+                  incarnation.getAsLong(),
+                  result.streamId(),
+                  result.generation(),
+                  result.startOffset());
+          callback.accept(route, new StreamHistory(start, result.resumedOffsets()));
         });
   }
 

@@ -87,7 +87,8 @@ public final class RestartBenchmark implements AppendListener {
     Process matcher = launcher.start();
     try {
       for (long restartIndex = 0; restartIndex < RESTART_COUNT; restartIndex++) {
-        while (gateway.getNextOffset() < recordCount + restartIndex * RECORDS_BETWEEN_RESTARTS) {
+        while (gateway.getPosition().offset()
+            < recordCount + restartIndex * RECORDS_BETWEEN_RESTARTS) {
           submitRequests(MAX_UNANSWERED_REQUEST_COUNT);
           gateway.pollReports(this::countAnswer);
         }
@@ -101,8 +102,8 @@ public final class RestartBenchmark implements AppendListener {
         System.out.printf(
             "restart: %.2f s, end_offset=%d, replayed=%d, snapshot_bytes=%d%n",
             (System.nanoTime() - startNanos) / 1e9,
-            gateway.getNextOffset(),
-            gateway.getNextOffset() - snapshot.offset(),
+            gateway.getPosition().offset(),
+            gateway.getPosition().offset() - snapshot.offset(),
             snapshot.sizeBytes());
       }
     } finally {

@@ -1,6 +1,7 @@
 package io.orderbus.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.NodeCondition;
@@ -77,10 +78,18 @@ public sealed interface Result {
   /**
    * The brokers through which a client can use a stream, best first. A hint that can be stale.
    *
-   * @param generation the number of losses of records that an operator has accepted in the stream
+   * @param generation the number of the stream's restores and accepted losses
+   * @param startOffset the first retained offset
+   * @param resumedOffsets where the stream continued after each of those, oldest first
    */
   @TypeId(3)
-  record StreamRoute(int streamId, int generation, List<NodeInfo> brokers) implements Result {
+  record StreamRoute(
+      int streamId,
+      int generation,
+      List<NodeInfo> brokers,
+      @Since(4) long startOffset,
+      @Since(4) List<Long> resumedOffsets)
+      implements Result {
     /** The list starts with this many brokers of each zone. A client tries only those quickly. */
     public static final int PREFERRED_BROKERS_PER_ZONE = 2;
   }

@@ -140,6 +140,11 @@ public record StreamMetadata(
         .orElse(List.of());
   }
 
+  /** Returns the offset at which the stream continued after each origin. */
+  public List<Long> getResumedOffsets() {
+    return getOrigins().stream().map(origin -> origin.end().offset()).toList();
+  }
+
   public boolean isDeleting() {
     return findAttribute(StreamAttribute.Deleting.class).isPresent();
   }

@@ -19,8 +19,10 @@ import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerEvent;
 import io.orderbus.client.ReaderOptions;
+import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.RecordBatch;
 import io.orderbus.client.RecordHandler;
+import io.orderbus.client.StreamHistory;
 import io.orderbus.client.StreamReader;
 import io.orderbus.client.WriteId;
 import io.orderbus.client.internal.DefaultClient;
@@ -246,6 +248,31 @@ final class AcceptedLossTest {
                     .allMatch(
                         producer -> producer.getProducer().getState() == Producer.State.CLOSED));
     assertThat(reader.findFailure().orElseThrow().getCode()).isEqualTo(Code.DATA_LOST);
+  }
+
+  @Test
+  void refusesPositionThatWasSavedBeforeTheLoss() {
+    OrderbusClient client = cluster.startClient("a").getClient();
+    StreamReader reader = waitForResult(client.openReaderAsync("orders", ReaderOptions.fromEnd()));
+    ReaderPosition saved = reader.getPosition();
+    reader.close();
+    loseDisks("a", "b", "c");
+
+    long endOffset = acceptLoss();
+
+    assertThat(endOffset).isLessThan(saved.offset());
+    CompletableFuture<StreamReader> resumed =
+        client.openReaderAsync("orders", ReaderOptions.fromPosition(saved));
+    assertThatThrownBy(() -> waitForResult(resumed))
+        .hasMessageContaining("another generation")
+        .hasMessageContaining("resumed_offsets=[%d]", endOffset);
+    StreamHistory history = waitForResult(client.getStreamHistoryAsync("orders"));
+    assertThat(history.resumedOffsets()).containsExactly(endOffset);
+    ReaderPosition current = history.start().withOffset(endOffset);
+    assertThat(
+            waitForResult(client.openReaderAsync("orders", ReaderOptions.fromPosition(current)))
+                .getPosition())
+        .isEqualTo(current);
   }
 
   @Test

@@ -547,7 +547,7 @@ final class ExampleVenueTest {
       ReaderOptions start =
           gateway == null
               ? ReaderOptions.fromEnd()
-              : ReaderOptions.fromOffset(gateway.getNextOffset());
+              : ReaderOptions.fromPosition(gateway.getPosition());
       gateway = waitFor(Gateway.openAsync(host.getClient(), STREAM, gatewayId, start, this));
       host.getEventLoop().scheduleRepeating(ofMillis(20).toNanos(), this::sendAndPoll);
     }

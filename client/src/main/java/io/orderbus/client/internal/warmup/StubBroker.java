@@ -102,7 +102,8 @@ final class StubBroker implements ConnectionHandler {
 
   private Result runCommand(Connection connection, Command command) {
     if (command instanceof Command.LookupStream lookup) {
-      return new Result.StreamRoute(streamNames.indexOf(lookup.name()) + 1, 0, List.of(self));
+      return new Result.StreamRoute(
+          streamNames.indexOf(lookup.name()) + 1, 0, List.of(self), 0, List.of());
     } else if (command instanceof Command.DescribeProducer) {
       return new Result.ProducerInfo(0, false, 0, false, 0);
     } else if (command instanceof Command.OpenProducer) {
