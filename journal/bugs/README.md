@@ -162,6 +162,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A refused watermark marker of one stream moved its broker's other streams](refused-marker-moves-streams.md)
 - [On SeaweedFS, the copy of a missing marker did not fail as missing](seaweed-copy-of-missing-marker.md)
 - [A stream that had lost all objects after its last origin got no new generation](lost-tail-after-origin.md)
+- [`verify` and `restore` succeeded although a stream's last object was lost](lost-last-object-called-intact.md)
 - [A restored stream without its continuation stays unavailable, and `verify` calls it intact](restored-stream-without-continuation.md)
 
 ## Controllers, metadata and failover

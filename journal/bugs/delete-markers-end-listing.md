@@ -21,7 +21,10 @@ It is not done for every listing. That request scans its whole directory, which 
 **Cost.** On SeaweedFS: the right to list versions, and one such request at the end of these listings, plus one for each 500 deleted keys that it passes. So a sweep of a whole prefix slows down with the
 stream's past. On all servers: one more listing for a renewal, a deleted directory, a missing object and an assessment of a loss.
 
-**What remains**, by reading. A proxy that replaces the `Server` header disables the fix. A listing of several directories can still skip the rest of one: `restore` then misses a stream that has no descriptor,
-or copies that `--on-gap truncate` inherits. The sweeps of obsolete generation markers and the listing of `.unreadable/` still end early, which leaves small keys, or delays a report until the scan.
+**Later fix.** A listing of several directories skipped the rest of one, and continued with the next, so its page was not empty. A model tester showed that `verify` and `restore` then missed a stream without a descriptor.
+The copies that `--on-gap truncate` inherits, and their sweep, had the same listing. Each prefix that may have subdirectories now uses `ListObjectVersions` for all its pages.
+The tools first list the descriptors, and then list the cluster's prefix only from the ids that have none, which is usually one request.
+
+**What remains**, by reading. A proxy that replaces the `Server` header disables the fix. The sweeps of obsolete generation markers and the listing of `.unreadable/` still end early, which leaves small keys, or delays a report until the scan.
 
 **Tests.** `VersionListingTest`, `DeleteMarkerTest`, `WatermarkMarkersTest`, and `ExpiryRuleTest.renewsRecordsAfterAPageThatIsFalselyComplete`. They use mocks of that behavior.

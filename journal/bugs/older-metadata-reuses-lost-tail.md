@@ -16,7 +16,6 @@ of the last 16 objects of a backlog.
 **Fix.** New evidence: the [watermark marker](verify-pending-upload.md), which is stored before each watermark. `OffloadedGapSearch` reads it in a proven listing. It passes a gap before the marker.
 If no checkpoint follows that gap, the producers are unknown, so the stream waits, and `cluster status` names the offsets. The operator puts the objects back, or deletes the markers to accept the loss.
 
-**Remains.** If the marker is lost with the object, or only an earlier release has served the stream, the bucket equals one whose last upload never started. A stream must end there, or no
-`accept-older-metadata` would ever finish. The runbook says so. An owner of this release stores the marker at its takeover.
+**Later fix.** If the marker was lost with the object, the stream ended before it. The targets now [store the watermark](../stream-end.md#the-targets-watermark) too.
 
 **Tests.** `OlderMetadataGapTest`: `reusesNoOffsetOfALostLastObject`, `endsBeforeALostLastObjectOnceItsMarkersAreDeleted` and `keepsAShortOffloadedBacklogAfterALostObject`.

@@ -99,13 +99,14 @@ public final class Archive {
         new WatermarkMarkers(clusterId, streamId), store, unmonitoredStore, retries, onStored);
   }
 
-  /** Passes on the position of the last watermark marker, or {@code start} if none is later. */
-  public Cancellable findMarkedEnd(int streamId, LogPosition start, Consumer<LogPosition> onFound) {
+  /** Passes on the position of the last watermark marker, unless it is below {@code minIndex}. */
+  public Cancellable findLastMarker(
+      int streamId, long minIndex, Consumer<Optional<LogPosition>> onFound) {
     var markers = new WatermarkMarkers(clusterId, streamId);
     return retries.retryRequest(
         "listing",
         streamId,
-        (onResult, onFailure) -> markers.findLastPosition(store, start, onResult, onFailure),
+        (onResult, onFailure) -> markers.findLastPosition(store, minIndex, onResult, onFailure),
         onFound);
   }
 
@@ -266,9 +267,18 @@ public final class Archive {
     store.probeUpload();
   }
 
-  /** Passes on the keys of the objects that end after {@code position}, ordered by their ends. */
+  /**
+   * Passes on the keys of the objects that end after {@code position}, ordered by their ends. They
+   * end with the {@link KeyRange} of {@code position}.
+   */
   public Cancellable listKeys(
       int streamId, LogPosition position, Consumer<List<ObjectKey>> onListed) {
-    return new KeyListing(clusterId, store, retries, streamId, position, onListed);
+    return new KeyListing(
+        catalog.findRange(streamId, position),
+        storeWithCopies,
+        retries,
+        streamId,
+        position,
+        onListed);
   }
 }

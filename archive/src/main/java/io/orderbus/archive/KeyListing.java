@@ -6,10 +6,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Lists the objects at the end of a stream. Retries each request until it succeeds. */
+/** Lists the objects at the end of a {@link KeyRange}. Retries each request until it succeeds. */
 final class KeyListing implements Cancellable {
   private static final int PAGE_KEY_COUNT = 512;
 
+  private final KeyRange range;
   private final ObjectStore store;
   private final RetryScheduler retries;
   private final int streamId;
@@ -19,16 +20,17 @@ final class KeyListing implements Cancellable {
   private Cancellable request = Cancellable.NONE;
 
   KeyListing(
-      String clusterId,
+      KeyRange range,
       ObjectStore store,
       RetryScheduler retries,
       int streamId,
       LogPosition position,
       Consumer<List<ObjectKey>> onListed) {
+    this.range = range;
     this.store = store;
     this.retries = retries;
     this.streamId = streamId;
-    this.prefix = ObjectKey.formatPrefix(clusterId, streamId);
+    this.prefix = ObjectKey.formatPrefix(range.clusterId(), streamId);
     this.onListed = onListed;
     listPage(ObjectKey.formatStartAfter(prefix, position), PAGE_KEY_COUNT);
   }
@@ -48,10 +50,13 @@ final class KeyListing implements Cancellable {
   }
 
   private void handlePage(ObjectStore.Page page, String startAfter, int maxKeyCount) {
-    page.objects().forEach(object -> ObjectKey.parse(object.key()).ifPresent(keys::add));
-    // A page with delete markers can falsely be complete. See
-    // journal/bugs/falsely-complete-listing.md.
-    if (!page.objects().isEmpty()) {
+    List<ObjectKey> pageKeys =
+        page.objects().stream().flatMap(object -> ObjectKey.parse(object.key()).stream()).toList();
+    pageKeys.stream().filter(range::contains).forEach(keys::add);
+    if (pageKeys.stream().anyMatch(key -> key.end().offset() > range.end().offset())) {
+      onListed.accept(keys);
+    } else if (!page.objects().isEmpty()) {
+      // A page with delete markers can falsely be complete.
       listPage(page.objects().getLast().key(), PAGE_KEY_COUNT);
     } else if (maxKeyCount != ObjectStore.ALL_KEYS) {
       listPage(startAfter, ObjectStore.ALL_KEYS);

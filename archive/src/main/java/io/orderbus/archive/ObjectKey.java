@@ -61,12 +61,6 @@ public record ObjectKey(String clusterId, int streamId, LogPosition start, LogPo
     return prefix + formatPosition(new LogPosition(index, position.offset())) + "z";
   }
 
-  /** Returns a text that sorts after all keys of a stream, and before those of the next stream. */
-  public static String formatPrefixEnd(String clusterId, int streamId) {
-    // '~' sorts after every digit.
-    return formatPrefix(clusterId, streamId) + "~";
-  }
-
   /** Returns whether the object holds the first entry that {@code position} is within. */
   boolean covers(LogPosition position) {
     return !position.isWithin(start.index() - 1, start.offset())

@@ -67,9 +67,14 @@ public record StreamDescriptor(
         : OptionalInt.empty();
   }
 
+  /** Returns the prefix of all descriptors and tombstones of {@code clusterId}. */
+  public static String formatClusterPrefix(String clusterId) {
+    return clusterId + "/streams/";
+  }
+
   /** Returns the prefix of a stream's descriptors and tombstone. */
   public static String formatPrefix(String clusterId, int streamId) {
-    return String.format(Locale.ROOT, "%s/streams/%010d-", clusterId, streamId);
+    return formatClusterPrefix(clusterId) + String.format(Locale.ROOT, "%010d-", streamId);
   }
 
   /** Returns the key of the object that marks a stream as deleted. Its content has no meaning. */
@@ -95,5 +100,17 @@ public record StreamDescriptor(
     return KeyRange.listRanges(clusterId, origins).stream()
         .filter(range -> range.end().index() > start.index())
         .toList();
+  }
+
+  /** Returns the end of an origin if {@code position} is among the indexes skipped after it. */
+  public LogPosition clampToOriginEnd(LogPosition position) {
+    return origins.stream()
+        .filter(
+            origin ->
+                origin.end().index() < position.index()
+                    && position.index() <= origin.getNextStart().index())
+        .findFirst()
+        .map(Origin::end)
+        .orElse(position);
   }
 }

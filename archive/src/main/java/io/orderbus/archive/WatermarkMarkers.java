@@ -16,9 +16,14 @@ public record WatermarkMarkers(String clusterId, int streamId) {
   private static final Pattern STREAM_SYNTAX = Pattern.compile("\\.watermarks/[^/]+/([0-9]{10})/");
   private static final Pattern KEY_SYNTAX = Pattern.compile(".+/([0-8][0-9]{18})-([0-8][0-9]{18})");
 
+  /** Returns the prefix of the markers of all streams of {@code clusterId}. */
+  public static String formatClusterPrefix(String clusterId) {
+    return ".watermarks/" + clusterId + "/";
+  }
+
   /** It is outside the cluster's prefix, whose listings would pass each marker's delete marker. */
   public String formatPrefix() {
-    return ".watermarks/" + ObjectKey.formatPrefix(clusterId, streamId);
+    return formatClusterPrefix(clusterId) + String.format(Locale.ROOT, "%010d/", streamId);
   }
 
   /** Returns the text after which the keys of the markers from {@code index} on sort. */
@@ -46,33 +51,40 @@ public record WatermarkMarkers(String clusterId, int streamId) {
         + String.format(Locale.ROOT, "-%019d", position.offset());
   }
 
-  /** Passes on the position of the last marker, or {@code start} if none is later. One attempt. */
+  /**
+   * Passes on the position of the last marker, unless it is below {@code minIndex}. One attempt.
+   */
   void findLastPosition(
       ProvingStore store,
-      LogPosition start,
-      Consumer<LogPosition> onFound,
+      long minIndex,
+      Consumer<Optional<LogPosition>> onFound,
       Consumer<RuntimeException> onFailure) {
-    findLastPositionAfter(store, start, formatKey(start), onFound, onFailure);
+    findLastPositionAfter(
+        store,
+        Optional.empty(),
+        formatKey(new LogPosition(minIndex - 1, Long.MAX_VALUE)),
+        onFound,
+        onFailure);
   }
 
   private void findLastPositionAfter(
       ProvingStore store,
-      LogPosition start,
+      Optional<LogPosition> previous,
       String startAfter,
-      Consumer<LogPosition> onFound,
+      Consumer<Optional<LogPosition>> onFound,
       Consumer<RuntimeException> onFailure) {
     store.listProven(
         formatPrefix(),
         startAfter,
         page -> {
-          LogPosition last =
+          Optional<LogPosition> last =
               page.objects().stream()
                   .flatMap(object -> parseKey(object.key()).stream())
-                  .reduce(start, (_, later) -> later);
-          if (last.equals(start)) {
-            skipDeleteMarkers(store, start, startAfter, onFound, onFailure);
+                  .reduce((_, later) -> later);
+          if (last.isEmpty() || last.equals(previous)) {
+            skipDeleteMarkers(store, previous, startAfter, onFound, onFailure);
           } else {
-            findLastPosition(store, last, onFound, onFailure);
+            findLastPositionAfter(store, last, formatKey(last.get()), onFound, onFailure);
           }
         },
         onFailure);
@@ -81,9 +93,9 @@ public record WatermarkMarkers(String clusterId, int streamId) {
   /** A proven page can be falsely empty. The next one starts directly before any later marker. */
   private void skipDeleteMarkers(
       ProvingStore store,
-      LogPosition start,
+      Optional<LogPosition> previous,
       String startAfter,
-      Consumer<LogPosition> onFound,
+      Consumer<Optional<LogPosition>> onFound,
       Consumer<RuntimeException> onFailure) {
     FilteredListing.listObjects(
         store,
@@ -96,8 +108,9 @@ public record WatermarkMarkers(String clusterId, int streamId) {
                 .filter(position -> position.compareTo(startAfter) > 0)
                 .findFirst()
                 .ifPresentOrElse(
-                    position -> findLastPositionAfter(store, start, position, onFound, onFailure),
-                    () -> onFound.accept(start)),
+                    position ->
+                        findLastPositionAfter(store, previous, position, onFound, onFailure),
+                    () -> onFound.accept(previous)),
         onFailure);
   }
 }

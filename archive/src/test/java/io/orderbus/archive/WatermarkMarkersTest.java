@@ -10,6 +10,7 @@ import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -46,9 +47,9 @@ class WatermarkMarkersTest {
                 });
     List<Object> results = new ArrayList<>();
 
-    markers.findLastPosition(store, LogPosition.FIRST, results::add, results::add);
+    markers.findLastPosition(store, LogPosition.FIRST.index(), results::add, results::add);
     simulator.runFor(Duration.ofSeconds(5));
 
-    assertThat(results).containsExactly(last);
+    assertThat(results).containsExactly(Optional.of(last));
   }
 }

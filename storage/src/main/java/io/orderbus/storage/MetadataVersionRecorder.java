@@ -13,18 +13,20 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Stores each metadata version in the manifest, so that a later run exposes controllers on old
- * directories. Only watermarks and bucket generations share a delayed write: they are frequent, and
- * their loss is harmless until a file is reused, which writes the manifest.
+ * Stores each metadata version and its watermarks in the manifest, so that a later run exposes
+ * controllers on old directories. Only watermarks and bucket generations share a delayed write:
+ * they are frequent, and their loss is harmless until a file is reused, which writes the manifest.
  */
 final class MetadataVersionRecorder {
   private static final Duration WATERMARK_DELAY = Duration.ofSeconds(1);
+  private static final int WATERMARK_FEATURE_LEVEL = 4;
 
   private final Catalog catalog;
   private final EventLoop eventLoop;
   private final Map<Integer, StreamMetadata> streamsById = new HashMap<>();
 
   private boolean isWriteScheduled;
+  private boolean recordsWatermarks;
 
   MetadataVersionRecorder(Catalog catalog, EventLoop eventLoop) {
     this.catalog = catalog;
@@ -38,6 +40,7 @@ final class MetadataVersionRecorder {
       StreamMetadata previous = streamsById.put(stream.streamId(), stream);
       hasOnlyWatermarks &= previous != null && differsOnlyInWatermark(previous, stream);
     }
+    recordWatermarks(update);
     if (!hasOnlyWatermarks) {
       catalog.requestWrite();
     } else if (!isWriteScheduled) {
@@ -48,6 +51,15 @@ final class MetadataVersionRecorder {
             isWriteScheduled = false;
             catalog.requestWrite();
           });
+    }
+  }
+
+  /** The update that raises the feature level may name no stream, so it records all of them. */
+  private void recordWatermarks(MetadataUpdate update) {
+    if (update.featureLevel() >= WATERMARK_FEATURE_LEVEL) {
+      (recordsWatermarks ? update.streams() : streamsById.values())
+          .forEach(catalog.getWatermarkTable()::recordWatermark);
+      recordsWatermarks = true;
     }
   }
 

@@ -4,6 +4,7 @@ import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.ReserveSessions;
@@ -12,6 +13,7 @@ import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.NodeStatistics.TargetStatistics;
 import io.orderbus.storage.file.Catalog;
+import io.orderbus.storage.file.WatermarkTable;
 import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.SegmentIndex;
 import io.orderbus.storage.index.StoredSegment;
@@ -173,6 +175,11 @@ final class SegmentStore implements Closeable {
   /** See {@link Catalog#compareAndRaiseStreamVersion}. */
   void compareAndRaiseStreamVersion(long expectedVersion, long version) {
     catalog.compareAndRaiseStreamVersion(expectedVersion, version);
+  }
+
+  /** See {@link WatermarkTable#getOffloadedEnd}. */
+  LogPosition getOffloadedEnd(int streamId) {
+    return catalog.getWatermarkTable().getOffloadedEnd(streamId);
   }
 
   boolean acceptsOlderMetadata() {

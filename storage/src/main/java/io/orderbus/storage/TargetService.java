@@ -2,6 +2,7 @@ package io.orderbus.storage;
 
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.FenceSegment;
+import io.orderbus.protocol.message.Command.GetWatermark;
 import io.orderbus.protocol.message.Command.ListCopies;
 import io.orderbus.protocol.message.Command.LocateEntry;
 import io.orderbus.protocol.message.Command.PingTarget;
@@ -102,6 +103,9 @@ final class TargetService implements ConnectionHandler {
               .locateEntry(locate, result -> connection.send(new Response(requestId, result)));
       case Request(long requestId, ListCopies list) ->
           connection.send(new Response(requestId, listCopies(list)));
+      case Request(long requestId, GetWatermark(int streamId)) ->
+          connection.send(
+              new Response(requestId, new Result.WatermarkFound(store.getOffloadedEnd(streamId))));
       case Request(long requestId, RecordVersion(long expectedVersion, long version)) -> {
         store.compareAndRaiseStreamVersion(expectedVersion, version);
         connection.send(

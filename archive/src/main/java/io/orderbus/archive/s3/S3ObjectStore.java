@@ -369,6 +369,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       boolean isFromSeaweedFs =
           page.sdkHttpResponse().firstMatchingHeader("Server").orElse("").startsWith("SeaweedFS");
       isSeaweedFs = isFromSeaweedFs;
+      if (maxKeyCount == ALL_KEYS && isFromSeaweedFs && VersionListing.maySpanDirectories(prefix)) {
+        return VersionListing.listObjects(client, bucket, prefix, startAfter);
+      }
       if (!isTruncated && maxKeyCount == ALL_KEYS && isFromSeaweedFs) {
         if (page.contents().stream().noneMatch(item -> item.key().compareTo(startAfter) > 0)) {
           return VersionListing.listObjects(client, bucket, prefix, startAfter);

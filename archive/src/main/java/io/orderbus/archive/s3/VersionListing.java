@@ -4,6 +4,7 @@ import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
 import java.time.Duration;
 import java.util.List;
+import java.util.regex.Pattern;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsRequest;
 import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
@@ -16,7 +17,19 @@ final class VersionListing {
   /** The server scans a whole directory for each request. */
   private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(5);
 
+  /** A stream's entries, snapshots or markers, or the keys with a common start of their name. */
+  private static final Pattern SINGLE_DIRECTORY_SYNTAX =
+      Pattern.compile(".*(?<!/origins)/[0-9]{10}/|.*[^/]");
+
   private VersionListing() {}
+
+  /**
+   * Returns whether {@code prefix} may have subdirectories. {@code ListObjectsV2} continues with
+   * the next one after it has omitted keys, so even a nonempty page can be incomplete.
+   */
+  static boolean maySpanDirectories(String prefix) {
+    return !SINGLE_DIRECTORY_SYNTAX.matcher(prefix).matches();
+  }
 
   /** Returns the first current objects after {@code startAfter}. Only an empty page is the last. */
   static Page listObjects(S3Client client, String bucket, String prefix, String startAfter) {

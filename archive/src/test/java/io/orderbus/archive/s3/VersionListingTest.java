@@ -17,26 +17,41 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
-/** The mock has the object venue/a, the deleted key venue/b, and the object venue/c. */
+/** In one directory, the mock has the object a, the deleted key b, and the object c. */
 class VersionListingTest {
+  private static final String DIRECTORY = "venue/0000000001/";
+
   @Test
   void marksANonemptyPageOfSeaweedAsTruncated() throws IOException {
-    assertThat(listPage("SeaweedFS 30GB 4.18", "venue/"))
-        .isEqualTo(new Page(List.of(new Summary("venue/a", 1)), /* isTruncated= */ true));
+    assertThat(listPage("SeaweedFS 30GB 4.18", DIRECTORY))
+        .isEqualTo(
+            new Page(List.of(new Summary("venue/0000000001/a", 1)), /* isTruncated= */ true));
   }
 
   @Test
   void findsAnObjectAfterAPageOfDeleteMarkers() throws IOException {
-    assertThat(listPage("SeaweedFS 30GB 4.18", "venue/a").objects())
-        .containsExactly(new Summary("venue/c", 1));
+    assertThat(listPage("SeaweedFS 30GB 4.18", "venue/0000000001/a").objects())
+        .containsExactly(new Summary("venue/0000000001/c", 1));
   }
 
   @Test
   void listsNoVersionsOfAnotherServer() throws IOException {
-    assertThat(listPage("AmazonS3", "venue/a").objects()).isEmpty();
+    assertThat(listPage("AmazonS3", "venue/0000000001/a").objects()).isEmpty();
+  }
+
+  /** ListObjectsV2 skips c, and continues with the next directory. */
+  @Test
+  void findsAnObjectThatAPageOfSeveralDirectoriesOmits() throws IOException {
+    assertThat(listPage("SeaweedFS 30GB 4.18", "venue/", DIRECTORY + "a").objects())
+        .containsExactly(new Summary(DIRECTORY + "c", 1));
   }
 
   private static Page listPage(String serverName, String startAfter) throws IOException {
+    return listPage(serverName, DIRECTORY, startAfter);
+  }
+
+  private static Page listPage(String serverName, String prefix, String startAfter)
+      throws IOException {
     var server = HttpServer.create(new InetSocketAddress(InetAddress.ofLiteral("127.0.0.1"), 0), 0);
     server.createContext("/", exchange -> sendResponse(exchange, serverName));
     server.start();
@@ -47,7 +62,7 @@ class VersionListingTest {
             new S3Config("bucket", "us-east-1", endpoint, "test", "test"), directExecutor)) {
       CompletableFuture<Page> page = new CompletableFuture<>();
       store.list(
-          "venue/", startAfter, ObjectStore.ALL_KEYS, page::complete, page::completeExceptionally);
+          prefix, startAfter, ObjectStore.ALL_KEYS, page::complete, page::completeExceptionally);
       return page.join();
     } finally {
       server.stop(0);
@@ -64,24 +79,30 @@ class VersionListingTest {
   }
 
   private static String formatBody(String query) {
-    if (query.contains("key-marker=venue/a")) {
+    if (query.contains("key-marker=venue/0000000001/a")) {
       return """
-      <ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>venue/b</NextKeyMarker>
-      <DeleteMarker><Key>venue/b</Key><IsLatest>true</IsLatest></DeleteMarker>
-      <Version><Key>venue/b</Key><IsLatest>false</IsLatest><Size>1</Size></Version>
+      <ListVersionsResult><IsTruncated>true</IsTruncated><NextKeyMarker>venue/0000000001/b</NextKeyMarker>
+      <DeleteMarker><Key>venue/0000000001/b</Key><IsLatest>true</IsLatest></DeleteMarker>
+      <Version><Key>venue/0000000001/b</Key><IsLatest>false</IsLatest><Size>1</Size></Version>
       </ListVersionsResult>
       """;
     }
-    if (query.contains("key-marker=venue/b")) {
+    if (query.contains("key-marker=venue/0000000001/b")) {
       return """
       <ListVersionsResult><IsTruncated>false</IsTruncated>
-      <Version><Key>venue/c</Key><IsLatest>true</IsLatest><Size>1</Size></Version>
+      <Version><Key>venue/0000000001/c</Key><IsLatest>true</IsLatest><Size>1</Size></Version>
       </ListVersionsResult>
+      """;
+    }
+    if (List.of(query.split("&")).contains("prefix=venue/")) {
+      return """
+      <ListBucketResult><IsTruncated>false</IsTruncated>
+      <Contents><Key>venue/0000000002/a</Key><Size>1</Size></Contents></ListBucketResult>
       """;
     }
     return """
     <ListBucketResult><IsTruncated>false</IsTruncated>
-    <Contents><Key>venue/a</Key><Size>1</Size></Contents></ListBucketResult>
+    <Contents><Key>venue/0000000001/a</Key><Size>1</Size></Contents></ListBucketResult>
     """;
   }
 }

@@ -6,7 +6,8 @@ import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.StreamDescriptor;
-import io.orderbus.archive.WatermarkMarkers;
+import io.orderbus.archive.coverage.Coverage;
+import io.orderbus.archive.coverage.StreamEnd;
 import io.orderbus.broker.offline.StoredStream.StoredObject;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Checkpoint;
@@ -15,7 +16,6 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.RecordReader;
-import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -179,18 +179,15 @@ public final class BucketVerifier {
       this.stream = stream;
       this.streamBucket = new OriginCopyBucket(bucket, stream.descriptor());
       this.coverage = new Coverage(stream.descriptor());
-      // The checkpoint at a retained start is stored before the start moves there.
-      LogPosition start = stream.descriptor().start();
-      this.end =
-          start.equals(LogPosition.FIRST)
-              ? start
-              : new LogPosition(start.index() + 1, start.offset());
+      this.end = stream.descriptor().start();
     }
 
     /** Returns nothing if the stream was deleted meanwhile. */
     Optional<StreamReport> createReport() {
-      verifyObjects(stream.listObjects(streamBucket).map(this::extendEnd));
-      excludeUnfinishedUploads();
+      verifyObjects(stream.listObjects(streamBucket).map(this::recordListedObject));
+      end = resolveEnd();
+      // The marker is read last, so it can cover objects that were stored after their listing.
+      verifyMissingObjects();
       for (int recheck = 0;
           recheck < MAX_RECHECK_COUNT && findProblems().size() > problemsByKey.size();
           recheck++) {
@@ -200,7 +197,7 @@ public final class BucketVerifier {
           return Optional.empty();
         }
         stream = reloaded.get();
-        verifyObjects(stream.listObjects(streamBucket).filter(this::canFillGap));
+        verifyMissingObjects();
       }
       StreamDescriptor descriptor = stream.descriptor();
       var snapshots = new StoredSnapshots(streamBucket, descriptor);
@@ -220,33 +217,26 @@ public final class BucketVerifier {
                   .toList()));
     }
 
-    private StoredObject extendEnd(StoredObject object) {
-      end = Coverage.getLater(end, object.key().end());
+    private StoredObject recordListedObject(StoredObject object) {
+      coverage.recordListedObject(object.key());
       return object;
     }
 
-    /**
-     * Uploads finish out of order, so this moves {@code end} to the first gap that starts at or
-     * after the last watermark marker. Without a current marker, any gap can be a lost object.
-     */
-    private void excludeUnfinishedUploads() {
+    private LogPosition resolveEnd() {
       StreamDescriptor descriptor = stream.descriptor();
-      if (coverage.findEnd(descriptor.start()).index() >= end.index()) {
-        return;
+      Optional<LogPosition> lastMarker =
+          new StoredWatermarks(bucket, descriptor.clusterId())
+              .findLastPosition(
+                  descriptor.streamId(),
+                  StreamEnd.computeMinMarkerIndex(descriptor, offloadedIndex));
+      return StreamEnd.resolve(coverage, offloadedIndex, lastMarker).position();
+    }
+
+    private void verifyMissingObjects() {
+      LogPosition gapStart = coverage.findFirstMissing(stream.descriptor().start());
+      if (gapStart.index() < end.index()) {
+        verifyObjects(stream.listObjectsFrom(streamBucket, gapStart).filter(this::canFillGap));
       }
-      // A retained start and an origin's end are never above the watermark.
-      long minIndex = Math.max(offloadedIndex + 1, descriptor.start().index());
-      for (Origin origin : descriptor.origins()) {
-        minIndex = Math.max(minIndex, origin.end().index());
-      }
-      var markers = new WatermarkMarkers(descriptor.clusterId(), descriptor.streamId());
-      bucket
-          .listObjects(markers.formatPrefix(), markers.formatStartAfter(minIndex))
-          .flatMap(object -> WatermarkMarkers.parseKey(object.key()).stream())
-          .reduce(Coverage::getLater)
-          .map(coverage::findEnd)
-          .filter(gapStart -> gapStart.index() < end.index() && !coverage.hasUnknownOrigin())
-          .ifPresent(gapStart -> end = gapStart);
     }
 
     private boolean canFillGap(StoredObject object) {
@@ -270,14 +260,14 @@ public final class BucketVerifier {
       sizeBytes += result.object.summary().sizeBytes();
       result.problem.ifPresent(problem -> problemsByKey.put(key.toString(), problem));
       if (result.problem.filter(problem -> problem.kind() == Problem.Kind.CORRUPT).isEmpty()) {
-        coverage.addObject(key);
+        coverage.addIntactObject(key);
       }
     }
 
     private List<Problem> findProblems() {
       List<Problem> problems = new ArrayList<>(stream.problems());
       problems.addAll(problemsByKey.values());
-      problems.addAll(coverage.findProblems(stream.descriptor().start(), end));
+      problems.addAll(Problem.listDefects(coverage, stream.descriptor().start(), end));
       return problems;
     }
   }

@@ -35,7 +35,7 @@ import java.util.stream.Stream;
  * an object of the old cluster. See journal/restore.md.
  */
 public final class ClusterRestorer {
-  /** What to do with a stream that has objects after a gap. */
+  /** What to do with a stream that has a gap, which includes lost last objects. */
   public enum GapPolicy {
     /** The caller restores nothing. */
     FAIL,
@@ -50,7 +50,8 @@ public final class ClusterRestorer {
    *
    * @param storedName its name in the bucket: empty if unknown, and not {@code descriptor}'s if a
    *     newer stream has it
-   * @param omittedRecordCount the offsets from its end to the end of its last listed object
+   * @param omittedRecordCount the offsets from its end to the end of the last object that it has or
+   *     had
    */
   public record StreamPlan(
       StreamDescriptor descriptor,
@@ -257,7 +258,7 @@ public final class ClusterRestorer {
         restored,
         old.name(),
         continuation,
-        Math.max(0, end.listedEnd().offset() - continuation.end().offset()),
+        Math.max(0, end.storedEnd().offset() - continuation.end().offset()),
         restorable,
         InheritedCopy.listCopies(objects, restored, restorable),
         Stream.concat(end.problems().stream(), snapshots.confirmProblems().stream()).toList());

@@ -1,7 +1,10 @@
 package io.orderbus.broker.offline;
 
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.coverage.Coverage;
 import io.orderbus.protocol.log.LogPosition;
+import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +21,7 @@ public record Problem(
     CORRUPT,
     /** Two intact objects give one entry different offsets. */
     CONFLICT,
-    /** No intact object has these entries, although one was stored after them. */
+    /** No intact object has these entries, although they or later ones were stored. */
     GAP,
     /** An object is in an archive tier, so its content is unchecked. */
     ARCHIVED
@@ -42,14 +45,43 @@ public record Problem(
         "the object is in an archive tier, and must be restored to be checked");
   }
 
-  static Problem createGap(LogPosition start, LogPosition end) {
+  /** Returns the conflicts of {@code coverage}, and its gaps from {@code start} to {@code end}. */
+  static List<Problem> listDefects(Coverage coverage, LogPosition start, LogPosition end) {
+    return Stream.concat(
+            coverage.getConflicts().stream().map(Problem::createConflict),
+            coverage.findGaps(start, end).stream()
+                .map(gap -> createGap(gap, "no intact object has")))
+        .toList();
+  }
+
+  static Problem createUnfinishedUpload(Coverage.Span gap) {
+    return createGap(gap, "an unfinished upload has");
+  }
+
+  private static Problem createGap(Coverage.Span gap, String cause) {
+    LogPosition start = gap.start();
+    LogPosition end = gap.end();
     return new Problem(
         Kind.GAP,
         start.offset(),
         end.offset(),
         null,
-        "no intact object has the %d records from offset %d (entries %d to %d)"
+        "%s the %d records from offset %d (entries %d to %d)"
             .formatted(
-                end.offset() - start.offset(), start.offset(), start.index(), end.index() - 1));
+                cause,
+                end.offset() - start.offset(),
+                start.offset(),
+                start.index(),
+                end.index() - 1));
+  }
+
+  private static Problem createConflict(Coverage.Conflict conflict) {
+    return new Problem(
+        Kind.CONFLICT,
+        Math.min(conflict.firstOffset(), conflict.secondOffset()),
+        Math.max(conflict.firstOffset(), conflict.secondOffset()),
+        null,
+        "objects put entry %d at offset %d and at offset %d"
+            .formatted(conflict.index(), conflict.firstOffset(), conflict.secondOffset()));
   }
 }

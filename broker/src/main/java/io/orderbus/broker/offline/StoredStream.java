@@ -4,7 +4,6 @@ import io.orderbus.archive.KeyRange;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
-import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.protocol.MalformedDataException;
@@ -12,10 +11,10 @@ import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.log.LogPosition;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalInt;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -100,27 +99,30 @@ record StoredStream(StreamDescriptor descriptor, List<Problem> problems) {
         .filter(object -> range.contains(object.key()));
   }
 
-  /** Returns each stream that has any object, with its last descriptor or its tombstone. */
+  /**
+   * Returns each stream that has a descriptor, an object or a watermark marker, with its last
+   * descriptor or its tombstone.
+   */
   private static SortedMap<Integer, Optional<Summary>> findLastDescriptors(
       Bucket bucket, String clusterId) {
     SortedMap<Integer, Optional<Summary>> descriptors = new TreeMap<>();
-    String prefix = clusterId + "/";
-    for (String startAfter = prefix; ; ) {
-      Page page = bucket.listPage(prefix, startAfter);
-      for (Summary object : page.objects()) {
-        Optional<ObjectKey> key = ObjectKey.parse(object.key());
-        OptionalInt describedId = StreamDescriptor.parseStreamId(object.key());
-        key.ifPresent(parsed -> descriptors.putIfAbsent(parsed.streamId(), Optional.empty()));
-        describedId.ifPresent(streamId -> descriptors.put(streamId, Optional.of(object)));
-        // The next page skips the stream's other objects.
-        startAfter =
-            key.map(parsed -> ObjectKey.formatPrefixEnd(clusterId, parsed.streamId()))
-                .orElse(object.key());
-      }
-      if (page.objects().isEmpty()) {
-        return descriptors;
-      }
-    }
+    String prefix = StreamDescriptor.formatClusterPrefix(clusterId);
+    bucket
+        .listObjects(prefix, prefix)
+        .forEach(
+            object ->
+                StreamDescriptor.parseStreamId(object.key())
+                    .ifPresent(streamId -> descriptors.put(streamId, Optional.of(object))));
+    // A running cluster may have created such a stream since that listing.
+    Consumer<Integer> addStream =
+        streamId -> descriptors.put(streamId, findLastDescriptor(bucket, clusterId, streamId));
+    StreamDirectories.findOtherIds(
+            bucket, clusterId + "/", descriptors.keySet(), key -> ObjectKey.parse(key).isPresent())
+        .forEach(addStream);
+    new StoredWatermarks(bucket, clusterId)
+        .findOtherStreamIds(descriptors.keySet())
+        .forEach(addStream);
+    return descriptors;
   }
 
   private static Optional<StoredStream> readStream(Bucket bucket, String clusterId, int streamId) {

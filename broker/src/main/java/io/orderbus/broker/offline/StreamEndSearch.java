@@ -6,10 +6,13 @@ import io.orderbus.archive.ArchivedObject;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.ObjectStore.NoSuchObjectException;
 import io.orderbus.archive.StreamDescriptor;
+import io.orderbus.archive.coverage.Coverage;
+import io.orderbus.archive.coverage.StreamEnd;
 import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.offline.StoredStream.StoredObject;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.UnsupportedFormatException;
+import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
@@ -20,17 +23,21 @@ import java.util.Optional;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
-/** Finds where a restored stream ends. It lists all objects, and reads only the last ones. */
+/**
+ * Applies a {@link GapPolicy} to a stream's {@link StreamEnd}. It lists all objects, and reads only
+ * the last ones.
+ */
 final class StreamEndSearch {
   /**
    * The end of a stream.
    *
    * @param origins those of the restored stream. The last has the end.
    * @param tail the entries from the last checkpoint to the end
-   * @param listedEnd the end of the last object, which is later if a gap precedes that
+   * @param storedEnd the end of the last object that the bucket has or had, which is later if there
+   *     is a gap
    */
   record Result(
-      List<Origin> origins, List<Entry> tail, LogPosition listedEnd, List<Problem> problems) {}
+      List<Origin> origins, List<Entry> tail, LogPosition storedEnd, List<Problem> problems) {}
 
   /** Bounds the listings, each of which excludes one more corrupt object at the end. */
   private static final int MAX_CORRUPT_OBJECT_COUNT = 64;
@@ -39,6 +46,9 @@ final class StreamEndSearch {
   private final StoredStream stream;
   private final StreamDescriptor descriptor;
   private final SortedMap<String, Problem> corruptionsByKey = new TreeMap<>();
+
+  /** It is read only once, since a running cluster would overtake each listing. */
+  private Optional<LogPosition> lastMarker = Optional.empty();
 
   StreamEndSearch(Bucket bucket, StoredStream stream) {
     this.bucket = bucket;
@@ -61,45 +71,68 @@ final class StreamEndSearch {
     throw createError("its last %d objects are corrupt".formatted(corruptionsByKey.size()));
   }
 
-  /** Returns nothing if it has found another corrupt object. */
+  /** Returns nothing if it has found another corrupt object, or a marker after the listed ones. */
   private Optional<Result> tryFindEnd(GapPolicy policy) {
-    LogPosition start = descriptor.start();
-    Coverage coverage = new Coverage(descriptor);
-    LogPosition listedEnd =
-        stream
-            .listObjects(bucket)
-            .map(
-                object -> {
-                  if (isIntact(object)) {
-                    coverage.addObject(object.key());
-                  }
-                  return object.key().end();
-                })
-            .reduce(start, Coverage::getLater);
+    Coverage coverage = listCoverage();
     LogPosition end =
-        toOriginEnd(
-            policy == GapPolicy.TRUNCATE ? coverage.findEnd(start) : coverage.findLastEnd(start));
-
+        descriptor.clampToOriginEnd(
+            policy == GapPolicy.TRUNCATE
+                ? coverage.findFirstMissing(descriptor.start())
+                : coverage.getIntactEnd());
     if (coverage.hasUnknownOrigin()) {
       throw createError("it has had an accepted loss, and no intact descriptor says where");
     }
     if (descriptor.name().isEmpty() && end.equals(LogPosition.FIRST)) {
       throw createError("no intact descriptor has its start, and no object its first entry");
     }
+    Optional<List<Entry>> tail = readTail(end);
+    if (tail.isEmpty()) {
+      return Optional.empty();
+    }
+    long offloadedIndex = getOffloadedIndex(tail.get());
+    if (lastMarker.isEmpty()) {
+      lastMarker =
+          new StoredWatermarks(bucket, descriptor.clusterId())
+              .findLastPosition(
+                  descriptor.streamId(),
+                  StreamEnd.computeMinMarkerIndex(descriptor, offloadedIndex));
+      if (lastMarker
+          .filter(marker -> marker.index() > coverage.getListedEnd().index())
+          .isPresent()) {
+        return Optional.empty();
+      }
+    }
+    LogPosition streamEnd = StreamEnd.resolve(coverage, offloadedIndex, lastMarker).position();
+    LogPosition storedEnd = Coverage.getLater(streamEnd, coverage.getListedEnd());
 
     List<Problem> problems = new ArrayList<>(stream.problems());
     problems.addAll(corruptionsByKey.values());
-    problems.addAll(coverage.findProblems(start, listedEnd));
-    return readTail(end).map(tail -> new Result(listOrigins(end), tail, listedEnd, problems));
+    problems.addAll(Problem.listDefects(coverage, descriptor.start(), streamEnd));
+    // The later objects have acknowledged records, so the operator chooses whether to keep them.
+    coverage
+        .findGaps(streamEnd, storedEnd)
+        .forEach(gap -> problems.add(Problem.createUnfinishedUpload(gap)));
+    return Optional.of(new Result(listOrigins(end), tail.get(), storedEnd, problems));
   }
 
-  /** Returns the end of the origin if {@code position} is the start that follows it. */
-  private LogPosition toOriginEnd(LogPosition position) {
-    return descriptor.origins().stream()
-        .filter(origin -> origin.getNextStart().equals(position))
-        .findFirst()
-        .map(Origin::end)
-        .orElse(position);
+  private Coverage listCoverage() {
+    Coverage coverage = new Coverage(descriptor);
+    stream
+        .listObjects(bucket)
+        .forEach(
+            object -> {
+              coverage.recordListedObject(object.key());
+              if (isIntact(object)) {
+                coverage.addIntactObject(object.key());
+              }
+            });
+    return coverage;
+  }
+
+  private static long getOffloadedIndex(List<Entry> tail) {
+    return !tail.isEmpty() && tail.getFirst().getType() == EntryType.CHECKPOINT
+        ? Checkpoint.decodeEntry(tail.getFirst()).offloadedIndex()
+        : 0;
   }
 
   private List<Origin> listOrigins(LogPosition end) {

@@ -79,7 +79,7 @@ public final class Permissions {
           Sender.BROKER;
       case Command.ProbeTarget _, Command.PingTarget _ -> Sender.BROKER;
       case Command.RecordVersion _, Command.CheckControllerLost _ -> Sender.BROKER;
-      case Command.LocateEntry _, Command.ListCopies _ -> Sender.BROKER;
+      case Command.LocateEntry _, Command.ListCopies _, Command.GetWatermark _ -> Sender.BROKER;
       case Command.FenceSegment _, Command.ReadEntries _ -> Sender.BROKER;
     };
   }

@@ -2,6 +2,7 @@ package io.orderbus.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.NodeMode;
@@ -264,6 +265,14 @@ public sealed interface Command {
    */
   @TypeId(120)
   record ListCopies(int streamId, long openSegmentId) implements TargetCommand {}
+
+  /**
+   * Asks for the highest watermark of a stream that the target has stored, which older metadata
+   * does not lower. Result: {@link Result.WatermarkFound}.
+   */
+  @Since(4)
+  @TypeId(200)
+  record GetWatermark(int streamId) implements TargetCommand {}
 
   /**
    * Makes the target store the metadata version {@code version}, if its stored one is {@code

@@ -199,6 +199,11 @@ public sealed interface Result {
     public record Copy(long segmentId, long lastIndex) {}
   }
 
+  /** The stream's entries before {@code offloadedEnd} were offloaded. */
+  @Since(4)
+  @TypeId(200)
+  record WatermarkFound(LogPosition offloadedEnd) implements Result {}
+
   /** The command has taken effect. */
   @TypeId(40)
   record Done() implements Result {}

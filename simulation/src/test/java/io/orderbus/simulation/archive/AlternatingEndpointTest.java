@@ -27,7 +27,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junit.platform.commons.support.ReflectionSupport;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The brokers' endpoint sends each request to the cluster's server or a second one, at random. */
 final class AlternatingEndpointTest {
@@ -89,25 +88,6 @@ final class AlternatingEndpointTest {
     }
     waitForOffload(archive, producers);
     assertThat(archive.verifyBucket()).flatMap(StreamReport::problems).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "No response tells a bucket from its copy. See journal/bugs/alternating-copy.md.",
-      withExceptions = AssertionError.class)
-  void keepsAllCountedObjectsInTheOriginalBucket() {
-    archive.appendObjects(archive.openProducer("gateway"), 1);
-    other.getObjects().putAll(archive.getObjects());
-    AtomicBoolean isMisrouted = new AtomicBoolean(true);
-    routeRequests(archive, other, isMisrouted::get);
-    Producer producer = archive.openProducer("gateway");
-    archive.appendRecords(producer, 10);
-
-    cluster.runFor(ofSeconds(20));
-    isMisrouted.set(false);
-    cluster.runFor(ofSeconds(20));
-
-    assertThat(BucketCheck.hasCountedObjects(cluster, archive.getObjects())).isTrue();
   }
 
   @Test

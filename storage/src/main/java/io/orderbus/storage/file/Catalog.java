@@ -4,6 +4,7 @@ import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.IoThread;
 import io.orderbus.storage.file.Manifest.SpillRecord;
 import io.orderbus.storage.file.Manifest.WalRecord;
+import io.orderbus.storage.file.WatermarkTable.Watermark;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
 import java.io.IOException;
@@ -39,6 +40,7 @@ public final class Catalog implements AutoCloseable {
   private Runnable versionListener = () -> {};
   private int lastDamagedRun;
   private final DamageTable damageTable;
+  private final WatermarkTable watermarkTable;
   private boolean changed;
   private boolean writing;
 
@@ -57,6 +59,7 @@ public final class Catalog implements AutoCloseable {
     this.lastDamagedRun = previous.lastDamagedRun();
     this.damageTable =
         new DamageTable(files.getRecordedDamage(), lastDamagedRun, this::requestWrite);
+    this.watermarkTable = new WatermarkTable(files.getRecordedWatermarks());
     previous.walFiles().forEach(file -> walFiles.put(file.generation(), file));
     previous.spillFiles().forEach(file -> spillFiles.put(file.generation(), file));
   }
@@ -132,6 +135,10 @@ public final class Catalog implements AutoCloseable {
     return damageTable;
   }
 
+  public WatermarkTable getWatermarkTable() {
+    return watermarkTable;
+  }
+
   /** Runs {@code callback} when all earlier changes are durable. */
   public void runWhenDurable(Runnable callback) {
     callbacks.add(callback);
@@ -146,7 +153,8 @@ public final class Catalog implements AutoCloseable {
 
   /** Makes all changes durable. Blocks; only for start-up, before any background write. */
   public void writeNow() throws IOException {
-    files.writeFirst(createManifest(), streamVersion, damageTable.toDamage());
+    files.writeFirst(
+        createManifest(), streamVersion, damageTable.toDamage(), watermarkTable.listWatermarks());
   }
 
   @Override
@@ -168,9 +176,10 @@ public final class Catalog implements AutoCloseable {
     Manifest manifest = createManifest();
     long writtenStreamVersion = streamVersion;
     Damage damage = damageTable.toDamage();
+    List<Watermark> watermarks = watermarkTable.listWatermarks();
     int callbackCount = callbacks.size();
     thread.execute(
-        () -> files.write(manifest, writtenStreamVersion, damage),
+        () -> files.write(manifest, writtenStreamVersion, damage, watermarks),
         () -> {
           finishWrite(callbackCount);
           if (durableStreamVersion != writtenStreamVersion) {

@@ -8,7 +8,10 @@ import io.orderbus.node.disk.ChecksummedFile;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
 import io.orderbus.node.disk.UnreadableCopyException;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.codec.Since;
+import io.orderbus.storage.file.WatermarkTable.Watermark;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
@@ -25,7 +28,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class ManifestFiles {
   /** The contents of a copy. */
-  public record Contents(DiskIds diskIds, long streamVersion, Manifest manifest, Damage damage) {}
+  public record Contents(
+      DiskIds diskIds,
+      long streamVersion,
+      Manifest manifest,
+      Damage damage,
+      @Since(4) List<Watermark> watermarks) {}
 
   /** The same in format version 2. */
   public record ContentsV2(DiskIds diskIds, long streamVersion, Manifest manifest) {}
@@ -46,6 +54,7 @@ public final class ManifestFiles {
   private @Nullable DiskIds diskIds;
   private long recordedStreamVersion;
   private Damage recordedDamage = Damage.NONE;
+  private List<Watermark> recordedWatermarks = List.of();
   private long recordedSequence = -1;
 
   /** The copy that is safe to overwrite, because the other one is valid and at least as new. */
@@ -102,21 +111,29 @@ public final class ManifestFiles {
     return recordedDamage;
   }
 
+  /** Returns the watermarks in the copy that {@link #read} has returned. */
+  List<Watermark> getRecordedWatermarks() {
+    return recordedWatermarks;
+  }
+
   /** Sets the disk ids that each write records. Precedes the first. */
   public void setDiskIds(DiskIds diskIds) {
     this.diskIds = diskIds;
   }
 
   /** Like {@link #write}, for the first write of a run, which may create the copies. */
-  void writeFirst(Manifest manifest, long streamVersion, Damage damage) throws IOException {
-    write(manifest, streamVersion, damage);
+  void writeFirst(Manifest manifest, long streamVersion, Damage damage, List<Watermark> watermarks)
+      throws IOException {
+    write(manifest, streamVersion, damage, watermarks);
     disk.syncDirectory(directory);
   }
 
-  void write(Manifest manifest, long streamVersion, Damage damage) throws IOException {
+  void write(Manifest manifest, long streamVersion, Damage damage, List<Watermark> watermarks)
+      throws IOException {
     ByteBuf bytes =
         FORMAT.encode(
-            new Contents(Objects.requireNonNull(diskIds), streamVersion, manifest, damage));
+            new Contents(
+                Objects.requireNonNull(diskIds), streamVersion, manifest, damage, watermarks));
     int length = Blocks.roundUp(bytes.readableBytes());
     if (buffer.capacity() < length) {
       buffer = Disk.allocateAligned(2 * length);
@@ -131,18 +148,22 @@ public final class ManifestFiles {
   }
 
   /**
-   * Extends both copies, so that {@code walFileCount} more records fit without free space. Follows
-   * {@link #writeFirst}.
+   * Extends both copies, so that {@code walFileCount} more records and the watermarks of all
+   * streams fit without free space. Follows {@link #writeFirst}.
    */
   public void reserveSpace(long walFileCount) {
-    long reservedBytes = buffer.limit() + walFileCount * WAL_RECORD_BYTES;
-    ByteBuffer zeros = Disk.allocateAligned(BLOCK_BYTES);
+    int reservedBytes =
+        Blocks.roundUp(
+            Math.toIntExact(
+                buffer.limit()
+                    + walFileCount * WAL_RECORD_BYTES
+                    + (long) (Limits.MAX_STREAMS - recordedWatermarks.size())
+                        * WatermarkTable.WATERMARK_BYTES));
     for (Path copy : copies) {
       try (DiskFile file = disk.open(copy, Disk.Mode.DIRECT_SYNC)) {
-        for (long position = Blocks.roundUp((int) file.getSize());
-            position < reservedBytes;
-            position += BLOCK_BYTES) {
-          file.write(zeros.rewind(), position);
+        int sizeBytes = Blocks.roundUp((int) file.getSize());
+        if (sizeBytes < reservedBytes) {
+          file.write(Disk.allocateAligned(reservedBytes - sizeBytes), sizeBytes);
         }
       } catch (IOException e) {
         LOG.warn("Cannot reserve space for {}: {}", copy, e.toString());
@@ -152,7 +173,7 @@ public final class ManifestFiles {
 
   private static Contents upgradeContents(ContentsV2 contents) {
     return new Contents(
-        contents.diskIds(), contents.streamVersion(), contents.manifest(), Damage.NONE);
+        contents.diskIds(), contents.streamVersion(), contents.manifest(), Damage.NONE, List.of());
   }
 
   private Manifest readCopy(Path path) throws IOException {
@@ -167,6 +188,7 @@ public final class ManifestFiles {
     if (contents.manifest().sequence() > recordedSequence) {
       recordedSequence = contents.manifest().sequence();
       recordedDamage = contents.damage();
+      recordedWatermarks = contents.watermarks();
     }
     diskIds = contents.diskIds();
     recordedStreamVersion = Math.max(recordedStreamVersion, contents.streamVersion());

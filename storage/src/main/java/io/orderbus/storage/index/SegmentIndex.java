@@ -63,10 +63,12 @@ public final class SegmentIndex {
   public void deleteLostStreams() {
     hasMetadata = true;
     for (; checkedStreamId < knownStreamIds.length(); checkedStreamId++) {
-      StoredStream lost =
-          knownStreamIds.get(checkedStreamId) ? null : streams.remove(checkedStreamId);
-      if (lost != null) {
-        lost.getSegments().forEach(StoredSegment::delete);
+      if (!knownStreamIds.get(checkedStreamId)) {
+        catalog.getWatermarkTable().removeStream(checkedStreamId);
+        StoredStream lost = streams.remove(checkedStreamId);
+        if (lost != null) {
+          lost.getSegments().forEach(StoredSegment::delete);
+        }
       }
     }
   }

@@ -3,9 +3,7 @@ package io.orderbus.broker.owner.takeover;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
-import io.orderbus.broker.owner.takeover.OffloadedGapSearch.LostTail;
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.DeleteStream;
 import io.orderbus.protocol.message.StreamChange.AdoptArchive;
@@ -13,8 +11,8 @@ import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The first step after an accepted loss of metadata. The lost changes may have deleted the stream,
@@ -27,7 +25,7 @@ final class ArchiveAdoption {
 
   private Cancellable request;
   private Runnable repeatedAction = () -> {};
-  private Optional<ReportedProblem> lostTailProblem = Optional.empty();
+  private @Nullable MarkerRepair markerRepair;
   private boolean isDeletionInFlight;
 
   ArchiveAdoption(StreamContext stream, ChangeProposer proposer) {
@@ -50,12 +48,11 @@ final class ArchiveAdoption {
     repeatedAction.run();
   }
 
-  Optional<ReportedProblem> findLostTailProblem() {
-    return lostTailProblem;
-  }
-
   void cancel() {
     request.cancel();
+    if (markerRepair != null) {
+      markerRepair.cancel();
+    }
   }
 
   /** Moves the watermark over the expired entries and the origins, to the end of an object. */
@@ -97,41 +94,16 @@ final class ArchiveAdoption {
     listKeys(
         start,
         keys ->
-            keys.stream()
-                .map(ObjectKey::end)
-                .filter(
-                    end ->
-                        end.index() > start.index()
-                            && end.index() - start.index() < Origin.SKIPPED_INDEX_COUNT)
-                .findFirst()
-                .ifPresentOrElse(
-                    end -> adoptArchive(descriptor, end), () -> findLostTail(descriptor)));
-  }
-
-  /** Adopts the origin's end only if no marker shows records after it. */
-  private void findLostTail(StreamDescriptor descriptor) {
-    Origin origin = descriptor.origins().getLast();
-    Consumer<LogPosition> onMarkedEnd =
-        markedEnd -> {
-          if (markedEnd.offset() <= origin.end().offset()) {
-            adoptArchive(descriptor, origin.end());
-            return;
-          }
-          lostTailProblem =
-              Optional.of(
-                  new LostTail(markedEnd.offset()).createProblem(stream, origin.end().offset()));
-          request =
-              stream
-                  .broker()
-                  .eventLoop()
-                  .schedule(
-                      LossAssessment.LISTING_DELAY_NANOS, () -> listObjectsAfterOrigin(descriptor));
-        };
-    request =
-        stream
-            .broker()
-            .archive()
-            .findMarkedEnd(stream.getStreamId(), origin.getNextStart(), onMarkedEnd);
+            adoptArchive(
+                descriptor,
+                keys.stream()
+                    .map(ObjectKey::end)
+                    .filter(
+                        end ->
+                            end.index() > start.index()
+                                && end.index() - start.index() < Origin.SKIPPED_INDEX_COUNT)
+                    .findFirst()
+                    .orElse(descriptor.origins().getLast().end())));
   }
 
   private void listKeys(LogPosition start, Consumer<List<ObjectKey>> onListed) {
@@ -139,9 +111,15 @@ final class ArchiveAdoption {
   }
 
   private void adoptArchive(StreamDescriptor descriptor, LogPosition end) {
-    lostTailProblem = Optional.empty();
     var change = new AdoptArchive(descriptor.origins(), descriptor.start(), end);
-    repeatedAction = () -> proposer.propose(change);
+    var repair = new MarkerRepair(stream, descriptor);
+    markerRepair = repair;
+    repeatedAction =
+        () -> {
+          if (repair.pollCompletion()) {
+            proposer.propose(change);
+          }
+        };
   }
 
   private void deleteStream() {

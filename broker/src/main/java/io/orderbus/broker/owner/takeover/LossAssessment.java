@@ -1,7 +1,5 @@
 package io.orderbus.broker.owner.takeover;
 
-import static io.orderbus.broker.owner.offload.UploadBufferPolicy.MAX_UPLOAD_COUNT;
-
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ArchiveUpload;
 import io.orderbus.archive.ObjectKey;
@@ -11,7 +9,7 @@ import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.owner.takeover.ChainSurvey.Replica;
 import io.orderbus.broker.owner.takeover.OffloadedGapSearch.LaterObjects;
 import io.orderbus.broker.owner.takeover.OffloadedGapSearch.LostTail;
-import io.orderbus.broker.owner.takeover.OffloadedGapSearch.StreamEnd;
+import io.orderbus.broker.owner.takeover.OffloadedGapSearch.NoLaterRecords;
 import io.orderbus.broker.read.SegmentReader;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
@@ -58,7 +56,7 @@ import org.slf4j.LoggerFactory;
 public final class LossAssessment implements StreamRole {
   private static final Logger LOG = LoggerFactory.getLogger(LossAssessment.class);
   private static final int FETCHES_PER_OBJECT = 4;
-  static final long LISTING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+  private static final long LISTING_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private enum Step {
     SURVEY,
@@ -146,7 +144,7 @@ public final class LossAssessment implements StreamRole {
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
-    (adoption == null ? lostTailProblem : adoption.findLostTailProblem()).ifPresent(sink);
+    lostTailProblem.ifPresent(sink);
   }
 
   @Override
@@ -324,8 +322,7 @@ public final class LossAssessment implements StreamRole {
 
   private void searchGapEnd() {
     step = Step.SEARCHING;
-    var search =
-        new OffloadedGapSearch(stream, end, laterKeys, MAX_UPLOAD_COUNT, this::handleGapEnd);
+    var search = new OffloadedGapSearch(stream, end, laterKeys, this::handleGapEnd);
     request = search;
     search.start();
   }
@@ -343,7 +340,7 @@ public final class LossAssessment implements StreamRole {
         lostTailProblem = Optional.of(tail.createProblem(stream, end.offset()));
         scheduleSurvey();
       }
-      case StreamEnd() -> {
+      case NoLaterRecords() -> {
         if (end.equals(LogPosition.FIRST) || !end.equals(stream.getMetadata().getRetainedStart())) {
           finishAssessment();
         } else {

@@ -2,7 +2,10 @@ package io.orderbus.broker.owner.takeover;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.archive.WatermarkMarkers;
+import io.orderbus.archive.coverage.Coverage;
+import io.orderbus.archive.coverage.StreamEnd;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
@@ -16,19 +19,18 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a stream continues after a gap in its objects, once its watermark is lost.
- * Uploads finish out of order, so a gap near the end can be an upload that never finished, and the
- * stream then ends there. A gap that had been offloaded is a lost object, and the later records
- * must stay.
+ * Collects the evidence for the {@link StreamEnd} of a stream whose watermark is lost, and decides
+ * whether the stream continues after a gap in its objects.
  */
 final class OffloadedGapSearch implements Cancellable {
   /** What follows the entries before the gap. */
   sealed interface Outcome {}
 
   /** No later record is known to have been offloaded. */
-  record StreamEnd() implements Outcome {}
+  record NoLaterRecords() implements Outcome {}
 
   /** The stream continues at {@code gapEnd}. */
   record LaterObjects(LogPosition gapEnd) implements Outcome {}
@@ -52,21 +54,20 @@ final class OffloadedGapSearch implements Cancellable {
   private final StreamContext stream;
   private final LogPosition gapStart;
   private final List<ObjectKey> laterKeys;
-  private final int maxUploadCount;
   private final Consumer<Outcome> onResult;
+  private final Coverage coverage;
+  private @Nullable StreamEnd streamEnd;
   private Cancellable request = Cancellable.NONE;
 
   /**
    * Prepares a search.
    *
    * @param laterKeys the objects that start after {@code gapStart}, in the order of their ends
-   * @param maxUploadCount the most objects that an owner has from its first unfinished upload on
    */
   OffloadedGapSearch(
       StreamContext stream,
       LogPosition gapStart,
       Collection<ObjectKey> laterKeys,
-      int maxUploadCount,
       Consumer<Outcome> onResult) {
     this.stream = stream;
     this.gapStart = gapStart;
@@ -74,11 +75,16 @@ final class OffloadedGapSearch implements Cancellable {
     long nextOriginIndex = gapStart.index() + Origin.SKIPPED_INDEX_COUNT;
     this.laterKeys =
         laterKeys.stream().filter(key -> key.start().index() < nextOriginIndex).toList();
-    this.maxUploadCount = maxUploadCount;
     this.onResult = onResult;
+    this.coverage =
+        new Coverage(
+            StreamDescriptor.of(stream.broker().config().clusterId(), stream.getMetadata()));
+    // The earlier gaps are decided.
+    coverage.addEntries(LogPosition.FIRST, gapStart);
+    this.laterKeys.forEach(coverage::addIntactObject);
   }
 
-  /** Reads the objects from the last one, until one has a checkpoint. */
+  /** Reads the objects from the last one, until one before the stream's end has a checkpoint. */
   void start() {
     readObject(laterKeys.size() - 1);
   }
@@ -91,12 +97,13 @@ final class OffloadedGapSearch implements Cancellable {
   private void readObject(int keyIndex) {
     if (keyIndex < 0) {
       // Without a checkpoint after the gap, the producers are unknown.
-      findMarkedEnd(
-          markedEnd ->
+      resolveEnd(
+          /* checkpointOffloadedIndex= */ 0,
+          end ->
               onResult.accept(
-                  markedEnd.offset() > gapStart.offset()
-                      ? new LostTail(markedEnd.offset())
-                      : new StreamEnd()));
+                  end.provenEnd().offset() > gapStart.offset()
+                      ? new LostTail(end.provenEnd().offset())
+                      : new NoLaterRecords()));
     } else {
       readEntries(keyIndex, laterKeys.get(keyIndex).start(), /* offloadedIndex= */ -1);
     }
@@ -117,17 +124,42 @@ final class OffloadedGapSearch implements Cancellable {
                   entries -> handleEntries(keyIndex, entries.slice(), offloadedIndex));
     } else if (offloadedIndex < 0) {
       readObject(keyIndex - 1);
-    } else if (gapStart.index() <= offloadedIndex || laterKeys.size() >= maxUploadCount) {
-      onResult.accept(findLaterObjects());
     } else {
-      findMarkedEnd(
-          markedEnd ->
-              onResult.accept(markedEnd.equals(gapStart) ? new StreamEnd() : findLaterObjects()));
+      resolveEnd(
+          offloadedIndex,
+          end -> {
+            if (laterKeys.get(keyIndex).end().index() <= end.position().index()) {
+              onResult.accept(findLaterObjects());
+            } else {
+              readObject(findLastKeyIndex(end.position()));
+            }
+          });
     }
   }
 
-  private void findMarkedEnd(Consumer<LogPosition> onFound) {
-    request = stream.broker().archive().findMarkedEnd(stream.getStreamId(), gapStart, onFound);
+  /** Returns the index in {@code laterKeys} of the last object up to {@code end}, or -1. */
+  private int findLastKeyIndex(LogPosition end) {
+    return (int) laterKeys.stream().filter(key -> key.end().index() <= end.index()).count() - 1;
+  }
+
+  /** Only the first call resolves the end, since its checkpoint is the latest. */
+  private void resolveEnd(long checkpointOffloadedIndex, Consumer<StreamEnd> onResolved) {
+    if (streamEnd != null) {
+      onResolved.accept(streamEnd);
+      return;
+    }
+    long offloadedIndex = Math.max(checkpointOffloadedIndex, stream.getMetadata().offloadedIndex());
+    request =
+        stream
+            .broker()
+            .archive()
+            .findLastMarker(
+                stream.getStreamId(),
+                StreamEnd.computeMinMarkerIndex(coverage.getDescriptor(), offloadedIndex),
+                lastMarker -> {
+                  streamEnd = StreamEnd.resolve(coverage, offloadedIndex, lastMarker);
+                  onResolved.accept(streamEnd);
+                });
   }
 
   private LaterObjects findLaterObjects() {
