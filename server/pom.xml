@@ -69,6 +69,13 @@
     </dependency>
     <dependency>
       <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-transport</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
       <artifactId>orderbus-node</artifactId>
       <version>${project.version}</version>
       <type>test-jar</type>

@@ -6,6 +6,7 @@ import io.netty.channel.ChannelFuture;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
+import io.netty.util.concurrent.Ticker;
 import io.orderbus.transport.BusyPoll;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
@@ -40,6 +41,7 @@ final class NettyEventLoop implements EventLoop {
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final Ticker clock;
   private final ByteBufAllocator allocator;
   private final SocketBuffers socketBuffers;
   private final MemoryReserve memoryReserve;
@@ -58,7 +60,9 @@ final class NettyEventLoop implements EventLoop {
       SocketDriver driver,
       ByteBufAllocator allocator,
       NettyRuntime.Options options,
+      Ticker clock,
       Consumer<Throwable> fatalErrorHandler) {
+    this.clock = clock;
     long maxPollNanos = options.maxPollTime().toNanos();
     this.busyPoll = new BusyPoll(maxPollNanos);
     this.pacer =
@@ -77,6 +81,7 @@ final class NettyEventLoop implements EventLoop {
                 driver,
                 allocator,
                 NettyRuntime.Options.DEFAULT,
+                clock,
                 error -> runOnLoop(() -> fail(error)))
             : this;
     ioLoop.execute(() -> {}); // Netty starts the thread with its first task.
@@ -84,7 +89,7 @@ final class NettyEventLoop implements EventLoop {
 
   @Override
   public long getTimeNanos() {
-    return System.nanoTime();
+    return clock.initialNanoTime() + clock.nanoTime();
   }
 
   @Override
@@ -325,6 +330,11 @@ final class NettyEventLoop implements EventLoop {
   private final class IoLoop extends SingleThreadIoEventLoop {
     IoLoop(String threadName, SocketDriver driver) {
       super(null, new DefaultThreadFactory(threadName), driver.createIoHandlerFactory());
+    }
+
+    @Override
+    public Ticker ticker() {
+      return clock;
     }
 
     void wakeUp() {

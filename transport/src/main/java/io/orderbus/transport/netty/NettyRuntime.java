@@ -2,6 +2,7 @@ package io.orderbus.transport.netty;
 
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.util.concurrent.Ticker;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.transport.BusyPoll;
 import io.orderbus.transport.EventLoop;
@@ -39,8 +40,10 @@ public final class NettyRuntime implements AutoCloseable {
       SocketDriver driver,
       ByteBufAllocator allocator,
       Options options,
+      Ticker clock,
       Consumer<Throwable> fatalErrorHandler) {
-    this.eventLoop = new NettyEventLoop(threadName, driver, allocator, options, fatalErrorHandler);
+    this.eventLoop =
+        new NettyEventLoop(threadName, driver, allocator, options, clock, fatalErrorHandler);
     this.driver = driver;
     this.resolver = new HostResolver(threadName + "-resolver", eventLoop);
   }
@@ -63,6 +66,7 @@ public final class NettyRuntime implements AutoCloseable {
         SocketDriver.getDefault(),
         PooledByteBufAllocator.DEFAULT,
         options,
+        Ticker.systemTicker(),
         fatalErrorHandler);
   }
 

@@ -3,6 +3,7 @@ package io.orderbus.transport.netty;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.UnpooledByteBufAllocator;
+import io.netty.util.concurrent.Ticker;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
@@ -38,6 +39,7 @@ final class TestRuntime implements AutoCloseable {
             driver,
             allocator,
             new NettyRuntime.Options(Duration.ofNanos(100_000), hasSocketThread),
+            Ticker.systemTicker(),
             fatalErrors::add);
     eventLoop = runtime.getEventLoop();
   }
