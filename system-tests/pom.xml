@@ -14,14 +14,6 @@
   <description>Tests that run real processes through the launcher.</description>
 
   <dependencies>
-    <!-- In a parallel build, the simulation must not compete with these tests for the cores. -->
-    <dependency>
-      <groupId>io.orderbus</groupId>
-      <artifactId>orderbus-simulation</artifactId>
-      <version>${project.version}</version>
-      <type>pom</type>
-      <scope>test</scope>
-    </dependency>
     <dependency>
       <groupId>io.orderbus</groupId>
       <artifactId>orderbus-cli</artifactId>
@@ -77,7 +69,6 @@
                 <include>io.orderbus:orderbus-cli</include>
                 <include>io.orderbus:orderbus-examples</include>
                 <include>io.orderbus:orderbus-rig</include>
-                <include>io.orderbus:orderbus-simulation</include>
               </includes>
             </bannedDependencies>
           </rules>

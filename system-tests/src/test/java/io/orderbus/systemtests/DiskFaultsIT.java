@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -12,6 +13,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** Disks are slow, lose unsynced writes, or return empty or old, under load. */
 @Execution(CONCURRENT)
+@Tag("timed")
 class DiskFaultsIT {
   @Test
   void keepsEveryAcknowledgedWriteWhenAllServersLosePower() throws IOException {

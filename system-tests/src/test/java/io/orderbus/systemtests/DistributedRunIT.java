@@ -22,12 +22,14 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs each process of a run on separate machines over loopback, with no shared directory. */
+@Tag("timed")
 class DistributedRunIT {
   private static final List<String> ZONES = List.of("a", "b", "c");
   private static final Map<String, String> ENVIRONMENT =

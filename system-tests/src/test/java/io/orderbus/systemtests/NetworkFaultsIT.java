@@ -7,12 +7,14 @@ import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
 import java.util.List;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 import tools.jackson.databind.JsonNode;
 
 /** Zones and links are cut or degraded under load. */
 @Execution(CONCURRENT)
+@Tag("timed")
 class NetworkFaultsIT {
   @Test
   void refusesEachIsolatedZoneWhileTheOthersCommit() throws IOException {

@@ -5,11 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 
 /** Streams outgrow a WAL of the minimum size. */
 @Execution(CONCURRENT)
+@Tag("timed")
 class OffloadIT {
   private static final long WAL_BYTES = 64 << 20;
   private static final int ORDER_BYTES = 3000;

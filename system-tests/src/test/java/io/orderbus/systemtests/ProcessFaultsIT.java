@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.junit.jupiter.api.parallel.ExecutionMode.CONCURRENT;
 
 import java.io.IOException;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.parallel.Execution;
 
@@ -13,6 +14,7 @@ import org.junit.jupiter.api.parallel.Execution;
  * limits, and the assertions here show that the faults had their effect.
  */
 @Execution(CONCURRENT)
+@Tag("timed")
 class ProcessFaultsIT {
   @Test
   void replacesAKilledOwnerTwice() throws IOException {

@@ -10,12 +10,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import tools.jackson.databind.JsonNode;
 import tools.jackson.databind.json.JsonMapper;
 
 /** Runs {@code workload run} through the launcher, on the real servers. */
+@Tag("timed")
 class WorkloadRunIT {
   private static final Path HOME = Path.of(System.getProperty("orderbus.home"));
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
