@@ -159,6 +159,8 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A snapshot of over 999 parts could not commit on a versioned bucket of SeaweedFS](large-snapshot-on-versioned-bucket.md)
 - [After `accept-older-metadata`, brokers refused their own bucket](older-metadata-refuses-bucket.md)
 - [An expiry rule deleted a new snapshot's records after a first retention limit](first-limit-delays-renewal.md)
+- [Renewal ignored the age of objects](renewal-ignores-object-age.md)
+- [A watermark advanced on a marker that another server had](misrouted-watermark-marker.md)
 - [A refused watermark marker of one stream moved its broker's other streams](refused-marker-moves-streams.md)
 - [On SeaweedFS, the copy of a missing marker did not fail as missing](seaweed-copy-of-missing-marker.md)
 - [A stream that had lost all objects after its last origin got no new generation](lost-tail-after-origin.md)

@@ -132,14 +132,14 @@ public final class Archive {
         onFound);
   }
 
-  /** Restarts the age of a stream's snapshots and entries, in the background. */
-  public void renewObjects(StreamMetadata stream) {
-    renewal.renewObjects(stream);
+  /** Restarts the age of a stream's snapshots and of the entries they hold, in the background. */
+  public void renewObjects(StreamMetadata stream, RenewalRequest request) {
+    renewal.renewObjects(stream, request);
   }
 
-  /** Ends {@link #renewObjects}, and returns whether that was unfinished. */
-  public boolean cancelRenewal(int streamId) {
-    return renewal.cancelRenewal(streamId);
+  /** Ends {@link #renewObjects}. */
+  public void cancelRenewal(int streamId) {
+    renewal.cancelRenewal(streamId);
   }
 
   /** Stores {@code stream}, and deletes nothing. */

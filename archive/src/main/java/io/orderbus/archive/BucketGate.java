@@ -52,6 +52,7 @@ public final class BucketGate implements ProvingStore {
   /** Brokers that start together have voted by then. A longer election is a problem. */
   private static final long ELECTION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(3);
 
+  private static final long FIRST_VERDICT_RETRY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long RECORD_POLL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
   /** Concurrent listings get different copies, and a store that refuses deletions keeps few. */
@@ -80,6 +81,7 @@ public final class BucketGate implements ProvingStore {
   private long incarnation = Incarnation.UNKNOWN;
   private long listingCount;
   private boolean isCheckScheduled;
+  private boolean isRetryScheduled;
   private long checkStartNanos;
   private long fullCheckStartNanos;
 
@@ -143,6 +145,19 @@ public final class BucketGate implements ProvingStore {
             scheduleCheck();
           }
         });
+  }
+
+  /** A broker can neither read nor offload before its first verdict, so it checks more often. */
+  private void scheduleFirstVerdictRetry() {
+    if (uncheckedCause.isPresent() && !isRetryScheduled) {
+      isRetryScheduled = true;
+      loop.schedule(
+          FIRST_VERDICT_RETRY_NANOS,
+          () -> {
+            isRetryScheduled = false;
+            scheduleCheck();
+          });
+    }
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
@@ -210,6 +225,7 @@ public final class BucketGate implements ProvingStore {
             streamId,
             start,
             isStartExact,
+            /* onListing= */ _ -> {},
             (_, listedEnd) -> onConfirmed.accept(listedEnd),
             onFailure)
         .confirmObjects(end);
@@ -218,11 +234,15 @@ public final class BucketGate implements ProvingStore {
   /**
    * Like {@link #confirmObjects}, but for a growing range, and until it is cancelled.
    *
+   * @param onListing gets an end whose generation is committed, when its listing starts
    * @param onConfirmed gets an end that was checked, and the confirmed end. If they differ, the
    *     bucket lacks an object, and the confirmation has ended.
    */
   public OffloadConfirmation createConfirmation(
-      int streamId, LogPosition start, BiConsumer<LogPosition, LogPosition> onConfirmed) {
+      int streamId,
+      LogPosition start,
+      Consumer<LogPosition> onListing,
+      BiConsumer<LogPosition, LogPosition> onConfirmed) {
     return new OffloadConfirmation(
         this,
         loop,
@@ -230,6 +250,7 @@ public final class BucketGate implements ProvingStore {
         streamId,
         start,
         /* isStartExact= */ false,
+        onListing,
         onConfirmed,
         /* onFailure= */ null);
   }
@@ -265,6 +286,13 @@ public final class BucketGate implements ProvingStore {
   public void copy(
       String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
     submitChange(() -> store.copy(sourceKey, key, onCopied, onFailure), onFailure);
+  }
+
+  @Override
+  public void deleteIntermediateVersions(
+      String key, long maxMillis, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+    submitChange(
+        () -> store.deleteIntermediateVersions(key, maxMillis, onDeleted, onFailure), onFailure);
   }
 
   @Override
@@ -325,6 +353,13 @@ public final class BucketGate implements ProvingStore {
   }
 
   @Override
+  public void copyGenerationMarker(
+      String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
+    submitProof(
+        () -> copyMarker(metadata.getBucketGeneration(), key, onCopied, onFailure), onFailure);
+  }
+
+  @Override
   public void proveObject(String key, Runnable onProven, Consumer<RuntimeException> onFailure) {
     submitProof(
         () ->
@@ -377,10 +412,16 @@ public final class BucketGate implements ProvingStore {
         generation.number(),
         requestId + (listingCount % LISTING_KEY_COUNT),
         getMarkers().formatObjectProofPrefix(generation.number(), requestId + listingCount++),
-        (key, onCopied, onFailure) ->
-            getGenerationMarkers()
-                .copyMarker(
-                    generation, this::formatAdoptionKey, _ -> key, _ -> onCopied.run(), onFailure));
+        (key, onCopied, onFailure) -> copyMarker(generation, key, onCopied, onFailure));
+  }
+
+  private void copyMarker(
+      BucketGeneration generation,
+      String key,
+      Runnable onCopied,
+      Consumer<RuntimeException> onFailure) {
+    getGenerationMarkers()
+        .copyMarker(generation, this::formatAdoptionKey, _ -> key, _ -> onCopied.run(), onFailure);
   }
 
   private Consumer<RuntimeException> logUnproven(
@@ -581,6 +622,7 @@ public final class BucketGate implements ProvingStore {
       uncheckedCause =
           uncheckedCause.map(
               _ -> "cannot check the bucket: " + MonitoredObjectStore.formatFailure(failure));
+      scheduleFirstVerdictRetry();
       takeRequests().forEach(request -> request.onFailure().accept(failure));
     }
 

@@ -77,6 +77,12 @@ final class CopyMonitor implements ObjectStore {
   }
 
   @Override
+  public void deleteIntermediateVersions(
+      String key, long maxMillis, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+    store.deleteIntermediateVersions(key, maxMillis, onDeleted, onFailure);
+  }
+
+  @Override
   public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
     store.delete(key, onDeleted, onFailure);
   }

@@ -108,7 +108,7 @@ final class MonitoredObjectStore implements ProvingStore {
   /** The streams whose last upload of entries has failed. */
   private final Set<Integer> failingStreamIds = new HashSet<>();
 
-  /** The streams whose last put of a watermark marker has failed. */
+  /** The streams whose last write of a watermark marker has failed. */
   private final Set<Integer> failingMarkerStreamIds = new HashSet<>();
 
   /** Whether {@link #sendScopeProbe} has succeeded since the last failed put of any other key. */
@@ -172,8 +172,20 @@ final class MonitoredObjectStore implements ProvingStore {
       Supplier<ByteBuf> encoder,
       Runnable onStored,
       Consumer<RuntimeException> onFailure) {
+    sendWrite(
+        key,
+        (onWritten, onError) -> store.put(key, encoder, onWritten, onError),
+        onStored,
+        onFailure);
+  }
+
+  private void sendWrite(
+      String key,
+      BiConsumer<Runnable, Consumer<RuntimeException>> request,
+      Runnable onStored,
+      Consumer<RuntimeException> onFailure) {
     puts.<Boolean>sendRequest(
-        (onResult, onError) -> store.put(key, encoder, () -> onResult.accept(true), onError),
+        (onResult, onError) -> request.accept(() -> onResult.accept(true), onError),
         _ -> {
           uploadNanos = OptionalLong.of(loop.getTimeNanos());
           if (!failingStreamIds.isEmpty()) {
@@ -251,6 +263,16 @@ final class MonitoredObjectStore implements ProvingStore {
   }
 
   @Override
+  public void copyGenerationMarker(
+      String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
+    sendWrite(
+        key,
+        (onWritten, onError) -> store.copyGenerationMarker(key, onWritten, onError),
+        onCopied,
+        onFailure);
+  }
+
+  @Override
   public void proveObject(String key, Runnable onProven, Consumer<RuntimeException> onFailure) {
     store.proveObject(key, onProven, onFailure);
   }
@@ -259,6 +281,13 @@ final class MonitoredObjectStore implements ProvingStore {
   public void copy(
       String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
     store.copy(sourceKey, key, onCopied, onFailure);
+  }
+
+  @Override
+  public void deleteIntermediateVersions(
+      String key, long maxMillis, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+    // Object Lock refuses this in a bucket that works, so it is not monitored.
+    store.deleteIntermediateVersions(key, maxMillis, onDeleted, onFailure);
   }
 
   @Override

@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Copies objects onto themselves, which restarts their age under a lifecycle rule. It has few
+ * Copies old objects onto themselves, which restarts their age under a lifecycle rule. It has few
  * requests in flight, so that it does not delay uploads. The prefixes take turns, and a key that
  * fails is retried after the others, so neither a long history nor a refusal blocks any object.
  */
@@ -51,19 +51,19 @@ final class ObjectRenewal {
     this.retries = retries;
   }
 
-  /** Renews the snapshots and the retained entries of {@code stream}. */
-  void renewObjects(StreamMetadata stream) {
+  /** Renews the due objects of the snapshots of {@code stream}, and of the entries they hold. */
+  void renewObjects(StreamMetadata stream, RenewalRequest request) {
     int streamId = stream.streamId();
     // This request covers each deferred key that is still retained.
     listJobs(streamId).forEach(job -> job.nextPass = null);
     String snapshotPrefix = SnapshotObjects.formatPrefix(clusterId, streamId);
-    renewSuffix(streamId, snapshotPrefix, snapshotPrefix, snapshotPrefix + "~");
+    renewSuffix(streamId, request, snapshotPrefix, snapshotPrefix, snapshotPrefix + "~");
     for (Snapshot snapshot : stream.getSnapshots().committed()) {
       if (!snapshot.clusterId().equals(clusterId) && snapshot.getPartCount() > 0) {
         String prefix =
             SnapshotObjects.formatPartPrefix(snapshot.clusterId(), streamId, snapshot.getId());
         String lastKey = SnapshotObjects.formatPartKey(prefix, snapshot.getPartCount() - 1);
-        renewInterval(streamId, prefix, new KeyInterval(prefix, lastKey));
+        renewInterval(streamId, request, prefix, new KeyInterval(prefix, lastKey));
       }
     }
     long snapshotOffset =
@@ -72,7 +72,8 @@ final class ObjectRenewal {
             .min()
             .orElse(0);
     for (KeyRange range : StreamDescriptor.of(clusterId, stream).listRetainedRanges()) {
-      if (!range.clusterId().equals(clusterId)) {
+      if (!range.clusterId().equals(clusterId)
+          && request.heldStart().offset() <= range.end().offset()) {
         // The entries that a snapshot holds come first: the others are due to expire.
         String prefix = ObjectKey.formatPrefix(range.clusterId(), streamId);
         String start =
@@ -80,10 +81,10 @@ final class ObjectRenewal {
         String held = ObjectKey.formatStartAfter(prefix, new LogPosition(0, snapshotOffset));
         String end = ObjectKey.formatStartAfter(prefix, range.end());
         if (start.compareTo(held) < 0 && held.compareTo(end) < 0) {
-          renewInterval(streamId, prefix, new KeyInterval(held, end));
-          renewInterval(streamId, prefix, new KeyInterval(start, held));
+          renewInterval(streamId, request, prefix, new KeyInterval(held, end));
+          renewInterval(streamId, request, prefix, new KeyInterval(start, held));
         } else {
-          renewInterval(streamId, prefix, new KeyInterval(start, end));
+          renewInterval(streamId, request, prefix, new KeyInterval(start, end));
         }
       }
     }
@@ -91,17 +92,15 @@ final class ObjectRenewal {
     var watermark = new LogPosition(stream.offloadedIndex() + 1, stream.offloadedOffset());
     renewSuffix(
         streamId,
+        request,
         entryPrefix,
-        ObjectKey.formatStartAfter(entryPrefix, stream.getRetainedStart()),
+        ObjectKey.formatStartAfter(entryPrefix, request.heldStart()),
         ObjectKey.formatStartAfter(entryPrefix, watermark));
     listJobs(streamId).stream().filter(job -> job.remaining == null).forEach(Job::remove);
   }
 
-  /** Returns whether a renewal of the stream was unfinished. */
-  boolean cancelRenewal(int streamId) {
-    List<Job> jobs = listJobs(streamId);
-    jobs.forEach(Job::remove);
-    return !jobs.isEmpty();
+  void cancelRenewal(int streamId) {
+    listJobs(streamId).forEach(Job::remove);
   }
 
   /** Returns the failure of an object that has not been renewed since. */
@@ -117,15 +116,23 @@ final class ObjectRenewal {
   }
 
   /** Renews all keys of one of the cluster's own prefixes after {@code startAfter}. */
-  private void renewSuffix(int streamId, String prefix, String startAfter, String maxExpectedKey) {
-    jobsByPrefix.computeIfAbsent(prefix, _ -> new Job(streamId, prefix)).maxExpectedKey =
+  private void renewSuffix(
+      int streamId,
+      RenewalRequest request,
+      String prefix,
+      String startAfter,
+      String maxExpectedKey) {
+    jobsByPrefix.computeIfAbsent(prefix, _ -> new Job(streamId, request, prefix)).maxExpectedKey =
         maxExpectedKey;
-    renewInterval(streamId, prefix, new KeyInterval(startAfter, prefix + "~"));
+    renewInterval(streamId, request, prefix, new KeyInterval(startAfter, prefix + "~"));
   }
 
-  private void renewInterval(int streamId, String prefix, KeyInterval interval) {
-    Job job = jobsByPrefix.computeIfAbsent(prefix, _ -> new Job(streamId, prefix));
+  private void renewInterval(
+      int streamId, RenewalRequest request, String prefix, KeyInterval interval) {
+    Job job = jobsByPrefix.computeIfAbsent(prefix, _ -> new Job(streamId, request, prefix));
+    job.request = request;
     job.nextPass = interval.merge(job.nextPass);
+    job.nextPassIncludesUnknownAges |= request.includesUnknownAges();
     if (job.remaining == null) {
       job.startPass();
     }
@@ -146,12 +153,16 @@ final class ObjectRenewal {
   private final class Job {
     final int streamId;
     final String prefix;
+    RenewalRequest request;
 
     /** What the running pass has not confirmed or deferred yet. */
     @Nullable KeyInterval remaining;
 
     /** What has failed, or was requested, during the running pass. */
     @Nullable KeyInterval nextPass;
+
+    boolean nextPassIncludesUnknownAges;
+    private boolean includesUnknownAges;
 
     /** Later keys are new uploads, which must not prolong a pass without a bound. */
     String maxExpectedKey = "";
@@ -168,8 +179,9 @@ final class ObjectRenewal {
     private String passFailure = "";
     private int attemptCount;
 
-    Job(int streamId, String prefix) {
+    Job(int streamId, RenewalRequest request, String prefix) {
       this.streamId = streamId;
+      this.request = request;
       this.prefix = prefix;
       this.isOrigin = !prefix.startsWith(clusterId + "/");
     }
@@ -178,6 +190,8 @@ final class ObjectRenewal {
       retryTimer.cancel();
       remaining = nextPass;
       nextPass = null;
+      includesUnknownAges = nextPassIncludesUnknownAges;
+      nextPassIncludesUnknownAges = false;
       hasPassFailed = false;
       passFailure = "";
       enqueueRequest();
@@ -194,6 +208,12 @@ final class ObjectRenewal {
       RenewalBatch current = batch;
       if (current != null && current.findNextObject().isPresent()) {
         renewNextObject(current);
+        return;
+      }
+      Optional<Summary> replaced =
+          Optional.ofNullable(current).flatMap(RenewalBatch::pollReplacedObject);
+      if (replaced.isPresent()) {
+        deleteIntermediateVersions(replaced.get());
         return;
       }
       store.listRenewedObjects(
@@ -245,7 +265,7 @@ final class ObjectRenewal {
     }
 
     private void startBatch(Page page, String maxKey) {
-      batch = new RenewalBatch(page, page, maxKey, /* isOrigin= */ false);
+      batch = new RenewalBatch(page, page, maxKey, /* isOrigin= */ false, this::isDue);
       finishListing(/* delayNanos= */ 0);
     }
 
@@ -258,7 +278,9 @@ final class ObjectRenewal {
           ObjectStore.ALL_KEYS,
           originals -> {
             Page sources = OriginCopies.mergePages(List.of("", ""), List.of(originals, copies));
-            batch = new RenewalBatch(sources, copies, interval.lastKey(), /* isOrigin= */ true);
+            batch =
+                new RenewalBatch(
+                    sources, copies, interval.lastKey(), /* isOrigin= */ true, this::isDue);
             new KeyInterval(interval.startAfter(), batch.getLastKey())
                 .listGaps(prefix, sources.objects())
                 .forEach(this::deferInterval);
@@ -267,11 +289,39 @@ final class ObjectRenewal {
           this::handleListingFailure);
     }
 
+    private boolean isDue(Summary object) {
+      return object.hasModificationTime()
+          ? object.modificationMillis() <= computeDueMillis(object)
+          : includesUnknownAges;
+    }
+
+    /** Returns the latest modification time that was due when {@code object} was listed. */
+    private long computeDueMillis(Summary object) {
+      return object.listingMillis() - request.minAgeMillis();
+    }
+
+    /**
+     * The cluster's server has a version that is not due, so no misrouted deletion can remove its
+     * current one. After a failure, the object's next renewal deletes the remaining versions.
+     */
+    private void deleteIntermediateVersions(Summary replaced) {
+      store.deleteIntermediateVersions(
+          store.formatRenewedKey(replaced.key()),
+          computeDueMillis(replaced),
+          () -> finishRequest(/* delayNanos= */ 0),
+          error -> {
+            retries.logFailure("deletion of versions", streamId, error);
+            finishRequest(/* delayNanos= */ 0);
+          });
+    }
+
     private void renewNextObject(RenewalBatch current) {
       Summary object = current.findNextObject().orElseThrow();
       Runnable onWritten = () -> finishStep(current::markNextObjectWritten);
       Consumer<RuntimeException> onFailure = error -> handleObjectFailure(current, object, error);
-      if (current.isLastRound()) {
+      if (current.needsProvenWrite(object.key())) {
+        store.reuploadObjectWithProof(object, loop.getRandom().nextLong(), onWritten, onFailure);
+      } else if (current.isLastRound()) {
         store.reuploadObject(object, onWritten, onFailure);
       } else {
         store.renewObject(object, onWritten, onFailure);
@@ -314,7 +364,7 @@ final class ObjectRenewal {
 
     private void finishRound(RenewalBatch current, Page page) {
       current.finishRound(page);
-      if (current.hasFailed() && !current.isFinished()) {
+      if (current.hasFailed() && current.hasPendingObjects()) {
         var error =
             new IllegalStateException(
                 "LastModified is unchanged, so another server may get the requests for key="
@@ -326,7 +376,7 @@ final class ObjectRenewal {
           current.skipNextObject();
         }
       }
-      finishListing(current.isFinished() ? 0 : ROUND_DELAY.toNanos());
+      finishListing(current.hasPendingObjects() ? ROUND_DELAY.toNanos() : 0);
     }
 
     private void finishListing(long delayNanos) {
@@ -356,6 +406,7 @@ final class ObjectRenewal {
 
     private void deferInterval(KeyInterval interval) {
       hasPassFailed = true;
+      nextPassIncludesUnknownAges |= includesUnknownAges;
       nextPass = interval.merge(nextPass);
     }
 

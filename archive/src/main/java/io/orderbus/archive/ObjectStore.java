@@ -69,6 +69,13 @@ public interface ObjectStore {
   /** Deletes an object if it exists. A request that failed may still take effect, at any time. */
   void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure);
 
+  /**
+   * In a versioned bucket, deletes the noncurrent versions of {@code key} that were stored at or
+   * before {@code maxMillis}, except the oldest one. Sends no request to another bucket.
+   */
+  void deleteIntermediateVersions(
+      String key, long maxMillis, Runnable onDeleted, Consumer<RuntimeException> onFailure);
+
   /** Returns whether a get has failed because of its object, although the store works. */
   static boolean isObjectFailure(RuntimeException failure) {
     return failure instanceof MalformedDataException
@@ -81,14 +88,20 @@ public interface ObjectStore {
    *
    * @param isArchived whether its storage class lets it be read only during a restore
    * @param modificationMillis the server's {@code LastModified}, or 0 if it is unknown
+   * @param listingMillis the time of the listing, by the same clock
    */
-  record Summary(String key, long sizeBytes, boolean isArchived, long modificationMillis) {
+  record Summary(
+      String key, long sizeBytes, boolean isArchived, long modificationMillis, long listingMillis) {
     public Summary(String key, long sizeBytes, boolean isArchived) {
-      this(key, sizeBytes, isArchived, /* modificationMillis= */ 0);
+      this(key, sizeBytes, isArchived, /* modificationMillis= */ 0, /* listingMillis= */ 0);
     }
 
     public Summary(String key, long sizeBytes) {
       this(key, sizeBytes, /* isArchived= */ false);
+    }
+
+    boolean hasModificationTime() {
+      return modificationMillis != 0;
     }
   }
 

@@ -17,8 +17,10 @@ import org.jspecify.annotations.Nullable;
 public final class OffloadConfirmation implements Cancellable {
   static final int MAX_KEY_COUNT = 1000;
 
-  /** The time from a failure to its retry, and between the starts of two listings. */
-  private static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** The time between the starts of two listings. */
+  private static final long LISTING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   /** The progress of one step. The ends are those of uploads. */
   private final class Step {
@@ -53,7 +55,7 @@ public final class OffloadConfirmation implements Cancellable {
 
     void fail(RuntimeException failure) {
       requestedEnd = completedEnd;
-      earliestStartNanos = loop.getTimeNanos() + INTERVAL_NANOS;
+      earliestStartNanos = loop.getTimeNanos() + RETRY_DELAY_NANOS;
       if (!isCancelled && onFailure != null) {
         isCancelled = true;
         onFailure.accept(failure);
@@ -65,6 +67,7 @@ public final class OffloadConfirmation implements Cancellable {
   private final EventLoop loop;
   private final int streamId;
   private final String prefix;
+  private final Consumer<LogPosition> onListing;
   private final BiConsumer<LogPosition, LogPosition> onConfirmed;
 
   /** If it is not null, the first failure ends the confirmation. */
@@ -93,6 +96,7 @@ public final class OffloadConfirmation implements Cancellable {
       int streamId,
       LogPosition start,
       boolean isStartExact,
+      Consumer<LogPosition> onListing,
       BiConsumer<LogPosition, LogPosition> onConfirmed,
       @Nullable Consumer<RuntimeException> onFailure) {
     this.gate = gate;
@@ -103,6 +107,7 @@ public final class OffloadConfirmation implements Cancellable {
     this.listedEnd = start;
     this.minStartIndex = isStartExact ? start.index() : 0;
     this.confirmedEnd = start;
+    this.onListing = onListing;
     this.onConfirmed = onConfirmed;
     this.onFailure = onFailure;
     this.check = new Step();
@@ -135,7 +140,8 @@ public final class OffloadConfirmation implements Cancellable {
       gate.checkWithFreshMetadata(() -> check.complete(end), check::fail);
     }
     if (listing.isIdle() && !hasResult() && listing.tryStart(generation.completedEnd)) {
-      listing.earliestStartNanos = loop.getTimeNanos() + INTERVAL_NANOS;
+      listing.earliestStartNanos = loop.getTimeNanos() + LISTING_INTERVAL_NANOS;
+      onListing.accept(generation.completedEnd);
       listObjectsAfter(ObjectKey.formatStartAfter(prefix, listedEnd), generation.completedEnd);
     }
   }

@@ -111,6 +111,12 @@ final class OriginCopyStore implements ProvingStore {
   }
 
   @Override
+  public void copyGenerationMarker(
+      String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
+    store.copyGenerationMarker(key, onCopied, onFailure);
+  }
+
+  @Override
   public void proveObject(String key, Runnable onProven, Consumer<RuntimeException> onFailure) {
     store.proveObject(key, onProven, onFailure);
   }
@@ -129,7 +135,7 @@ final class OriginCopyStore implements ProvingStore {
   void renewObject(Summary object, Runnable onRenewed, Consumer<RuntimeException> onFailure) {
     String key = object.key();
     List<String> directories = listDirectories(key);
-    String destinationKey = directories.getLast() + key;
+    String destinationKey = formatRenewedKey(key);
     tryDirectories(
         directories.reversed(),
         (directory, onError) -> {
@@ -149,6 +155,46 @@ final class OriginCopyStore implements ProvingStore {
 
   /** Like {@link #renewObject}, but with a get and a put. Any server may supply the content. */
   void reuploadObject(Summary object, Runnable onStored, Consumer<RuntimeException> onFailure) {
+    uploadContent(object, formatRenewedKey(object.key()), onStored, onFailure);
+  }
+
+  /**
+   * Like {@link #reuploadObject}, but success shows that the cluster's server has renewed it. The
+   * content goes to a new key, which is proven and then copied. No other server has that key.
+   *
+   * @param nonce a random number
+   */
+  void reuploadObjectWithProof(
+      Summary object, long nonce, Runnable onRenewed, Consumer<RuntimeException> onFailure) {
+    String key = formatRenewedKey(object.key());
+    String directory = key.substring(0, key.lastIndexOf('/') + 1);
+    String temporaryKey = ProvenListing.formatCopyKey(directory + "-", /* order= */ 0, nonce);
+    Runnable deleteCopy = () -> store.delete(temporaryKey, () -> {}, _ -> {});
+    Consumer<RuntimeException> fail =
+        failure -> {
+          deleteCopy.run();
+          onFailure.accept(failure);
+        };
+    Runnable finish =
+        () -> {
+          deleteCopy.run();
+          onRenewed.run();
+        };
+    Runnable copyBack = () -> store.copy(temporaryKey, key, finish, fail);
+    uploadContent(
+        object, temporaryKey, () -> store.proveObject(temporaryKey, copyBack, fail), fail);
+  }
+
+  /** Returns the key that a renewal of {@code key} writes. */
+  String formatRenewedKey(String key) {
+    return listDirectories(key).getLast() + key;
+  }
+
+  private void uploadContent(
+      Summary object,
+      String destinationKey,
+      Runnable onStored,
+      Consumer<RuntimeException> onFailure) {
     String key = object.key();
     get(
         object,
@@ -162,11 +208,7 @@ final class OriginCopyStore implements ProvingStore {
           return bytes;
         },
         bytes ->
-            store.put(
-                listDirectories(key).getLast() + key,
-                () -> Unpooled.wrappedBuffer(bytes),
-                onStored,
-                onFailure),
+            store.put(destinationKey, () -> Unpooled.wrappedBuffer(bytes), onStored, onFailure),
         onFailure);
   }
 
@@ -192,12 +234,19 @@ final class OriginCopyStore implements ProvingStore {
                               object.key().substring(directory.length()),
                               object.sizeBytes(),
                               object.isArchived(),
-                              object.modificationMillis()))
+                              object.modificationMillis(),
+                              object.listingMillis()))
                   .toList();
           onPage.accept(
               new Page(objects, page.isTruncated() && objects.size() == page.objects().size()));
         },
         onFailure);
+  }
+
+  @Override
+  public void deleteIntermediateVersions(
+      String key, long maxMillis, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+    store.deleteIntermediateVersions(key, maxMillis, onDeleted, onFailure);
   }
 
   @Override

@@ -145,16 +145,25 @@ final class ProvenListing {
 
   /** Lists again, with a copy directly before the sole object of {@code page}. */
   private void proveNoEarlierObject(String startAfter, Page page) {
-    String key = page.objects().getFirst().key();
+    Summary object = page.objects().getFirst();
+    String key = object.key();
     listWithCopy(
         formatCopyKey(formatPrecedingPosition(key), ~marker.generationNumber(), marker.nonce()),
         startAfter,
         proof -> {
           List<Summary> objects = removeCopies(proof);
-          // The response that listed the object may be from a server that has no later ones.
+          // The response that listed the object may be from a server that has no later ones, and
+          // another modification time.
+          var unproven =
+              new Summary(
+                  key,
+                  object.sizeBytes(),
+                  object.isArchived(),
+                  /* modificationMillis= */ 0,
+                  object.listingMillis());
           onPage.accept(
               objects.isEmpty()
-                  ? new Page(page.objects(), /* isTruncated= */ true)
+                  ? new Page(List.of(unproven), /* isTruncated= */ true)
                   : new Page(objects, proof.isTruncated()));
         });
   }

@@ -44,4 +44,7 @@ public interface ProvingStore extends ObjectStore {
    * with {@link NoSuchObjectException} if it may not. {@code onProven} may run within the call.
    */
   void proveObject(String key, Runnable onProven, Consumer<RuntimeException> onFailure);
+
+  /** Creates the small object {@code key} in a server that has the current generation. */
+  void copyGenerationMarker(String key, Runnable onCopied, Consumer<RuntimeException> onFailure);
 }

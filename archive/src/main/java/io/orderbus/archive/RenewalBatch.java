@@ -4,19 +4,22 @@ import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
- * Consecutive objects that are renewed in rounds. The response to a copy does not identify its
- * server, so an object counts as renewed only once its modification time differs between two proven
- * listings. See journal/bugs/renewal-trusts-other-server.md.
+ * The due objects of one page, which are renewed in rounds. The response to a copy does not
+ * identify its server, so an object counts as renewed only once its modification time differs
+ * between two proven listings. See journal/bugs/renewal-trusts-other-server.md.
  */
 final class RenewalBatch {
   private static final int MAX_OBJECT_COUNT = 256;
@@ -24,30 +27,48 @@ final class RenewalBatch {
   /** The number of consecutive rounds without a confirmed object after which the batch fails. */
   private static final int MAX_STALLED_ROUND_COUNT = 3;
 
-  private final Map<String, Long> initialMillisByKey;
+  private final Map<String, Summary> initialObjectsByKey;
   private final NavigableMap<String, Summary> pendingObjects = new TreeMap<>();
   private final Queue<Summary> roundObjects = new ArrayDeque<>();
-  private final NavigableSet<String> listedKeys;
+  private final NavigableSet<String> listedKeys = new TreeSet<>();
+
+  /** The keys whose modification time no proven listing shows, so their writes need a proof. */
+  private final Set<String> keysWithoutTime = new HashSet<>();
+
+  /** The objects, as first listed, that a confirmed renewal has replaced. */
+  private final Queue<Summary> replacedObjects = new ArrayDeque<>();
+
   private final boolean isOrigin;
   private String lastKey;
   private int stalledRoundCount;
 
   /**
-   * Takes the first objects of {@code sources}, up to and including {@code maxKey}.
+   * Takes the first due objects of {@code sources}, up to and including {@code maxKey}.
    *
    * @param destinations the proven listing of the keys that the renewal writes
    * @param isOrigin whether those are {@link OriginCopies}, which the first renewal creates
+   * @param isDue tests an object of {@code destinations}
    */
-  RenewalBatch(Page sources, Page destinations, String maxKey, boolean isOrigin) {
-    this.initialMillisByKey = mapModificationTimes(destinations);
+  RenewalBatch(
+      Page sources, Page destinations, String maxKey, boolean isOrigin, Predicate<Summary> isDue) {
+    this.initialObjectsByKey = mapObjects(destinations);
     this.isOrigin = isOrigin;
-    List<Summary> objects = sources.objects();
-    int count = Math.min(objects.size(), MAX_OBJECT_COUNT);
-    objects.subList(0, count).forEach(object -> pendingObjects.put(object.key(), object));
-    boolean hasLaterObjects = sources.isTruncated() || count < objects.size();
-    lastKey = maxKey;
-    truncateAfter(hasLaterObjects ? pendingObjects.lastKey() : maxKey);
-    listedKeys = new TreeSet<>(pendingObjects.keySet());
+    this.lastKey = maxKey;
+    for (Summary object : sources.objects()) {
+      Summary destination = initialObjectsByKey.get(object.key());
+      if (pendingObjects.size() == MAX_OBJECT_COUNT) {
+        break;
+      }
+      listedKeys.add(object.key());
+      if (destination == null || isDue.test(destination)) {
+        pendingObjects.put(object.key(), object);
+      }
+      if (destination != null && !destination.hasModificationTime()) {
+        keysWithoutTime.add(object.key());
+      }
+    }
+    boolean hasLaterObjects = sources.isTruncated() || listedKeys.size() < sources.objects().size();
+    truncateAfter(hasLaterObjects ? listedKeys.getLast() : maxKey);
     roundObjects.addAll(pendingObjects.values());
   }
 
@@ -70,16 +91,33 @@ final class RenewalBatch {
     return Optional.ofNullable(roundObjects.peek());
   }
 
+  /** Returns whether no listing can confirm a write of {@code key}. */
+  boolean needsProvenWrite(String key) {
+    return keysWithoutTime.contains(key);
+  }
+
   void markNextObjectWritten() {
-    roundObjects.remove();
+    String key = roundObjects.remove().key();
+    if (needsProvenWrite(key)) {
+      confirmObject(key);
+    }
   }
 
   void skipNextObject() {
     pendingObjects.remove(roundObjects.remove().key());
   }
 
+  /** Removes and returns an object whose earlier versions are obsolete. */
+  Optional<Summary> pollReplacedObject() {
+    return Optional.ofNullable(replacedObjects.poll());
+  }
+
+  boolean hasPendingObjects() {
+    return !pendingObjects.isEmpty();
+  }
+
   boolean isFinished() {
-    return pendingObjects.isEmpty();
+    return pendingObjects.isEmpty() && replacedObjects.isEmpty();
   }
 
   boolean isLastRound() {
@@ -97,18 +135,29 @@ final class RenewalBatch {
     if (destinations.isTruncated()) {
       truncateAfter(destinations.objects().getLast().key());
     }
-    Map<String, Long> millisByKey = mapModificationTimes(destinations);
-    // The cluster's own object is absent if a sweep has deleted it.
-    boolean hasProgress =
-        pendingObjects
-            .keySet()
-            .removeIf(
-                key ->
-                    millisByKey.containsKey(key)
-                        ? !millisByKey.get(key).equals(initialMillisByKey.get(key))
-                        : !isOrigin);
-    stalledRoundCount = hasProgress ? 0 : stalledRoundCount + 1;
+    Map<String, Summary> objectsByKey = mapObjects(destinations);
+    int pendingCount = pendingObjects.size();
+    for (String key : listPendingKeys()) {
+      Summary object = objectsByKey.get(key);
+      Summary initial = initialObjectsByKey.get(key);
+      if (object == null) {
+        // The cluster's own object is absent if a sweep has deleted it.
+        if (!isOrigin) {
+          pendingObjects.remove(key);
+        }
+      } else if (!object.hasModificationTime()) {
+        keysWithoutTime.add(key);
+      } else if (initial == null || initial.modificationMillis() != object.modificationMillis()) {
+        confirmObject(key);
+      }
+    }
+    stalledRoundCount = pendingObjects.size() < pendingCount ? 0 : stalledRoundCount + 1;
     roundObjects.addAll(pendingObjects.values());
+  }
+
+  private void confirmObject(String key) {
+    pendingObjects.remove(key);
+    Optional.ofNullable(initialObjectsByKey.get(key)).ifPresent(replacedObjects::add);
   }
 
   /** Leaves the objects after {@code key} to the next batch. */
@@ -117,9 +166,9 @@ final class RenewalBatch {
     pendingObjects.tailMap(lastKey, /* inclusive= */ false).clear();
   }
 
-  private static Map<String, Long> mapModificationTimes(Page page) {
-    Map<String, Long> millisByKey = new HashMap<>();
-    page.objects().forEach(object -> millisByKey.put(object.key(), object.modificationMillis()));
-    return millisByKey;
+  private static Map<String, Summary> mapObjects(Page page) {
+    Map<String, Summary> objectsByKey = new HashMap<>();
+    page.objects().forEach(object -> objectsByKey.put(object.key(), object));
+    return objectsByKey;
   }
 }

@@ -8,7 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * The empty objects whose keys bound one stream's watermark. Every entry before a marker's position
+ * The small objects whose keys bound one stream's watermark. Every entry before a marker's position
  * was stored, and the watermark never passes the last marker. So a gap before that marker is a lost
  * object, and the targets have trimmed no entry after it.
  */

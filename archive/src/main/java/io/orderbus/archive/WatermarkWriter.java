@@ -1,6 +1,5 @@
 package io.orderbus.archive;
 
-import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.transport.Cancellable;
 import java.util.LinkedHashMap;
@@ -9,17 +8,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Stores an owner's {@link WatermarkMarkers}, and deletes each once a later one is stored. Each
- * position has its own key, so a delayed request cannot lower the last marker.
+ * position has its own key, so a delayed request cannot lower the last marker. A marker is a copy
+ * of a new generation's marker, since a put could reach another server behind the endpoint.
  */
 public final class WatermarkWriter implements Cancellable {
-  /** Puts overlap, so that one that hangs delays no later watermark. */
-  private static final int MAX_PUT_COUNT = 3;
+  /** Copies overlap, so that one that hangs delays no later watermark. */
+  private static final int MAX_COPY_COUNT = 3;
 
   /** Beyond this many deletions in flight, a marker remains until its stream is deleted. */
   private static final int MAX_DELETION_COUNT = 16;
 
   private final WatermarkMarkers markers;
-  private final ObjectStore store;
+
+  private final ProvingStore store;
 
   /** Serves the deletions. They are optional, so their failure is no problem of the store. */
   private final ObjectStore unmonitoredStore;
@@ -33,7 +34,7 @@ public final class WatermarkWriter implements Cancellable {
 
   WatermarkWriter(
       WatermarkMarkers markers,
-      ObjectStore store,
+      ProvingStore store,
       ObjectStore unmonitoredStore,
       RetryScheduler retries,
       Runnable onStored) {
@@ -47,12 +48,13 @@ public final class WatermarkWriter implements Cancellable {
   /**
    * Stores a marker at or after {@code position}, and retries until that succeeds.
    *
-   * @param position the end of the adjoining stored objects, which must not decrease
+   * @param position the end of the adjoining stored objects, which must not decrease. Request it
+   *     directly after their generation, which no copy of the bucket has yet.
    */
   public void storeMarker(LogPosition position) {
     requestedPosition = position;
-    if (requests.size() < MAX_PUT_COUNT && !hasMarker(position)) {
-      requests.computeIfAbsent(position, this::startPut);
+    if (requests.size() < MAX_COPY_COUNT && !hasMarker(position)) {
+      requests.computeIfAbsent(position, this::startCopy);
     }
   }
 
@@ -66,12 +68,12 @@ public final class WatermarkWriter implements Cancellable {
     requests.values().forEach(Cancellable::cancel);
   }
 
-  private Cancellable startPut(LogPosition position) {
+  private Cancellable startCopy(LogPosition position) {
     String key = markers.formatKey(position);
     return retries.retryCommand(
         "upload",
         markers.streamId(),
-        (onPut, onFailure) -> store.put(key, () -> Unpooled.EMPTY_BUFFER, onPut, onFailure),
+        (onCopied, onFailure) -> store.copyGenerationMarker(key, onCopied, onFailure),
         () -> handleStored(position));
   }
 

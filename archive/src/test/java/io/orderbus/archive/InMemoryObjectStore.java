@@ -6,7 +6,9 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.transport.EventLoop;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -32,6 +34,7 @@ public final class InMemoryObjectStore {
   /** After this time a request that hangs fails, as with the timeout of {@link S3ObjectStore}. */
   public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
+  private static final long START_MILLIS = 1_000_000_000_000L;
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   private static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
   private static final long MAX_LATE_PUT_DELAY_NANOS = TimeUnit.SECONDS.toNanos(20);
@@ -64,6 +67,10 @@ public final class InMemoryObjectStore {
   /** Each put or copy stores a new array, and arrays are compared by identity. */
   private final Map<Object, Long> modificationMillisByContent = new WeakHashMap<>();
 
+  /** The modification times of each key's noncurrent versions, oldest first. */
+  private final Map<String, List<Long>> versionMillisByKey = new HashMap<>();
+
+  private boolean isVersioned;
   private String location = "in-memory";
   private Fault fault = Fault.NONE;
   private Consumer<String> deletionObserver = _ -> {};
@@ -113,6 +120,15 @@ public final class InMemoryObjectStore {
   public void setFault(Fault fault, double probability) {
     this.fault = fault;
     this.faultProbability = probability;
+  }
+
+  /** From now on, an overwrite keeps a noncurrent version, of which only the time is stored. */
+  public void enableVersioning() {
+    isVersioned = true;
+  }
+
+  public int countNoncurrentVersions(String key) {
+    return versionMillisByKey.getOrDefault(key, List.of()).size();
   }
 
   /** Limits all pages, whatever size a request names. */
@@ -199,9 +215,32 @@ public final class InMemoryObjectStore {
 
   /** Returns the previous content. As in S3, modification times have a resolution of 1 s. */
   private byte[] writeObject(String key, byte[] content) {
+    modificationMillisByContent.put(content, getServerMillis());
+    byte[] previous = objects.put(key, content);
+    if (isVersioned && previous != null) {
+      versionMillisByKey
+          .computeIfAbsent(key, _ -> new ArrayList<>())
+          .add(getModificationMillis(previous));
+    }
+    return previous;
+  }
+
+  private long getServerMillis() {
     long seconds = TimeUnit.NANOSECONDS.toSeconds(storeLoop.getTimeNanos());
-    modificationMillisByContent.put(content, TimeUnit.SECONDS.toMillis(seconds));
-    return objects.put(key, content);
+    return START_MILLIS + TimeUnit.SECONDS.toMillis(seconds);
+  }
+
+  /** An object that a test has added is as old as this bucket. */
+  private long getModificationMillis(byte[] content) {
+    return modificationMillisByContent.getOrDefault(content, START_MILLIS);
+  }
+
+  private String deleteVersions(String key, long maxMillis) {
+    List<Long> versionMillis = versionMillisByKey.getOrDefault(key, List.of());
+    if (!versionMillis.isEmpty()) {
+      versionMillis.subList(1, versionMillis.size()).removeIf(millis -> millis <= maxMillis);
+    }
+    return key;
   }
 
   private String deleteObject(String key) {
@@ -240,7 +279,8 @@ public final class InMemoryObjectStore {
                                 object.getKey(),
                                 object.getValue().length,
                                 archivedKeys.contains(object.getKey()),
-                                modificationMillisByContent.getOrDefault(object.getValue(), 0L))))
+                                getModificationMillis(object.getValue()),
+                                getServerMillis())))
             .filter(object -> object.key().startsWith(prefix))
             .limit(maxKeyCount + 1L)
             .toList();
@@ -368,6 +408,12 @@ public final class InMemoryObjectStore {
     }
 
     @Override
+    public void copyGenerationMarker(
+        String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
+      put(key, () -> Unpooled.EMPTY_BUFFER, onCopied, onFailure);
+    }
+
+    @Override
     public void proveObject(String key, Runnable onProven, Consumer<RuntimeException> onFailure) {
       onProven.run();
     }
@@ -377,6 +423,17 @@ public final class InMemoryObjectStore {
         String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
       scheduleRequest(
           drawFault(), () -> copyObject(sourceKey, key), _ -> onCopied.run(), onFailure);
+    }
+
+    @Override
+    public void deleteIntermediateVersions(
+        String key, long maxMillis, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+      if (!isVersioned) {
+        loop.execute(onDeleted);
+        return;
+      }
+      scheduleRequest(
+          drawFault(), () -> deleteVersions(key, maxMillis), _ -> onDeleted.run(), onFailure);
     }
 
     @Override

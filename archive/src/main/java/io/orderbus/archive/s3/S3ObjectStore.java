@@ -14,6 +14,7 @@ import io.orderbus.transport.EventLoop;
 import java.io.EOFException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
@@ -31,6 +32,7 @@ import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
 import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -51,6 +53,7 @@ import software.amazon.awssdk.services.s3.model.PutObjectRequest;
 import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
+import software.amazon.awssdk.utils.DateUtils;
 
 /**
  * An {@link ObjectStore} on the S3 API. Uploads, copies, reads, listings and deletions have
@@ -102,6 +105,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private final String location;
   private final @Nullable String kmsKeyId;
   private final S3Client client;
+  private final Executor callbackExecutor;
   private final RequestPool uploads;
   private final RequestPool copies;
   private final RequestPool reads;
@@ -114,6 +118,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /** Whether the latest listing was from SeaweedFS. A broker lists before its first copy. */
   private volatile boolean isSeaweedFs;
 
+  /** Whether the response to the latest upload or copy named a version. */
+  private volatile boolean isVersioned;
+
   public S3ObjectStore(S3Config config, EventLoop loop) {
     this(config, loop::execute);
   }
@@ -123,6 +130,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     this.bucket = config.bucket();
     this.location = config.formatLocation();
     this.kmsKeyId = config.kmsKeyId();
+    this.callbackExecutor = callbackExecutor;
     this.uploads =
         new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, Payload.OBJECTS, callbackExecutor);
     this.copies = new RequestPool("s3-copy-", COPY_THREAD_COUNT, Payload.KEYS, callbackExecutor);
@@ -171,6 +179,19 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   public void copy(
       String sourceKey, String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
     copies.submitRequest(() -> copyObject(sourceKey, key), _ -> onCopied.run(), onFailure);
+  }
+
+  @Override
+  public void deleteIntermediateVersions(
+      String key, long maxMillis, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+    if (!isVersioned) {
+      callbackExecutor.execute(onDeleted);
+      return;
+    }
+    deletions.submitRequest(
+        () -> VersionCleanup.deleteIntermediateVersions(client, bucket, key, maxMillis),
+        _ -> onDeleted.run(),
+        onFailure);
   }
 
   @Override
@@ -248,6 +269,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                   .ssekmsKeyId(kmsKeyId)
                   .overrideConfiguration(createTimeout(computeTransferTimeout(maxBytes)))
                   .build());
+      isVersioned = response.versionId() != null;
       CopyObjectResult result = response.copyObjectResult();
       return requireField("CopyObject", "ETag", result == null ? null : result.eTag());
     } catch (NoSuchKeyException _) {
@@ -284,6 +306,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     String entityTag = requireField("PutObject", "ETag", response.eTag());
     boolean isEncrypted = response.serverSideEncryption() == ServerSideEncryption.AWS_KMS;
     confirmsEncryption = isEncrypted;
+    isVersioned = response.versionId() != null;
     if (kmsKeyId != null && !isEncrypted) {
       throw new IllegalStateException(
           "object_store.kms_key_id is set, but the server did not confirm SSE-KMS for key=" + key);
@@ -381,6 +404,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       if (!page.contents().isEmpty()) {
         // In a versioned bucket, SeaweedFS also lists startAfter. A truncated page needs a key.
         boolean keepsStartAfter = isTruncated && page.contents().size() == 1;
+        long listingMillis = readServerMillis(page.sdkHttpResponse());
         return new Page(
             page.contents().stream()
                 .filter(item -> keepsStartAfter || !item.key().equals(startAfter))
@@ -391,12 +415,22 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                             item.size(),
                             item.storageClass() == ObjectStorageClass.GLACIER
                                 || item.storageClass() == ObjectStorageClass.DEEP_ARCHIVE,
-                            item.lastModified() == null ? 0 : item.lastModified().toEpochMilli()))
+                            item.lastModified() == null ? 0 : item.lastModified().toEpochMilli(),
+                            listingMillis))
                 .toList(),
             isTruncated);
       }
     }
     return new Page(List.of(), false);
+  }
+
+  /** Returns the time of {@code response} by the server's clock, or by this host's without one. */
+  private static long readServerMillis(SdkHttpResponse response) {
+    return response
+        .firstMatchingHeader("Date")
+        .map(DateUtils::parseRfc1123Date)
+        .orElseGet(Instant::now)
+        .toEpochMilli();
   }
 
   /**

@@ -24,6 +24,8 @@ class VersionListingTest {
   @Test
   void marksANonemptyPageOfSeaweedAsTruncated() throws IOException {
     assertThat(listPage("SeaweedFS 30GB 4.18", DIRECTORY))
+        .usingRecursiveComparison()
+        .ignoringFields("objects.listingMillis")
         .isEqualTo(
             new Page(List.of(new Summary("venue/0000000001/a", 1)), /* isTruncated= */ true));
   }

@@ -83,6 +83,12 @@ public final class MemoryBucket {
       }
 
       @Override
+      public void deleteIntermediateVersions(
+          String key, long maxMillis, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
+        eventLoop.execute(onDeleted);
+      }
+
+      @Override
       public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
         contentsByKey.remove(key);
         eventLoop.execute(onDeleted);

@@ -36,6 +36,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 
 /**
@@ -184,6 +185,20 @@ final class ArchiveCluster {
 
   /** Like {@link #failRequests}, but {@code destination} serves those requests. */
   void redirectRequests(InMemoryObjectStore destination, BiPredicate<String, String> filter) {
+    routeRequests(destination, (method, arguments) -> filter.test(method, arguments[0].toString()));
+  }
+
+  /** Like {@link #redirectRequests}, for each put or copy to a key that satisfies the filter. */
+  void redirectWrites(InMemoryObjectStore destination, Predicate<String> keyFilter) {
+    routeRequests(
+        destination,
+        (method, arguments) ->
+            (method.equals("put") && keyFilter.test(arguments[0].toString()))
+                || (method.equals("copy") && keyFilter.test(arguments[1].toString())));
+  }
+
+  private void routeRequests(
+      InMemoryObjectStore destination, BiPredicate<String, Object[]> filter) {
     for (ServerHost broker : cluster.getServers(Role.BROKER)) {
       broker.setObjectStoreRouter(
           store -> {
@@ -194,8 +209,7 @@ final class ArchiveCluster {
                     new Class<?>[] {ObjectStore.class},
                     (_, method, arguments) ->
                         method.invoke(
-                            arguments != null
-                                    && filter.test(method.getName(), arguments[0].toString())
+                            arguments != null && filter.test(method.getName(), arguments)
                                 ? destinationStore
                                 : store,
                             arguments));

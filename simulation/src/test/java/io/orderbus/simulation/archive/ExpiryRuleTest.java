@@ -288,9 +288,6 @@ final class ExpiryRuleTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A page of one key cannot show a modification time together with the proof",
-      withExceptions = AssertionError.class)
   void renewsASnapshotThatASecondServerHasTooWithPagesOfOneKey() {
     storeSnapshot();
     venue.cluster.getObjectStore().setMaxPageKeyCount(1);

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.tuple;
 
+import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.WatermarkMarkers;
 import io.orderbus.broker.offline.BucketVerifier.StreamReport;
@@ -103,6 +104,22 @@ final class WatermarkMarkerTest {
   }
 
   @Test
+  void advancesNoWatermarkOnAMarkerThatOnlyACopyOfTheBucketHas() {
+    venue.appendObjects(venue.openProducer("gateway"), 1);
+    InMemoryObjectStore copy = venue.cluster.createObjectStore();
+    copy.getObjects().putAll(venue.getObjects());
+    failingKeyFilter = key -> key.startsWith(MARKER_PREFIX);
+    venue.redirectWrites(copy, key -> failingKeyFilter.test(key));
+
+    venue.appendRecords(venue.openProducer("gateway"), 10);
+    venue.cluster.runFor(ofSeconds(20));
+    assertThat(venue.getMetadata().offloadedOffset()).isEqualTo(10);
+
+    failingKeyFilter = _ -> false;
+    waitForWatermark(20);
+  }
+
+  @Test
   void keepsOneMarkerUntilTheStreamIsDeleted() {
     venue.appendObjects(openProducer(), 3);
     venue.restartBrokers();
@@ -124,7 +141,9 @@ final class WatermarkMarkerTest {
   }
 
   private Producer openProducer() {
-    venue.failRequests((method, key) -> method.equals("put") && failingKeyFilter.test(key));
+    InMemoryObjectStore failing = venue.cluster.createObjectStore();
+    failing.setFault(InMemoryObjectStore.Fault.FAIL, 1);
+    venue.redirectWrites(failing, key -> failingKeyFilter.test(key));
     return venue.openProducer("gateway");
   }
 

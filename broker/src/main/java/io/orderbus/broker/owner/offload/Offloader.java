@@ -150,7 +150,11 @@ final class Offloader {
     return stream
         .broker()
         .bucket()
-        .createConfirmation(stream.getStreamId(), confirmedEnd, this::handleConfirmation);
+        .createConfirmation(
+            stream.getStreamId(),
+            confirmedEnd,
+            end -> markerWriter.storeMarker(end),
+            this::handleConfirmation);
   }
 
   private WatermarkWriter startMarkerWriter() {
@@ -315,7 +319,6 @@ final class Offloader {
     while (!uploads.isEmpty() && uploads.getFirst().stored) {
       storedEnd = uploads.removeFirst().end;
     }
-    markerWriter.storeMarker(storedEnd);
     bufferPolicy.recordSuccess();
     scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
     confirmStoredObjects();

@@ -1,94 +1,92 @@
 package io.orderbus.broker.owner.offload;
 
 import io.orderbus.archive.RefreshInterval;
-import io.orderbus.archive.StreamDescriptor;
+import io.orderbus.archive.RenewalRequest;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.node.TickClock;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
-import io.orderbus.protocol.metadata.StreamAttribute.Snapshots;
 import io.orderbus.protocol.metadata.StreamMetadata;
-import java.util.OptionalLong;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps a lifecycle rule from deleting a snapshot, and the records that it holds beyond the
- * retention. It does nothing while each snapshot and its offset are known to be younger than half
- * the retention.
+ * retention. It repeatedly requests a pass over their objects, which copies those that are older
+ * than half the retention. The bucket has the ages, so a new owner continues where the last ended.
  */
 final class SnapshotRenewal {
+  /** An object waits for its pass for at most the due age divided by this. */
+  private static final int PASSES_PER_DUE_AGE = 4;
+
+  private static final long MAX_PASS_INTERVAL_NANOS = TimeUnit.HOURS.toNanos(1);
+
   private final StreamContext stream;
-  private OptionalLong renewalNanos = OptionalLong.empty();
-  private boolean isRenewing;
+  private final TickClock clock;
+
+  /** That of the last pass; null while no snapshot needs a renewal. */
+  private @Nullable LogPosition passStart;
+
+  private long passNanos;
+
+  /** The time of the last pass that included the objects of unknown age. */
+  private long fullPassNanos;
 
   SnapshotRenewal(StreamContext stream) {
     this.stream = stream;
+    this.clock = stream.broker().clock();
   }
 
   void update() {
     StreamMetadata metadata = stream.getMetadata();
-    if (!needsRenewal(metadata)) {
+    LogPosition heldStart = findHeldStart(metadata).orElse(null);
+    if (heldStart == null) {
       close();
       return;
     }
-    TickClock clock = stream.broker().clock();
-    long intervalNanos =
+    long dueAgeNanos =
         Math.max(
             RefreshInterval.MIN_NANOS,
             TimeUnit.MILLISECONDS.toNanos(metadata.getRetention().maxAgeMillis()) / 2);
-    if (renewalNanos.isEmpty() || clock.hasElapsed(intervalNanos, renewalNanos.getAsLong())) {
-      renewalNanos = OptionalLong.of(clock.getTimeNanos());
-      isRenewing = true;
-      stream.broker().archive().renewObjects(metadata);
+    long intervalNanos = Math.min(dueAgeNanos / PASSES_PER_DUE_AGE, MAX_PASS_INTERVAL_NANOS);
+    boolean isFull =
+        passStart == null
+            || heldStart.index() < passStart.index()
+            || clock.hasElapsed(dueAgeNanos, fullPassNanos);
+    if (isFull || clock.hasElapsed(intervalNanos, passNanos)) {
+      passStart = heldStart;
+      passNanos = clock.getTimeNanos();
+      fullPassNanos = isFull ? passNanos : fullPassNanos;
+      var request =
+          new RenewalRequest(heldStart, TimeUnit.NANOSECONDS.toMillis(dueAgeNanos), isFull);
+      stream.broker().archive().renewObjects(metadata, request);
     }
   }
 
   void close() {
-    if (isRenewing && stream.broker().archive().cancelRenewal(stream.getStreamId())) {
-      renewalNanos = OptionalLong.empty();
+    if (passStart != null) {
+      passStart = null;
+      stream.broker().archive().cancelRenewal(stream.getStreamId());
     }
-    isRenewing = false;
   }
 
-  private boolean needsRenewal(StreamMetadata metadata) {
+  /** Returns the position at which the snapshots stop the expiry, if there are both. */
+  private static Optional<LogPosition> findHeldStart(StreamMetadata metadata) {
     Retention retention = metadata.getRetention();
-    Snapshots snapshots = metadata.getSnapshots();
-    if (retention.maxAgeMillis() == Retention.FOREVER || snapshots.lastSnapshotId() == 0) {
-      return false;
+    if (retention.maxAgeMillis() == Retention.FOREVER
+        || metadata.getSnapshots().lastSnapshotId() == 0) {
+      return Optional.empty();
     }
-    String clusterId = stream.broker().config().clusterId();
-    return snapshots.committed().stream()
-            .anyMatch(snapshot -> !snapshot.clusterId().equals(clusterId))
-        || snapshots.listLiveUploads().stream()
-            .anyMatch(upload -> isOld(upload, retention) || holdsOrigin(upload, metadata));
-  }
-
-  /** The age of an earlier cluster's objects is unknown. */
-  private boolean holdsOrigin(SnapshotUpload upload, StreamMetadata metadata) {
-    String clusterId = stream.broker().config().clusterId();
-    return !metadata.getOrigins().isEmpty()
-        && StreamDescriptor.of(clusterId, metadata).listRetainedRanges().stream()
-            .anyMatch(
-                range ->
-                    !range.clusterId().equals(clusterId)
-                        && upload.offset() <= range.end().offset());
-  }
-
-  /**
-   * The retention's clock can lag without a bound, which the timestamp covers. The records before
-   * the first mark can have any age.
-   */
-  private boolean isOld(SnapshotUpload upload, Retention retention) {
-    long ageMicros =
-        stream.broker().controllers().getClock().getTimeMicros() - upload.timestampMicros();
-    long maxAgeMillis = retention.maxAgeMillis() / 2;
-    return TimeUnit.MICROSECONDS.toMillis(ageMicros) >= maxAgeMillis
-        || retention.marks().stream()
-            .noneMatch(mark -> mark.checkpoint().offset() < upload.offset())
-        || retention.marks().stream()
-            .anyMatch(
-                mark ->
-                    mark.checkpoint().offset() >= upload.offset()
-                        && retention.clockMillis() - mark.clockMillis() >= maxAgeMillis);
+    return metadata.getSnapshots().listLiveUploads().stream()
+        .map(SnapshotUpload::offset)
+        .min(Long::compare)
+        .map(
+            snapshotOffset ->
+                retention.marks().stream()
+                    .map(Retention.Mark::checkpoint)
+                    .takeWhile(checkpoint -> checkpoint.offset() < snapshotOffset)
+                    .reduce(metadata.getRetainedStart(), (_, later) -> later));
   }
 }
