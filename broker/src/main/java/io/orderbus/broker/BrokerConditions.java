@@ -34,7 +34,8 @@ final class BrokerConditions {
                 broker.problems().collectProblems().stream(),
                 findUnreportedLackOfSpace(broker, streams).stream())
             .toList(),
-        broker.problems().getAccessDigests());
+        broker.problems().getAccessDigests(),
+        /* sharedSettings= */ List.of());
   }
 
   /** Passes the conditions of this broker, and of those that answer it, to {@code callback}. */

@@ -30,7 +30,6 @@ final class InboundConnections implements ConnectionHandler {
   private final EventLoop eventLoop;
   private final BrokerCounters counters;
   private final StreamRegistry streams;
-  private final UnversionedCreations creations;
   private final RequestRouter requests;
   private final ClientAuthorizer authorizer;
   private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
@@ -42,8 +41,7 @@ final class InboundConnections implements ConnectionHandler {
     this.eventLoop = broker.eventLoop();
     this.counters = broker.counters();
     this.streams = streams;
-    this.creations = new UnversionedCreations(broker);
-    this.requests = new RequestRouter(broker, streams, creations, pathMonitor);
+    this.requests = new RequestRouter(broker, streams, pathMonitor);
   }
 
   int getClientCount() {
@@ -82,7 +80,6 @@ final class InboundConnections implements ConnectionHandler {
     switch (connection.getPeer().role()) {
       case CLIENT -> {
         clients.put(connection, new ClientConnection(connection, eventLoop, streams::findStream));
-        creations.handleOpen(connection);
         counters.setClientCount(clients.size());
       }
       case BROKER -> {}
@@ -120,7 +117,6 @@ final class InboundConnections implements ConnectionHandler {
     ClientConnection client = clients.remove(connection);
     if (client != null) {
       client.handleClose();
-      creations.handleClose(connection);
       counters.setClientCount(clients.size());
     } else {
       streams.getOwners().forEach(owner -> owner.removeFollower(connection));

@@ -6,7 +6,6 @@ import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
-import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.GetCondition;
 import io.orderbus.protocol.message.Command.LookupStream;
@@ -43,17 +42,11 @@ import java.util.function.Consumer;
 final class RequestRouter {
   private final BrokerContext broker;
   private final StreamRegistry streams;
-  private final UnversionedCreations creations;
   private final PathMonitor pathMonitor;
   private final SnapshotService snapshots;
 
-  RequestRouter(
-      BrokerContext broker,
-      StreamRegistry streams,
-      UnversionedCreations creations,
-      PathMonitor pathMonitor) {
+  RequestRouter(BrokerContext broker, StreamRegistry streams, PathMonitor pathMonitor) {
     this.pathMonitor = pathMonitor;
-    this.creations = creations;
     this.broker = broker;
     this.streams = streams;
     this.snapshots =
@@ -77,7 +70,6 @@ final class RequestRouter {
       case SnapshotCommand command -> snapshots.executeCommand(connection, command, callback);
       case ControllerCommand command ->
           new ControllerCommands(broker, streams).executeCommand(command, callback);
-      case CreateStream creation -> creations.executeCreation(connection, creation, callback);
       case DescribeCluster command -> describeCluster(command, callback);
       case AdminCommand command -> broker.controllers().call(command, callback);
       case GetCondition _ ->

@@ -146,4 +146,13 @@ public interface Admin {
   void declareControllerLost(String controllerId, boolean acceptDataLoss);
 
   CompletableFuture<Void> declareControllerLostAsync(String controllerId, boolean acceptDataLoss);
+
+  /**
+   * Raises the cluster's feature level to that of its newest release, and returns the level. No
+   * node can return to an earlier release afterwards. Fails with {@code PRECONDITION_FAILED} while
+   * a node has an earlier release, or does not report. Does nothing if the cluster has that level.
+   */
+  int finalizeUpgrade();
+
+  CompletableFuture<Integer> finalizeUpgradeAsync();
 }

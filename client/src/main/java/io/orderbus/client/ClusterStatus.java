@@ -8,9 +8,11 @@ import java.util.Optional;
  *
  * @param problems most urgent first. A healthy cluster can have some, such as a drain in progress.
  * @param nodes the controllers, targets and brokers, ordered by zone within each role
+ * @param featureLevel the newest schema version that the servers may store. Only {@link
+ *     Admin#finalizeUpgrade} raises it. It is 0 while the metadata is unknown.
  */
 public record ClusterStatus(
-    Verdict verdict, List<Problem> problems, List<Node> nodes, int streamCount) {
+    Verdict verdict, List<Problem> problems, List<Node> nodes, int streamCount, int featureLevel) {
 
   /** How well a cluster works, from best to worst. */
   public enum Verdict {
@@ -39,7 +41,7 @@ public record ClusterStatus(
    * @param zone empty for a controller
    * @param streamCount the streams that a broker owns, or whose chain names a target
    * @param release the version of its software; empty if it is not connected
-   * @param wireVersions the range that it supports, such as {@code 1-2}; empty if it is not
+   * @param wireVersions the range that it supports, such as {@code 3-4}; empty if it is not
    *     connected
    */
   public record Node(

@@ -2,17 +2,21 @@ package io.orderbus.controller;
 
 import io.orderbus.controller.consensus.Consensus;
 import io.orderbus.controller.ownership.OwnershipPlanner;
+import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.Change.ApplyCommandInOrder;
 import io.orderbus.controller.state.ClusterState;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.health.UpgradeReadiness;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.message.Command.FinalizeUpgrade;
 import io.orderbus.protocol.message.Command.ObserveCluster;
 import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.Command.SetNodeMode;
+import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.ClusterObserved;
@@ -43,6 +47,9 @@ final class AdminRequests {
     @Nullable Result success;
 
     long version;
+
+    /** The level that a {@link FinalizeUpgrade} proposes once all nodes support it, or else 0. */
+    int featureLevel;
 
     Request(AdminCommand command, Consumer<Result> callback, long deadlineNanos) {
       this.command = command;
@@ -173,6 +180,11 @@ final class AdminRequests {
           completeIfDecided(request);
         }
       }
+      case FinalizeUpgrade finalization -> {
+        if (hasVersion(finalization.baseVersion())) {
+          proposeFeatureLevel(request);
+        }
+      }
       case DescribeCluster describe ->
           readMetadata(request, callback -> describeAsLeader(describe, callback));
       case ObserveCluster observe ->
@@ -180,7 +192,26 @@ final class AdminRequests {
     }
   }
 
+  /** Checks the nodes only once, because a refusal must not follow a proposal. */
+  private void proposeFeatureLevel(Request request) {
+    if (request.featureLevel == 0) {
+      var readiness = UpgradeReadiness.of(inspector.createReport(0));
+      if (!readiness.obstacles().isEmpty()) {
+        completeRequest(
+            request, new Failure(ErrorCode.PRECONDITION_FAILED, readiness.formatObstacles()));
+        return;
+      }
+      request.featureLevel = readiness.newestLevel();
+    }
+    proposer.proposeChange(new Change.RaiseFeatureLevel(request.featureLevel));
+    completeIfDecided(request);
+  }
+
   private void completeIfDecided(Request request) {
+    int featureLevel = state.getMetadata().getFeatureLevel();
+    if (request.featureLevel != 0 && request.featureLevel <= featureLevel) {
+      completeRequest(request, new Result.UpgradeFinalized(featureLevel));
+    }
     if (request.success == null
         && request.command instanceof OperatorCommand command
         && hasVersion(command.baseVersion())) {

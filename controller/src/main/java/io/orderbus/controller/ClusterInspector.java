@@ -59,7 +59,9 @@ final class ClusterInspector {
   }
 
   void broadcastReport() {
-    peers.broadcastMessage(new PeerMessage.Report(createLocalReport(), createLocalCondition()));
+    peers.broadcastMessage(
+        new PeerMessage.Report(
+            createLocalReport(), createLocalCondition(), state.getMetadata().getFeatureLevel()));
   }
 
   void handlePeerReport(Connection connection, PeerMessage.Report report) {
@@ -180,9 +182,10 @@ final class ClusterInspector {
 
   private NodeCondition createLocalCondition() {
     return NodeCondition.create(
-        config.nodeId(),
-        /* full= */ false,
-        problems.collectProblems(),
-        problems.getAccessDigests());
+            config.nodeId(),
+            /* full= */ false,
+            problems.collectProblems(),
+            problems.getAccessDigests())
+        .withSharedSettings(config.listSharedSettings());
   }
 }

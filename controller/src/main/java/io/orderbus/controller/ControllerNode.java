@@ -21,6 +21,7 @@ import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskProbe;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.message.Command.AdminCommand;
@@ -287,6 +288,7 @@ public final class ControllerNode implements Node {
 
   /** Acts on whatever has changed: the state, the leader, the reports or the proposals. */
   private void reconcileState() {
+    SchemaVersions.checkFeatureLevel(state.getMetadata().getFeatureLevel());
     publisher.publishChanges(rollbackDetector::hasUnknownVersion);
     List<HealthReport> reports =
         duplicates.removeDuplicates(detector.getReports(), detector.getRunningTimeNanos());
@@ -371,7 +373,9 @@ public final class ControllerNode implements Node {
     switch (message) {
       case ControllerPayload payload -> {
         if (peerRuns.acceptMessage(connection)) {
-          handlePeerMessage(connection, PeerMessage.CODEC.decode(payload.payload()));
+          handlePeerMessage(
+              connection,
+              PeerMessage.CODEC.forVersion(connection.getWireVersion()).decode(payload.payload()));
         }
       }
       case CountRun request -> peerRuns.handleCountRequest(connection, request);
@@ -395,6 +399,7 @@ public final class ControllerNode implements Node {
       case PeerMessage.Echo echo -> slowLeaderCheck.handleEcho(peerId, echo);
       case PeerMessage.Status status -> gracefulStop.handleStatus(peerId, status);
       case PeerMessage.Report report -> {
+        SchemaVersions.checkFeatureLevel(report.featureLevel());
         ControllerReport controller = report.controller();
         zoneRegistrar.putController(peerId, controller.zone(), controller.address());
         inspector.handlePeerReport(connection, report);
@@ -443,7 +448,10 @@ public final class ControllerNode implements Node {
   private final class ConsensusHost implements Consensus.Host {
     @Override
     public void sendMessage(String controllerId, ConsensusMessage message) {
-      peers.sendMessage(controllerId, new PeerMessage.Raft(message));
+      // An older wire version would omit fields from the entries that the peer stores.
+      if (peers.supportsLevel(controllerId, state.getMetadata().getFeatureLevel())) {
+        peers.sendMessage(controllerId, new PeerMessage.Raft(message));
+      }
     }
 
     @Override

@@ -13,6 +13,8 @@ import java.util.function.Predicate;
 
 /** Pushes metadata changes to nodes. A congested connection gets them later, merged into one. */
 final class MetadataPublisher {
+  private record UpdateKey(long baseVersion, int wireVersion) {}
+
   private final ClusterMetadata metadata;
   private final Map<Connection, Long> knownVersions = new LinkedHashMap<>();
   private final Map<Connection, Heartbeat> heartbeats = new HashMap<>();
@@ -41,7 +43,7 @@ final class MetadataPublisher {
 
   /** Omits each node that {@code hasUnknownVersion}, since it would merge two histories. */
   void publishChanges(Predicate<Heartbeat> hasUnknownVersion) {
-    Map<Long, MetadataChanged> messagesByBaseVersion = new HashMap<>();
+    Map<UpdateKey, MetadataChanged> messages = new HashMap<>();
     knownVersions.replaceAll(
         (connection, knownVersion) -> {
           if (knownVersion >= metadata.getVersion()
@@ -50,9 +52,16 @@ final class MetadataPublisher {
             return knownVersion;
           }
           connection.send(
-              messagesByBaseVersion.computeIfAbsent(
-                  knownVersion, base -> MetadataChanged.of(metadata.createUpdate(base))));
+              messages.computeIfAbsent(
+                  new UpdateKey(knownVersion, connection.getWireVersion()), this::createMessage));
           return metadata.getVersion();
         });
+  }
+
+  /** A node that is too old for the metadata gets only the feature level, and then exits. */
+  private MetadataChanged createMessage(UpdateKey key) {
+    boolean isTooOld = key.wireVersion < metadata.getFeatureLevel();
+    return MetadataChanged.of(
+        metadata.createUpdate(isTooOld ? metadata.getVersion() : key.baseVersion), key.wireVersion);
   }
 }

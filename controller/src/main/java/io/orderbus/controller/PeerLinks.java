@@ -96,11 +96,17 @@ final class PeerLinks {
     return linksById.keySet().stream().filter(peerId -> getLink(peerId).isConnected()).toList();
   }
 
+  /** Returns whether the peer is connected, and decodes all content of {@code featureLevel}. */
+  boolean supportsLevel(String peerId, int featureLevel) {
+    Link link = getLink(peerId);
+    return link.isConnected() && link.getWireVersion() >= featureLevel;
+  }
+
   /** Sends {@code message}, or drops it if the link is down or congested. */
   void sendMessage(String peerId, PeerMessage message) {
     Link link = getLink(peerId);
     if (link.isWritable()) {
-      PeerMessage.CODEC.encode(message, payload.clear());
+      PeerMessage.CODEC.forVersion(link.getWireVersion()).encode(message, payload.clear());
       link.send(new ControllerPayload(payload));
     }
   }
@@ -143,7 +149,8 @@ final class PeerLinks {
         case ClockReading reading -> clock.handleReading(peerId, reading);
         case RunCounted(long count) -> onRunCounted.accept(peerId, count);
         case ControllerPayload(ByteBuf bytes)
-            when PeerMessage.CODEC.decode(bytes) instanceof PeerMessage.RunIdentified(long runId) ->
+            when PeerMessage.CODEC.forVersion(getLink(peerId).getWireVersion()).decode(bytes)
+                instanceof PeerMessage.RunIdentified(long runId) ->
             peerRuns.verifyRun(peerId, runId);
         default -> throw MalformedDataException.createUnexpected(message);
       }

@@ -45,7 +45,12 @@ public sealed interface PeerMessage {
   @TypeId(15)
   record Echo(long tickCount, long echoedTickCount, boolean hasTimelyPeer) implements PeerMessage {}
 
-  /** Sent on every tick, for {@link ClusterInspector}. */
+  /**
+   * Sent on every tick, for {@link ClusterInspector}.
+   *
+   * @param featureLevel the committed one. A receiver that is too old for it exits.
+   */
   @TypeId(10)
-  record Report(ControllerReport controller, NodeCondition condition) implements PeerMessage {}
+  record Report(ControllerReport controller, NodeCondition condition, int featureLevel)
+      implements PeerMessage {}
 }

@@ -51,7 +51,10 @@ final class PeerRuns implements NodeProblems.Source {
   /** Handles the first message of an inbound connection. Only a verified run gets a count. */
   void handleCountRequest(Connection connection, CountRun request) {
     connection.send(
-        new ControllerPayload(PeerMessage.CODEC.encode(new PeerMessage.RunIdentified(localRunId))));
+        new ControllerPayload(
+            PeerMessage.CODEC
+                .forVersion(connection.getWireVersion())
+                .encode(new PeerMessage.RunIdentified(localRunId))));
     runsByConnection.put(connection, new InboundRun(request, eventLoop.getTimeNanos()));
     sendCounts();
   }

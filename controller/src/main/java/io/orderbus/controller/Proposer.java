@@ -126,7 +126,10 @@ final class Proposer {
         || rollbackDetector.isBehindNodes()
         || !rollbackDetector.isConfirmed()) {
       // Its request repeats it until its timeout. A much later leadership must not apply it.
-      pendingChanges.removeIf(Change.ApplyCommandInOrder.class::isInstance);
+      pendingChanges.removeIf(
+          change ->
+              change instanceof Change.ApplyCommandInOrder
+                  || change instanceof Change.RaiseFeatureLevel);
       planner.clearOutages();
       planner.observeLeader();
       planDue = true;

@@ -2,6 +2,7 @@ package io.orderbus.controller;
 
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.health.AccessDigests;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
@@ -40,6 +41,10 @@ final class FakeNode implements ControllerClient.Listener {
   IntToLongFunction bytesPerSecond = _ -> 0;
 
   boolean draining;
+
+  /** The versions that the node reports. Its connections always use the current one. */
+  WireVersions wireVersions = WireVersions.CURRENT;
+
   PathStatus pathStatus = PathStatus.IDLE;
 
   /** While set, the broker reaches its targets but commits nothing. */
@@ -79,8 +84,19 @@ final class FakeNode implements ControllerClient.Listener {
 
   @Override
   public NodeCondition createCondition() {
-    return NodeCondition.create(
-        createHeartbeat().node().nodeId(), /* full= */ false, List.of(), AccessDigests.NONE);
+    return new NodeCondition(
+        info.nodeId(),
+        NodeCondition.RELEASE,
+        wireVersions,
+        /* full= */ false,
+        "",
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        List.of(),
+        AccessDigests.NONE,
+        List.of());
   }
 
   @Override

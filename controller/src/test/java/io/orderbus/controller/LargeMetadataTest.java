@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.controller.consensus.MicroRaftConsensus;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.health.Diagnosis;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
@@ -41,7 +42,7 @@ class LargeMetadataTest {
     }
 
     assertThat(
-            MetadataChanged.of(cluster.getMetadata().createUpdate(0))
+            MetadataChanged.of(cluster.getMetadata().createUpdate(0), SchemaVersions.CURRENT)
                 .encodedUpdate()
                 .readableBytes())
         .isBetween(2 * Limits.MAX_FRAME_BYTES, 3 * Limits.MAX_FRAME_BYTES);

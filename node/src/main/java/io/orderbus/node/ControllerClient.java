@@ -2,6 +2,7 @@ package io.orderbus.node;
 
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.message.Command.AdminCommand;
@@ -77,6 +78,7 @@ public final class ControllerClient {
   private final List<Link> links = new ArrayList<>();
 
   private final long requestTimeoutNanos;
+  private final List<NodeCondition.Setting> sharedSettings;
   private int preferredLinkIndex;
   private int repetitionCount;
   private List<String> reportedTargetIds = List.of();
@@ -91,6 +93,7 @@ public final class ControllerClient {
       Listener listener) {
     this.metadata = metadata;
     this.listener = listener;
+    this.sharedSettings = config.listSharedSettings();
     this.requestTimeoutNanos = config.failureTimeout().multipliedBy(5).toNanos();
     this.eventLoop = eventLoop;
     this.network = network;
@@ -220,7 +223,7 @@ public final class ControllerClient {
   }
 
   private void reportChangedCondition() {
-    NodeCondition condition = listener.createCondition();
+    NodeCondition condition = listener.createCondition().withSharedSettings(sharedSettings);
     if (!condition.equals(reportedCondition)) {
       reportedCondition = condition;
       broadcast(new ControllerMessage.ReportCondition(condition));
@@ -233,6 +236,7 @@ public final class ControllerClient {
   }
 
   private void applyUpdate(MetadataUpdate update) {
+    SchemaVersions.checkFeatureLevel(update.featureLevel());
     if (metadata.apply(update)) {
       listener.handleMetadataUpdate(update);
     }
@@ -267,7 +271,7 @@ public final class ControllerClient {
       switch (message) {
         case MetadataChanged changed -> {
           if (changed.version() > metadata.getVersion()) {
-            applyUpdate(changed.decodeUpdate());
+            applyUpdate(changed.decodeUpdate(links.get(linkIndex).getWireVersion()));
           }
         }
         case ProbeUpload _ -> listener.probeUpload();

@@ -2,10 +2,12 @@ package io.orderbus.node;
 
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.health.NodeCondition.Setting;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.Role;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.random.RandomGenerator;
@@ -62,6 +64,13 @@ public record NodeConfig(
   /** Returns how long a connection may be silent before it is aborted. */
   public Duration getIdleTimeout() {
     return failureTimeout.multipliedBy(2);
+  }
+
+  /** Returns the settings that must be equal on all nodes. Addresses may differ between zones. */
+  public List<Setting> listSharedSettings() {
+    return List.of(
+        new Setting("failure_timeout", failureTimeout.toMillis() + "ms"),
+        new Setting("controllers", String.join(",", controllers.keySet())));
   }
 
   /** Returns the identity of a new run of this node. */

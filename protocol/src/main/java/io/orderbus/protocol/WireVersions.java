@@ -9,6 +9,9 @@ public record WireVersions(int min, int max) {
   /** Only a client may use a lower version. */
   public static final int MIN_SERVER_VERSION = 4;
 
+  /** The start of the close reason when two ends cannot agree on a version. */
+  public static final String MISMATCH = "wire version mismatch: ";
+
   /**
    * Returns the highest version that both ranges have.
    *
@@ -17,8 +20,7 @@ public record WireVersions(int min, int max) {
   public int negotiate(WireVersions peer) {
     int version = Math.min(max, peer.max);
     if (version < Math.max(min, peer.min)) {
-      throw new MalformedDataException(
-          "wire version mismatch: local=%s, peer=%s".formatted(this, peer));
+      throw new MalformedDataException(MISMATCH + "local=%s, peer=%s".formatted(this, peer));
     }
     return version;
   }

@@ -4,7 +4,9 @@ import io.orderbus.controller.ControllerNode;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
+import io.orderbus.protocol.ReleaseTooOldError;
 import io.orderbus.protocol.WireVersions;
+import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.Message;
@@ -130,17 +132,24 @@ abstract class ServerCommand implements Callable<Void> {
         sink ->
             controllerAddresses.findError().map(ServerCommand::createConfigProblem).ifPresent(sink);
     loop.execute(() -> node.getProblems().addSource(configProblems));
+    NodeProblems.Source versionProblems =
+        sink ->
+            network.listVersionMismatches().stream()
+                .map(ServerCommand::createVersionProblem)
+                .forEach(sink);
+    loop.execute(() -> node.getProblems().addSource(versionProblems));
     Duration drainTimeout = role == Role.CONTROLLER ? CONTROLLER_DRAIN_TIMEOUT : DRAIN_TIMEOUT;
     Runtime.getRuntime()
         .addShutdownHook(new Thread(() -> drainAndHalt(loop, node, drainTimeout), "shutdown"));
     LOG.info(
-        "started: role={}, cluster_id={}, node_id={}, zone={}, listen={}, pid={}",
+        "started: role={}, cluster_id={}, node_id={}, zone={}, listen={}, pid={}, release={}",
         role,
         config.clusterId(),
         config.nodeId(),
         config.zone(),
         config.listen(),
-        ProcessHandle.current().pid());
+        ProcessHandle.current().pid(),
+        NodeCondition.RELEASE);
     controllerAddresses.setListener(
         addresses -> {
           LOG.info("applying controllers={}", addresses);
@@ -213,6 +222,13 @@ abstract class ServerCommand implements Callable<Void> {
         "Correct the node's configuration file.");
   }
 
+  private static ReportedProblem createVersionProblem(String mismatch) {
+    return ReportedProblem.ofNode(
+        Problem.Kind.VERSION_MISMATCH,
+        "refuses " + mismatch,
+        "Upgrade the end that has the lower version.");
+  }
+
   private static void drainAndHalt(EventLoop loop, Node node, Duration timeout) {
     LOG.info("draining");
     CountDownLatch drained = new CountDownLatch(1);
@@ -228,7 +244,11 @@ abstract class ServerCommand implements Callable<Void> {
 
   private static void haltOnFailure(Throwable failure) {
     try {
-      LOG.error("fatal error in thread {}", Thread.currentThread().getName(), failure);
+      if (failure instanceof ReleaseTooOldError) {
+        LOG.error("stopping: {}", failure.getMessage());
+      } else {
+        LOG.error("fatal error in thread {}", Thread.currentThread().getName(), failure);
+      }
     } finally {
       haltProcess(ExitCode.FAILURE);
     }

@@ -3,6 +3,7 @@ package io.orderbus.storage;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.disk.LocalDisk;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.message.Message;
@@ -90,7 +91,10 @@ final class LocalTarget implements AutoCloseable {
   void publishMetadata(MetadataUpdate update) {
     targetRuntime
         .getEventLoop()
-        .execute(() -> controllerHandler.handleMessage(null, MetadataChanged.of(update)));
+        .execute(
+            () ->
+                controllerHandler.handleMessage(
+                    null, MetadataChanged.of(update, SchemaVersions.CURRENT)));
   }
 
   Result call(Command command) {

@@ -11,6 +11,7 @@ import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskFile;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command;
@@ -370,7 +371,8 @@ final class TargetFixture {
   private void pushMetadata() {
     if (controllerConnection != null && !controllerSilent) {
       controllerConnection.send(
-          MetadataChanged.of(metadata.createUpdate(lastHeartbeat.metadataVersion())));
+          MetadataChanged.of(
+              metadata.createUpdate(lastHeartbeat.metadataVersion()), SchemaVersions.CURRENT));
     }
   }
 

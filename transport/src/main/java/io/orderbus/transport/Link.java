@@ -134,6 +134,11 @@ public final class Link {
     return connection.getPeer();
   }
 
+  /** Returns the wire version of a link that {@link #isConnected is connected}. */
+  public int getWireVersion() {
+    return connection.getWireVersion();
+  }
+
   /** Returns why the last connection closed or failed to open. */
   public String getDisconnectReason() {
     return disconnectReason;

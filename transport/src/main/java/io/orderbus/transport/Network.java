@@ -41,6 +41,11 @@ public interface Network {
   /** Returns the {@linkplain AdaptiveTimeout factor} by which timeouts are extended now. */
   double getTimeoutFactor();
 
+  /** Describes each peer that was refused for its wire version within the last seconds. */
+  default List<String> listVersionMismatches() {
+    return List.of();
+  }
+
   /** Returns the total size of what has left the send queues of all connections. */
   long getSentBytes();
 }

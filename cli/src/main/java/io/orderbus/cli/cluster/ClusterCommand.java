@@ -7,12 +7,13 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "cluster",
-    description = "Set up and inspect a cluster.",
+    description = "Set up, inspect and upgrade a cluster.",
     subcommands = {
       InitCommand.class,
       CheckCommand.class,
       CertificateCommand.class,
       StatusCommand.class,
+      FinalizeUpgradeCommand.class,
     },
     footer = "%nExample:%n  ./orderbus cluster status --local /tmp/bus")
 public final class ClusterCommand {}

@@ -89,9 +89,12 @@ final class StatusCommand implements Callable<Integer> {
     if (status.problems().stream().anyMatch(problem -> LEADERLESS_KINDS.contains(problem.kind()))) {
       return "without a controller leader, the lists of nodes and streams can be incomplete";
     }
-    return "%d nodes, %d stream%s"
+    return "%d nodes, %d stream%s, feature level %d"
         .formatted(
-            status.nodes().size(), status.streamCount(), status.streamCount() == 1 ? "" : "s");
+            status.nodes().size(),
+            status.streamCount(),
+            status.streamCount() == 1 ? "" : "s",
+            status.featureLevel());
   }
 
   static String formatProblem(Problem problem) {

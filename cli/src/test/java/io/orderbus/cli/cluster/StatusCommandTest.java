@@ -14,7 +14,8 @@ class StatusCommandTest {
   void judgesByTheWorstProblemThatIsNotIgnored() {
     var noSpace = new Problem("no_space", Verdict.UNAVAILABLE, List.of(), "", "");
     var nodeDown = new Problem("node_down", Verdict.DEGRADED, List.of(), "", "");
-    var status = new ClusterStatus(Verdict.UNAVAILABLE, List.of(noSpace, nodeDown), List.of(), 1);
+    var status =
+        new ClusterStatus(Verdict.UNAVAILABLE, List.of(noSpace, nodeDown), List.of(), 1, 4);
     StatusCommand command = new StatusCommand();
 
     assertThat(command.findWorstProblem(status)).contains(noSpace);
@@ -26,9 +27,10 @@ class StatusCommandTest {
 
   @Test
   void printsTheCountsOfAClusterWithALeader() {
-    var status = new ClusterStatus(Verdict.HEALTHY, List.of(), List.of(), 1);
+    var status = new ClusterStatus(Verdict.HEALTHY, List.of(), List.of(), 1, 4);
 
-    assertThat(StatusCommand.formatSummary(status)).isEqualTo("HEALTHY: 0 nodes, 1 stream\n");
+    assertThat(StatusCommand.formatSummary(status))
+        .isEqualTo("HEALTHY: 0 nodes, 1 stream, feature level 4\n");
   }
 
   @Test
@@ -40,7 +42,7 @@ class StatusCommandTest {
             List.of("controller-c"),
             "unreachable.",
             "Start it.");
-    var status = new ClusterStatus(Verdict.UNAVAILABLE, List.of(problem), List.of(), 0);
+    var status = new ClusterStatus(Verdict.UNAVAILABLE, List.of(problem), List.of(), 0, 4);
 
     assertThat(StatusCommand.formatSummary(status))
         .contains("can be incomplete")

@@ -61,7 +61,8 @@ final class ClusterStatuses {
         toVerdict(diagnosis.verdict()),
         diagnosis.problems().stream().map(ClusterStatuses::toProblem).toList(),
         List.copyOf(nodes),
-        metadata.getStreams().size());
+        metadata.getStreams().size(),
+        metadata.getVersion() == 0 ? 0 : metadata.getFeatureLevel());
   }
 
   /** While commits are stalled, a status counts only if it agrees with the node's reporting. */

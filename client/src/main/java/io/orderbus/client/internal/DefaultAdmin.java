@@ -310,6 +310,22 @@ final class DefaultAdmin implements Admin {
     return operations.submit(operation -> executeCommand(operation, command));
   }
 
+  @Override
+  public int finalizeUpgrade() {
+    return operations.awaitResult(this::finalizeUpgradeAsync);
+  }
+
+  @Override
+  public CompletableFuture<Integer> finalizeUpgradeAsync() {
+    return readMetadata(
+        (operation, cluster) ->
+            operation.call(
+                context.getBrokers()::getBrokers,
+                new Command.FinalizeUpgrade(cluster.update().version()),
+                Result.UpgradeFinalized.class,
+                result -> operation.complete(result.featureLevel())));
+  }
+
   /** A broker that is cut off from the controllers is asked only after the others. */
   private void inspectCluster(Operation<ClusterStatus> operation, Requirement requirement) {
     operation.callWithin(

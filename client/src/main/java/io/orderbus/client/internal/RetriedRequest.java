@@ -186,6 +186,7 @@ final class RetriedRequest implements Cancellable {
       return failure.code() == ErrorCode.PERMISSION_DENIED;
     }
     return command instanceof Command.DeclareControllerLost
+        || command instanceof Command.FinalizeUpgrade
         || command instanceof Command.ResetTimestamps;
   }
 

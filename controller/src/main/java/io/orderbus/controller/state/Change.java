@@ -38,6 +38,11 @@ public sealed interface Change {
   @TypeId(21)
   record AcceptMetadataLoss(long version) implements Change {}
 
+  /** Raises the feature level, if it is lower. */
+  @Since(4)
+  @TypeId(240)
+  record RaiseFeatureLevel(int featureLevel) implements Change {}
+
   /** Registers a run of a node in place of any other run, or changes its status. */
   @TypeId(1)
   record UpdateNode(NodeInfo node, NodeStatus status) implements Change {}

@@ -226,6 +226,10 @@ public final class ClusterState {
     long version = metadata.getVersion() + 1;
     return switch (change) {
       case Change.Initialize _ -> Optional.empty();
+      case Change.RaiseFeatureLevel(int level) ->
+          level > metadata.getFeatureLevel()
+              ? Optional.of(new MetadataUpdate(version - 1, version, List.of(), List.of(), level))
+              : Optional.empty();
       case Change.SkipVersions(long count) ->
           Optional.of(new MetadataUpdate(version - 1, version - 1 + count, List.of(), List.of()));
       case Change.AcceptMetadataLoss(long nextVersion) ->

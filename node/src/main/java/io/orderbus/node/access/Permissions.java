@@ -39,6 +39,7 @@ public final class Permissions {
       case Command.DeleteStream delete -> new RightById(Action.ADMINISTER, delete.streamId());
       case Command.AcceptLoss accept -> new RightById(Action.ADMINISTER, accept.streamId());
       case Command.SetNodeMode _, Command.DeclareControllerLost _ -> Right.ADMINISTER_CLUSTER;
+      case Command.FinalizeUpgrade _ -> Right.ADMINISTER_CLUSTER;
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());
       case Command.ResetTimestamps reset -> new RightById(Action.ADMINISTER, reset.streamId());
       case Command.CompleteDeletion _, Command.ConfirmObjectDeletion _ -> Sender.BROKER;

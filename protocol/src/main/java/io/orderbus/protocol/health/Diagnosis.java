@@ -21,6 +21,7 @@ public record Diagnosis(Verdict verdict, List<Problem> problems) {
       ControllerChecks.checkControllers(report, findings);
       ZoneChecks.checkZones(report, metadata, findings);
       new NodeChecks(report, metadata, findings).checkNodes();
+      ConsistencyChecks.checkNodes(report, findings);
       new StreamChecks(report, metadata, findings).checkStreams();
     } else {
       new LeaderlessChecks(report, metadata, findings).checkCluster();

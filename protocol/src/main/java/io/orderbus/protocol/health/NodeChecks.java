@@ -38,7 +38,6 @@ final class NodeChecks {
     metadata.getNodes().forEach(this::checkStatus);
     metadata.getNodes().forEach(this::checkReporting);
     report.conditions().forEach(this::checkCondition);
-    checkReleases();
   }
 
   private void checkCapacity() {
@@ -206,19 +205,6 @@ final class NodeChecks {
           nodeId,
           "target %s is up, but does not answer this broker's probes.".formatted(targetId),
           "Check the target's disk and log, and the network to it.");
-    }
-  }
-
-  private void checkReleases() {
-    if (report.conditions().stream().map(NodeCondition::release).distinct().count() > 1) {
-      for (NodeCondition condition : report.conditions()) {
-        findings.add(
-            Kind.MIXED_RELEASES,
-            condition.nodeId(),
-            "release %s, wire versions %s."
-                .formatted(condition.release(), condition.wireVersions()),
-            "Finish the rolling upgrade.");
-      }
     }
   }
 }

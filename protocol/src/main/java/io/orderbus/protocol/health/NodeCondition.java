@@ -1,6 +1,7 @@
 package io.orderbus.protocol.health;
 
 import io.orderbus.protocol.WireVersions;
+import io.orderbus.protocol.codec.Since;
 import java.util.List;
 import java.util.Objects;
 
@@ -15,6 +16,7 @@ import java.util.Objects;
  * @param unavailableStreamIds the streams that a broker owns and cannot commit to
  * @param damagedReplicas the corruption that a broker's takeovers have found
  * @param problems the current problems that the node's components report
+ * @param sharedSettings the settings that must be equal on all nodes, or none if they are unknown
  */
 public record NodeCondition(
     String nodeId,
@@ -27,7 +29,8 @@ public record NodeCondition(
     List<Integer> unavailableStreamIds,
     List<Replica> damagedReplicas,
     List<ReportedProblem> problems,
-    AccessDigests accessDigests) {
+    AccessDigests accessDigests,
+    @Since(4) List<Setting> sharedSettings) {
 
   /** The version in the jar's manifest. */
   public static final String RELEASE =
@@ -36,6 +39,9 @@ public record NodeCondition(
 
   /** One target's copy of a stream's open segment. */
   public record Replica(int streamId, String targetId) {}
+
+  /** A setting in force, as in a configuration file. */
+  public record Setting(String name, String value) {}
 
   /** Returns the condition of a controller or target of this release. */
   public static NodeCondition create(
@@ -51,6 +57,23 @@ public record NodeCondition(
         List.of(),
         List.of(),
         problems,
-        accessDigests);
+        accessDigests,
+        List.of());
+  }
+
+  public NodeCondition withSharedSettings(List<Setting> settings) {
+    return new NodeCondition(
+        nodeId,
+        release,
+        wireVersions,
+        full,
+        objectStoreError,
+        unreachableTargetIds,
+        servedStreamIds,
+        unavailableStreamIds,
+        damagedReplicas,
+        problems,
+        accessDigests,
+        settings);
   }
 }

@@ -1,5 +1,6 @@
 package io.orderbus.protocol.health;
 
+import io.orderbus.protocol.codec.Since;
 import java.util.List;
 
 /**
@@ -55,7 +56,13 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
     MIXED_RELEASES(Verdict.HEALTHY),
     DUPLICATE_NODE(Verdict.DEGRADED),
     BROKER_UNREACHABLE(Verdict.DEGRADED),
-    FAILOVER_BLOCKED(Verdict.DEGRADED);
+    FAILOVER_BLOCKED(Verdict.DEGRADED),
+    @Since(value = 4, fallback = "MIXED_RELEASES")
+    VERSION_MISMATCH(Verdict.HEALTHY),
+    @Since(value = 4, fallback = "MIXED_RELEASES")
+    UPGRADE_NOT_FINALIZED(Verdict.HEALTHY),
+    @Since(value = 4, fallback = "MIXED_RELEASES")
+    SETTINGS_DIFFER(Verdict.HEALTHY);
 
     private final Verdict verdict;
 

@@ -57,9 +57,8 @@ public sealed interface Command {
 
   /**
    * Result: {@link Result.StreamCreated}, also for a retry with the same {@code nonce}; otherwise
-   * {@link ErrorCode#STREAM_EXISTS}. Clients of wire version 2 send it without a base version, so
-   * the broker sends a {@link CreateStreamInOrder}. It closes the connection instead if a stream of
-   * that name was deleted since the connection opened.
+   * {@link ErrorCode#STREAM_EXISTS}. Clients wrap it in a {@link CreateStreamInOrder}. Alone, it
+   * has base version 0, so it is refused once a stream of that name has been deleted.
    */
   @TypeId(1)
   record CreateStream(String name, long nonce) implements AdminCommand {
@@ -400,6 +399,17 @@ public sealed interface Command {
   /** Broker to controller: gives the result of {@code declaration}, and changes nothing. */
   @TypeId(161)
   record CheckControllerLost(DeclareControllerLost declaration) implements ControllerCommand {}
+
+  /**
+   * Raises the feature level to the newest schema version of any node. Result: {@link
+   * Result.UpgradeFinalized}, or {@link ErrorCode#PRECONDITION_FAILED} while a node lacks that
+   * version or does not report.
+   *
+   * @param baseVersion a metadata version that the sender has read. All its nodes are checked.
+   */
+  @Since(4)
+  @TypeId(240)
+  record FinalizeUpgrade(long baseVersion) implements AdminCommand {}
 
   /**
    * Starts an upload, which replaces any other of {@code producerName}, if {@code producerEpoch} is

@@ -106,19 +106,21 @@ public sealed interface ControllerMessage extends Message {
   /**
    * Any controller to node, as soon as it has applied a committed change.
    *
-   * @param encodedUpdate a {@link MetadataUpdate} to {@code version}. A controller encodes it once
-   *     for all nodes, and a node decodes only the first of its three copies.
+   * @param encodedUpdate a {@link MetadataUpdate} to {@code version}, in the connection's wire
+   *     version. A controller encodes it once for all nodes, and a node decodes only the first of
+   *     its three copies.
    */
   @TypeId(51)
   record MetadataChanged(long version, ByteBuf encodedUpdate) implements ControllerMessage {
     private static final Codec<MetadataUpdate> UPDATE_CODEC = Codec.of(MetadataUpdate.class);
 
-    public static MetadataChanged of(MetadataUpdate update) {
-      return new MetadataChanged(update.version(), UPDATE_CODEC.encode(update));
+    public static MetadataChanged of(MetadataUpdate update, int wireVersion) {
+      return new MetadataChanged(
+          update.version(), UPDATE_CODEC.forVersion(wireVersion).encode(update));
     }
 
-    public MetadataUpdate decodeUpdate() {
-      return UPDATE_CODEC.decode(encodedUpdate.duplicate());
+    public MetadataUpdate decodeUpdate(int wireVersion) {
+      return UPDATE_CODEC.forVersion(wireVersion).decode(encodedUpdate.duplicate());
     }
   }
 

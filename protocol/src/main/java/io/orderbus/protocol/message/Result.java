@@ -220,6 +220,11 @@ public sealed interface Result {
   @TypeId(115)
   record PathReported(PathStatus pathStatus) implements Result {}
 
+  /** The cluster has {@code featureLevel}, which no node exceeds. */
+  @Since(4)
+  @TypeId(240)
+  record UpgradeFinalized(int featureLevel) implements Result {}
+
   /** The upload is in progress. */
   @TypeId(80)
   record SnapshotBegun(long snapshotId) implements Result {}

@@ -1,5 +1,6 @@
 package io.orderbus.simulation.random;
 
+import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
@@ -51,6 +52,7 @@ enum RarePath {
   }
 
   private static boolean hasMode(MetadataChanged changed, NodeMode mode) {
-    return changed.decodeUpdate().nodes().stream().anyMatch(node -> node.mode() == mode);
+    return changed.decodeUpdate(SchemaVersions.CURRENT).nodes().stream()
+        .anyMatch(node -> node.mode() == mode);
   }
 }

@@ -85,18 +85,18 @@ final class DelayedCommandTest {
   }
 
   @Test
-  void dropsVersion2CreationThatAPausedBrokerHeldUntilAfterDeletion() {
+  void dropsUnversionedCreationThatAPausedBrokerHeldUntilAfterDeletion() {
     // With this failure timeout, the broker's connections outlast the pause.
     var tolerant =
         new SimulatedCluster(
             1, ClusterConfig.DEFAULT, created -> created.setFailureTimeout(Duration.ofSeconds(5)));
     tolerant.createStream("orders");
     ServerHost broker = tolerant.getServer("broker-a1");
-    var oldClient = new CommandSender(tolerant.startClient("a"), broker);
+    var rawClient = new CommandSender(tolerant.startClient("a"), broker);
     Operator remoteOperator = new Operator(tolerant, "b");
     tolerant.runFor(Duration.ofMillis(100));
     broker.setPaused(true);
-    var _ = oldClient.sendCommand(new Command.CreateStream("trades", 1));
+    var _ = rawClient.sendCommand(new Command.CreateStream("trades", 1));
     remoteOperator.execute(admin -> admin.createStreamAsync("trades"));
     remoteOperator.execute(admin -> admin.deleteStreamAsync("trades"));
 
@@ -106,20 +106,15 @@ final class DelayedCommandTest {
     assertThat(tolerant.getMetadata().findStream("trades")).isEmpty();
   }
 
-  /** The first request is indistinguishable from one that the network has delayed. */
+  /** The request is indistinguishable from one that the network has delayed. */
   @Test
-  void executesVersion2CreationAfterDeletionOnlyOnANewConnection() {
-    var creation = new Command.CreateStream("trades", 1);
+  void refusesUnversionedCreationAfterDeletion() {
     operator.execute(admin -> admin.createStreamAsync("trades"));
     operator.execute(admin -> admin.deleteStreamAsync("trades"));
 
-    verifyFailure(creation, ErrorCode.UNAVAILABLE);
-    cluster.runFor(Duration.ofMillis(100));
+    verifyFailure(new Command.CreateStream("trades", 1), ErrorCode.STREAM_EXISTS);
 
     assertThat(cluster.getMetadata().findStream("trades")).isEmpty();
-    assertThat(
-            cluster.waitForResult("the retry", Duration.ofSeconds(1), sender.sendCommand(creation)))
-        .isInstanceOf(Result.StreamCreated.class);
   }
 
   @ParameterizedTest
@@ -146,7 +141,7 @@ final class DelayedCommandTest {
     assertThat(cluster.getMetadata(stream).getRetention().maxAgeMillis()).isZero();
   }
 
-  /** The sender has no logic of its own, like a client of wire version 2. */
+  /** The sender has no logic of its own. */
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void confirmsRetryOfAppliedCommandAfterLaterOne(boolean deletesStream) {

@@ -17,7 +17,6 @@ import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.KeepaliveTimer;
 import io.orderbus.transport.Network;
-import io.orderbus.transport.RateLimitedLog;
 import io.orderbus.transport.tls.CredentialStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -54,7 +53,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   private final NettyEventLoop eventLoop;
   private final WireVersions wireVersions;
   private final Identity identity;
-  private final RateLimitedLog refusalLog;
+  private final RefusalLog refusalLog;
   private final AdaptiveTimeout idleTimeout;
   private final ConnectionHandler handler;
   private final boolean outbound;
@@ -93,7 +92,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
       NettyEventLoop eventLoop,
       WireVersions wireVersions,
       Identity identity,
-      RateLimitedLog refusalLog,
+      RefusalLog refusalLog,
       AdaptiveTimeout idleTimeout,
       ConnectionHandler handler,
       boolean outbound) {
@@ -268,9 +267,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   }
 
   private void logRefusal(String reason) {
-    if (reason.startsWith(AUTHENTICATION_FAILED)) {
-      refusalLog.logWarning("No connection with " + getChannel().remoteAddress() + ": " + reason);
-    }
+    refusalLog.recordRefusal(channel == null ? null : channel.remoteAddress(), reason);
   }
 
   static String describeError(Throwable error) {
@@ -372,12 +369,13 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
     WireFormat.checkCluster(identity, peerIdentity);
     if (peerIdentity.role() != Role.CLIENT && wireVersion < WireVersions.MIN_SERVER_VERSION) {
       throw new MalformedDataException(
-          "wire version mismatch: %s %s has version=%d, and a server needs version=%d"
-              .formatted(
-                  peerIdentity.role().formatName(),
-                  peerIdentity.nodeId(),
-                  wireVersion,
-                  WireVersions.MIN_SERVER_VERSION));
+          WireVersions.MISMATCH
+              + "%s %s has version=%d, and a server needs version=%d"
+                  .formatted(
+                      peerIdentity.role().formatName(),
+                      peerIdentity.nodeId(),
+                      wireVersion,
+                      WireVersions.MIN_SERVER_VERSION));
     }
     codec = Message.CODEC.forVersion(wireVersion);
     peer = peerIdentity;

@@ -14,7 +14,6 @@ import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
-import io.orderbus.transport.RateLimitedLog;
 import io.orderbus.transport.tls.CredentialStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -38,7 +37,7 @@ final class NettyNetwork implements Network {
   private final Identity identity;
   private final @Nullable CredentialStore credentials;
   private final TlsKeyLimits keyLimits;
-  private final RateLimitedLog refusalLog;
+  private final RefusalLog refusalLog;
   private final AdaptiveTimeout idleTimeout;
 
   NettyNetwork(
@@ -62,7 +61,7 @@ final class NettyNetwork implements Network {
     this.identity = identity;
     this.credentials = credentials;
     this.keyLimits = keyLimits;
-    this.refusalLog = new RateLimitedLog(NettyConnection.class, eventLoop);
+    this.refusalLog = new RefusalLog(eventLoop);
     this.idleTimeout = new AdaptiveTimeout(idleTimeoutNanos, eventLoop::getTimeNanos);
     WireFormat.warmUp(identity);
   }
@@ -98,6 +97,11 @@ final class NettyNetwork implements Network {
       throw createListenError(address, bind.cause());
     }
     return channel::close;
+  }
+
+  @Override
+  public List<String> listVersionMismatches() {
+    return refusalLog.listVersionMismatches();
   }
 
   @Override
