@@ -11,6 +11,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Acknowledgements come from the log](acknowledgements-from-the-log.md)
 - [Evicting producer rows](producer-eviction.md)
 - [Cluster time](cluster-time.md)
+- [Schema versions and the feature level](schema-versions.md)
 - [A broker that has missed the end of a stream](stale-brokers.md)
 - [Review of the tests that the fixes changed](changed-tests-review.md)
 - [TLS keys change before their limits](tls-key-limits.md)
