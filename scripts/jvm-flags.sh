@@ -17,6 +17,16 @@ server_flags=(-XX:+UseZGC -XX:CICompilerCount=2 -XX:ConcGCThreads=1 -Djdk.virtua
 server_flags+=(-XX:-CrashOnOutOfMemoryError -XX:+ExitOnOutOfMemoryError -XX:-SuppressFatalErrorMessage)
 # A page fault can stall the event loop, so the heap that is normally used is resident from the start.
 resident_heap_flags=(-XX:+AlwaysPreTouch -XX:-ZUncommit)
+# A loop spends much of its time on cache and TLB misses; see journal/loop-cost.md. The JVM would warn that it
+# cannot put ZGC's heap in huge pages, which the server then does itself.
+if [[ ${1:-} =~ ^(broker|storage)$ ]]; then
+  jvm_flags+=(-XX:+UseCompactObjectHeaders)
+  if [[ -r /sys/kernel/mm/transparent_hugepage/enabled ]]; then
+    jvm_flags+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
+  fi
+  # malloc requests huge pages only for a separate mapping.
+  export GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=2097152${GLIBC_TUNABLES:+:$GLIBC_TUNABLES}
+fi
 # The warm-up waits for C2, so it gets a second thread, which exists only while the queue is long.
 compiler_flags=(-XX:CICompilerCount=3)
 # cluster check compares cache_size with its own limit, so it gets that of a broker.
@@ -25,10 +35,8 @@ case ${1:-} in
   storage) jvm_flags+=("${server_flags[@]}" "${compiler_flags[@]}" "${resident_heap_flags[@]}" -Xms256m -XX:SoftMaxHeapSize=256m -Xmx2g -XX:MaxDirectMemorySize=4g) ;;
   broker)
     jvm_flags+=("${server_flags[@]}" "${compiler_flags[@]}" "${resident_heap_flags[@]}" -Xms512m -XX:SoftMaxHeapSize=512m -Xmx4g "$broker_memory_flag")
-    # A killed process closes its sockets only after freeing its pages, so the buffers use huge ones.
-    # malloc requests those only for a separate mapping, and 32 MiB chunks lose little to alignment.
+    # Chunks of 32 MiB lose few huge pages to alignment. A killed process closes its sockets only after freeing its pages.
     jvm_flags+=(-Dio.netty.allocator.maxOrder=12)
-    export GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=2097152${GLIBC_TUNABLES:+:$GLIBC_TUNABLES}
     ;;
   controller) jvm_flags+=("${server_flags[@]}" -Xms128m -Xmx1g -XX:MaxDirectMemorySize=1g -XX:TieredStopAtLevel=1) ;;
   workload) jvm_flags+=(-XX:+UseZGC -Xms256m -Xmx16g) ;;

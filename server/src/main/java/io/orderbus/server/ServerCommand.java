@@ -14,6 +14,7 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.server.config.HttpConfig;
 import io.orderbus.server.monitoring.MonitoringServer;
 import io.orderbus.server.process.ExitCode;
+import io.orderbus.server.process.HugePages;
 import io.orderbus.server.process.Logging;
 import io.orderbus.server.security.NodeSecurity;
 import io.orderbus.server.warmup.OutageWatch;
@@ -103,6 +104,9 @@ abstract class ServerCommand implements Callable<Void> {
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
     // Many message types are first used in a failover, which must not wait for their codecs.
     Thread.ofPlatform().name("codec-derivation").daemon().start(ServerCommand::deriveCodecs);
+    if (role != Role.CONTROLLER) {
+      Thread.ofPlatform().name("huge-pages").daemon().start(HugePages::collapseHeap);
+    }
     NodeSecurity security = NodeSecurity.open(configFile, role, config);
     var controllerAddresses =
         new FileWatcher<>(

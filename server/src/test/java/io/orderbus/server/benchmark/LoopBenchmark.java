@@ -1,6 +1,7 @@
 package io.orderbus.server.benchmark;
 
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.process.HugePages;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.netty.SteppedLoop.Usage;
 import java.nio.file.Path;
@@ -48,6 +49,7 @@ final class LoopBenchmark implements Callable<Integer> {
 
   @Override
   public Integer call() throws InterruptedException {
+    System.out.println("huge_page_heap_bytes=" + HugePages.collapseHeap());
     Duration period = Duration.ofNanos(periodMicros * 1000);
     var cluster = new SteppedCluster(period, Path.of(System.getProperty("java.io.tmpdir")));
     PeakLoad load = new PeakLoad(cluster);
