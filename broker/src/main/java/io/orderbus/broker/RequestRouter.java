@@ -23,18 +23,10 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.StreamRoute;
 import io.orderbus.protocol.metadata.ClusterMetadata;
-import io.orderbus.protocol.metadata.NodeInfo;
-import io.orderbus.protocol.metadata.NodeMetadata;
-import io.orderbus.protocol.metadata.NodeStatus;
-import io.orderbus.protocol.metadata.Placement;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 
@@ -161,21 +153,8 @@ final class RequestRouter {
     return new StreamRoute(
         stream.streamId(),
         stream.getGeneration(),
-        preferEachZone(brokers),
+        BrokerRanking.rankBrokers(metadata, stream, lookup.zone()),
         stream.getRetainedStart().offset(),
         stream.getResumedOffsets());
-  }
-
-  /** Moves the first brokers of each zone ahead of the rest. */
-  private static List<NodeInfo> preferEachZone(List<NodeInfo> brokers) {
-    Map<String, Integer> countsByZone = new HashMap<>();
-    List<NodeInfo> preferred = new ArrayList<>();
-    List<NodeInfo> others = new ArrayList<>();
-    for (NodeInfo node : brokers) {
-      int count = countsByZone.merge(node.zone(), 1, Integer::sum);
-      (count <= StreamRoute.PREFERRED_BROKERS_PER_ZONE ? preferred : others).add(node);
-    }
-    preferred.addAll(others);
-    return preferred;
   }
 }

@@ -48,12 +48,35 @@ public final class Placement {
   }
 
   /**
+   * Returns the brokers of {@code zone}, of any status, that may copy the streams of {@code
+   * ownerId} without having clients: the broker of the owner's group, and then the spare ones. A
+   * broker is spare if no other zone has a broker of its group. Any other substitute would copy the
+   * streams of two groups.
+   */
+  public static List<NodeMetadata> listGroupBrokers(
+      ClusterMetadata metadata, String zone, String ownerId) {
+    int groupCount =
+        getZones(metadata, Role.BROKER).stream()
+            .filter(other -> !other.equals(zone))
+            .mapToInt(other -> metadata.getZoneNodes(Role.BROKER, other).size())
+            .max()
+            .orElse(0);
+    List<NodeMetadata> zoneBrokers = metadata.getZoneNodes(Role.BROKER, zone);
+    List<NodeMetadata> spares =
+        zoneBrokers.subList(Math.min(groupCount, zoneBrokers.size()), zoneBrokers.size());
+    List<NodeMetadata> ranked = rankNodes(metadata, Role.BROKER, zone, ownerId);
+    return ranked.stream()
+        .filter(node -> node.equals(ranked.get(0)) || spares.contains(node))
+        .toList();
+  }
+
+  /**
    * Returns the broker that should serve the clients of {@code zone}: the owner in its own zone,
-   * and a follower in the others.
+   * and a follower in the others. Without one, they use the group's brokers in the other zones.
    */
   public static Optional<NodeInfo> findServingBroker(
       ClusterMetadata metadata, StreamMetadata stream, String zone) {
-    return rankNodes(metadata, Role.BROKER, zone, stream.ownerId()).stream()
+    return listGroupBrokers(metadata, zone, stream.ownerId()).stream()
         .filter(node -> node.status() == NodeStatus.UP)
         .map(NodeMetadata::info)
         .findFirst();

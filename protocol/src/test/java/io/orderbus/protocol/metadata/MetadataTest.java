@@ -48,10 +48,24 @@ class MetadataTest {
     metadata.apply(new MetadataUpdate(0, 1, brokers, List.of()));
 
     assertThat(Placement.getZones(metadata, Role.BROKER))
-        .map(
+        .flatMap(
             zone ->
-                Placement.findServingBroker(metadata, createStream(1), zone).orElseThrow().nodeId())
-        .containsExactly("a2", "b2", "c1");
+                Placement.findServingBroker(metadata, createStream(1), zone).stream()
+                    .map(NodeInfo::nodeId)
+                    .toList())
+        .containsExactly("a2", "b2");
+  }
+
+  @Test
+  void servesZoneFromSpareBrokerWhileBrokerOfOwnerRankIsDown() {
+    List<NodeMetadata> brokers =
+        Stream.of("a1", "a2", "b1", "b2", "c1", "c2", "c3")
+            .map(id -> createBroker(id, id.equals("c2") ? NodeStatus.DOWN : NodeStatus.UP))
+            .toList();
+    metadata.apply(new MetadataUpdate(0, 1, brokers, List.of()));
+
+    assertThat(Placement.findServingBroker(metadata, createStream(1), "c").map(NodeInfo::nodeId))
+        .contains("c3");
   }
 
   @ParameterizedTest

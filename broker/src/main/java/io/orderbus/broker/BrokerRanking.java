@@ -1,0 +1,71 @@
+package io.orderbus.broker;
+
+import io.orderbus.protocol.message.Result.StreamRoute;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.Placement;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The order of the brokers in a {@link StreamRoute}.
+ *
+ * <p>The brokers of the stream's group precede all others, even those in the client's zone. They
+ * already have the stream in memory. Any other broker would copy it in addition to the streams of
+ * its own group, and would read the targets for the entries that its new clients lack.
+ */
+final class BrokerRanking {
+  private BrokerRanking() {}
+
+  /**
+   * Returns all brokers, best first for a client of {@code stream}.
+   *
+   * @param clientZone empty if unknown
+   */
+  static List<NodeInfo> rankBrokers(
+      ClusterMetadata metadata, StreamMetadata stream, String clientZone) {
+    List<String> zones = Placement.getZones(metadata, Role.BROKER);
+    List<NodeInfo> group =
+        zones.stream()
+            .flatMap(zone -> Placement.findServingBroker(metadata, stream, zone).stream())
+            .toList();
+    // A client without a local broker stays on a remote one. A follower is as fast as the owner
+    // then, and its loop has less work for each entry.
+    boolean prefersOwner =
+        !zones.contains(clientZone)
+            || group.stream().anyMatch(node -> node.zone().equals(clientZone));
+    // The sort is stable, so each zone keeps the order of Placement.rankNodes.
+    List<NodeInfo> brokers =
+        zones.stream()
+            .flatMap(
+                zone -> Placement.rankNodes(metadata, Role.BROKER, zone, stream.ownerId()).stream())
+            .sorted(
+                Comparator.comparing((NodeMetadata node) -> node.status() != NodeStatus.UP)
+                    .thenComparing(node -> !group.contains(node.info()))
+                    .thenComparing(node -> !node.info().zone().equals(clientZone))
+                    .thenComparing(node -> stream.isOwnedBy(node.info()) != prefersOwner))
+            .map(NodeMetadata::info)
+            .toList();
+    return preferEachZone(brokers);
+  }
+
+  /** Moves the first brokers of each zone ahead of the rest. */
+  private static List<NodeInfo> preferEachZone(List<NodeInfo> brokers) {
+    Map<String, Integer> countsByZone = new HashMap<>();
+    List<NodeInfo> preferred = new ArrayList<>();
+    List<NodeInfo> others = new ArrayList<>();
+    for (NodeInfo node : brokers) {
+      int count = countsByZone.merge(node.zone(), 1, Integer::sum);
+      (count <= StreamRoute.PREFERRED_BROKERS_PER_ZONE ? preferred : others).add(node);
+    }
+    preferred.addAll(others);
+    return preferred;
+  }
+}
