@@ -9,6 +9,9 @@ public interface Connection {
   /** {@link #isWritable} is false while more than this is queued. */
   int HIGH_WATERMARK_BYTES = 4 << 20;
 
+  /** {@link #isOverflowing} is true while more than this multiple of the watermark is queued. */
+  int OVERFLOW_FACTOR = 8;
+
   /** A connection with more than this queued is aborted. */
   int MAX_QUEUED_BYTES = 128 << 20;
 
@@ -47,6 +50,14 @@ public interface Connection {
    * when it is false, and resumes in {@link ConnectionHandler#handleWritable}.
    */
   boolean isWritable();
+
+  /**
+   * Returns whether the connection is closed, or its send queue is longer than the backlog of a
+   * failover. A sender that cannot pause the source of its messages drops them while it is true.
+   */
+  default boolean isOverflowing() {
+    return !isWritable();
+  }
 
   /** Returns how much has arrived of a message that is incomplete, or 0. */
   default int getPartialMessageBytes() {

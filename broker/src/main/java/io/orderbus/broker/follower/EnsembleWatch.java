@@ -72,6 +72,11 @@ final class EnsembleWatch {
         >= Segment.QUORUM;
   }
 
+  boolean hasReachableLocalMember() {
+    return segment.ensemble().stream()
+        .anyMatch(member -> isLocal(member) && getTarget(member).isReachableAs(member));
+  }
+
   /** Subscribes again. A target forgets a subscription when its connection closes. */
   void handleTargetConnect(Target target) {
     segment.ensemble().stream()

@@ -74,9 +74,7 @@ public final class Follower implements StreamRole {
     this.isNeeded = isNeeded;
     this.epoch = stream.getMetadata().epoch();
     this.commands = new ForwardedCommands(stream.broker().eventLoop());
-    this.relayPolicy =
-        new RelayPolicy(
-            stream, () -> watch == null ? 0 : watch.findRemoteLatencyNanos(), this::sendFollow);
+    this.relayPolicy = new RelayPolicy(stream, new RelaySources(), this::sendFollow);
   }
 
   @Override
@@ -273,6 +271,23 @@ public final class Follower implements StreamRole {
       }
       availability = newAvailability;
       stream.listener().handleAvailabilityChange(newAvailability);
+    }
+  }
+
+  private final class RelaySources implements RelayPolicy.Sources {
+    @Override
+    public long getNetworkLatencyNanos() {
+      return watch == null ? 0 : watch.findRemoteLatencyNanos();
+    }
+
+    @Override
+    public boolean hasLocalMember() {
+      return watch != null && watch.hasReachableLocalMember();
+    }
+
+    @Override
+    public boolean isOwnerSaturated() {
+      return owner != null && owner.getMonitor().getPathStatus().loopSaturated();
     }
   }
 }

@@ -9,7 +9,6 @@ import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
-import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,8 +18,23 @@ import org.jspecify.annotations.Nullable;
  * <p>The owner's copy takes a further hop until it commits, and doubles the bytes. So the limits on
  * the relay grow with the latency of the network and the owner's queueing delay; see
  * journal/zone-local-commit.md and journal/peer-health.md.
+ *
+ * <p>While the loop of either broker is saturated, that loop is the likely cause of a delay, and a
+ * second copy would add to its load. The follower then gives up only a relay that has failed.
  */
 final class RelayPolicy {
+  /** What the follower knows about the two sources. */
+  interface Sources {
+    /** Returns the time of a round trip to another zone and a sync there. */
+    long getNetworkLatencyNanos();
+
+    /** Returns whether the open segment has a reachable member in the follower's zone. */
+    boolean hasLocalMember();
+
+    /** Returns whether the owner has reported that its loop is saturated. */
+    boolean isOwnerSaturated();
+  }
+
   // How long the relay may deliver nothing, while an entry that another zone has synced is missing.
   private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
   private static final int LATENCIES_PER_TIMEOUT = 4;
@@ -33,7 +47,7 @@ final class RelayPolicy {
 
   private final EventLoop eventLoop;
   private final StreamLog log;
-  private final LongSupplier networkLatencyNanos;
+  private final Sources sources;
   private final Runnable onChange;
   private final long maxTimeoutNanos;
   private final LoopMonitor loopMonitor;
@@ -56,13 +70,9 @@ final class RelayPolicy {
   private long sampleNanos;
   private @Nullable Cancellable relayTimer;
 
-  /**
-   * Starts with the owner as the source.
-   *
-   * @param networkLatencyNanos gives the time of a round trip to another zone and a sync there
-   */
-  RelayPolicy(StreamContext stream, LongSupplier networkLatencyNanos, Runnable onChange) {
-    this.networkLatencyNanos = networkLatencyNanos;
+  /** Starts with the owner as the source. */
+  RelayPolicy(StreamContext stream, Sources sources, Runnable onChange) {
+    this.sources = sources;
     this.eventLoop = stream.broker().eventLoop();
     this.log = stream.log();
     this.onChange = onChange;
@@ -94,6 +104,7 @@ final class RelayPolicy {
       // The owner only has to fill the gap. A hold-down would double the input for longer.
       switchToOwner();
     } else if (index > quorumIndex
+        || isEitherBrokerSaturated()
         || (endsSample
             && nowNanos - sampleNanos
                 <= getLatencyNanos() + LOOP_DELAYS_PER_BACKLOG * loopMonitor.getDelayNanos())) {
@@ -119,11 +130,7 @@ final class RelayPolicy {
   void expectIndex(long index) {
     knownIndex = Math.max(knownIndex, index);
     if (relayed && relayTimer == null && knownIndex > log.getLastIndex()) {
-      long missingIndex = log.getLastIndex() + 1;
-      long timeoutNanos = Math.max(LATENCIES_PER_TIMEOUT * getLatencyNanos(), MIN_TIMEOUT_NANOS);
-      relayTimer =
-          eventLoop.schedule(
-              Math.min(timeoutNanos, maxTimeoutNanos), () -> checkRelay(missingIndex));
+      startRelayTimer(log.getLastIndex() + 1, /* waitedNanos= */ 0);
     }
   }
 
@@ -137,13 +144,32 @@ final class RelayPolicy {
   }
 
   private long getLatencyNanos() {
-    return Math.max(networkLatencyNanos.getAsLong(), ownerDelayNanos);
+    return Math.max(sources.getNetworkLatencyNanos(), ownerDelayNanos);
   }
 
-  private void checkRelay(long missingIndex) {
+  private boolean isEitherBrokerSaturated() {
+    return loopMonitor.isSaturated() || sources.isOwnerSaturated();
+  }
+
+  /** {@code waitedNanos} is the sum of the earlier timeouts, so it omits this loop's own pauses. */
+  private void startRelayTimer(long missingIndex, long waitedNanos) {
+    long timeoutNanos =
+        Math.min(
+            Math.max(LATENCIES_PER_TIMEOUT * getLatencyNanos(), MIN_TIMEOUT_NANOS),
+            maxTimeoutNanos - waitedNanos);
+    relayTimer =
+        eventLoop.schedule(
+            timeoutNanos, () -> checkRelay(missingIndex, waitedNanos + timeoutNanos));
+  }
+
+  private void checkRelay(long missingIndex, long waitedNanos) {
     relayTimer = null;
     if (missingIndex <= log.getLastIndex()) {
       expectIndex(knownIndex);
+    } else if (waitedNanos < maxTimeoutNanos
+        && isEitherBrokerSaturated()
+        && sources.hasLocalMember()) {
+      startRelayTimer(missingIndex, waitedNanos);
     } else {
       disableRelay();
     }

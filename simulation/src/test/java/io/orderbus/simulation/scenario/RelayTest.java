@@ -24,6 +24,7 @@ import io.orderbus.simulation.cluster.RecordingReader;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.history.Write;
 import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.simulated.SimulatedEventLoop;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -36,8 +37,10 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A follower gets its entries from the target in its zone, and from the owner if that fails. */
 final class RelayTest {
@@ -169,6 +172,37 @@ final class RelayTest {
     venue.cluster.verifyHistories();
   }
 
+  /** The delay exceeds the relay's timeout, and its limit on lateness. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void sendsNoSecondCopyWhileLoopIsSaturated(boolean isOwnerSaturated) {
+    startCluster(FULL_SIZE_WAL);
+    startLoad(Load.BUSY);
+    saturateLoop(isOwnerSaturated ? venue.getOwner() : follower);
+    AtomicInteger replicateCount =
+        venue.messages.countMessages(venue.getOwner()::equals, Replicate.class::isInstance);
+
+    venue.network.addDelay(target::equals, follower::equals, ofMillis(150)::toNanos);
+    venue.runFor(ofSeconds(1));
+
+    assertThat(replicateCount).hasValue(0);
+    venue.cluster.verifyHistories();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"KILL, 100", "CUT_FROM_OWNER, 400", "CUT_FROM_FOLLOWER, 400"})
+  void leavesFailedRelayWhileLoopIsSaturated(TargetFault fault, int maxLatencyMillis) {
+    startCluster(FULL_SIZE_WAL);
+    startLoad(Load.BUSY);
+    saturateLoop(follower);
+    long startNanos = venue.getTimeNanos();
+
+    injectFault(fault);
+    venue.runFor(ofSeconds(1));
+
+    venue.verifyAckLatency(getProducers(zone), startNanos, ofMillis(maxLatencyMillis));
+  }
+
   /**
    * The write reaches two members of the old segment, and one of the proposed one. The next owner
    * fences only the latter segment, without that member.
@@ -254,6 +288,15 @@ final class RelayTest {
       getWriter(load).startLoad(IDLE_INTERVAL, 1, RECORD_BYTES);
     }
     venue.runFor(ofMillis(500));
+  }
+
+  /**
+   * Makes each iteration of the loop of {@code broker} take 8 ms, and waits until it reports so.
+   */
+  private void saturateLoop(ServerHost broker) {
+    SimulatedEventLoop eventLoop = broker.getEventLoop();
+    eventLoop.scheduleRepeating(1, () -> eventLoop.chargeCpuNanos(ofMillis(8).toNanos()));
+    venue.runFor(ofSeconds(2));
   }
 
   private RecordingProducer getWriter(Load load) {

@@ -45,11 +45,14 @@ public final class StoredStream {
     }
   }
 
-  /** Passes a new entry on to its watchers. One that misses it gets it from the owner. */
+  /**
+   * Passes a new entry on to its watchers. One that misses it gets it from the owner, which loads
+   * both brokers, so the entry is dropped only for a watcher that is far behind.
+   */
   public void relayEntry(StoreEntry message) {
     watchers.forEach(
         (connection, level) -> {
-          if (level == WatchLevel.ENTRIES && connection.isWritable()) {
+          if (level == WatchLevel.ENTRIES && !connection.isOverflowing()) {
             connection.send(message);
           }
         });

@@ -161,6 +161,11 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   }
 
   @Override
+  public boolean isOverflowing() {
+    return state != State.OPEN || getQueuedBytes() > OVERFLOW_FACTOR * HIGH_WATERMARK_BYTES;
+  }
+
+  @Override
   public int getPartialMessageBytes() {
     return reader.getPartialBytes();
   }

@@ -141,6 +141,12 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public boolean isOverflowing() {
+    return state != State.OPEN
+        || queuedBytes > (long) OVERFLOW_FACTOR * network.getHighWatermarkBytes();
+  }
+
+  @Override
   public int getPartialMessageBytes() {
     return partialMessageBytes;
   }
