@@ -17,6 +17,7 @@ import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.KeepaliveTimer;
 import io.orderbus.transport.Network;
+import io.orderbus.transport.ReadLimits;
 import io.orderbus.transport.tls.CredentialStore;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
@@ -220,7 +221,11 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
     if (credentials != null) {
       tls = new TlsRenewal(eventLoop, credentials, keyLimits, socket, outbound, this);
     }
-    socket.pipeline().addLast(new SocketHandler(eventLoop, this));
+    socket.pipeline().addLast(new SocketHandler(eventLoop, this, getReadLimitBytes()));
+  }
+
+  int getReadLimitBytes() {
+    return ReadLimits.getLimitBytes(identity.role(), outbound);
   }
 
   NettyEventLoop getSocketLoop() {

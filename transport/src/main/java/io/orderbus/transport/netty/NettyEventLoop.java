@@ -23,7 +23,7 @@ import java.util.random.RandomGenerator;
 import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
 
 /**
- * An {@link EventLoop} on one Netty thread. An iteration reads up to 1 MiB from each ready socket,
+ * An {@link EventLoop} on one Netty thread. An iteration reads each ready socket up to its limit,
  * then runs the due timers, the tasks submitted so far and the deferred tasks, and then writes each
  * socket that has output once. Then the loop pauses, polls or sleeps; see {@link LoopPacer}.
  */

@@ -138,7 +138,10 @@ final class NettyNetwork implements Network {
   }
 
   private void attachSocket(NettyConnection connection, Channel channel) {
-    connection.getSocketLoop().getSocketBuffers().configureChannel(channel.config());
+    connection
+        .getSocketLoop()
+        .getSocketBuffers()
+        .configureChannel(channel.config(), connection.getReadLimitBytes());
     connection.attach(channel, credentials, keyLimits);
     channel.config().setConnectTimeoutMillis(0); // The connection's idle timeout applies.
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);

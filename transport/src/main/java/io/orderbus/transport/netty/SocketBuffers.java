@@ -15,12 +15,6 @@ import java.util.Arrays;
 final class SocketBuffers extends AbstractByteBufAllocator {
   static final int CAPACITY_BYTES = 256 << 10;
 
-  /**
-   * Bounds how long one connection delays the others. With a single read, a loop whose iterations
-   * took 3 ms fell behind a busy stream. Netty reads again only after a read has filled the buffer.
-   */
-  static final int MAX_READS_PER_ITERATION = 4;
-
   /** Three are in use at once. A full socket or a handshake can keep one for longer. */
   static final int BUFFER_COUNT = 4;
 
@@ -33,10 +27,12 @@ final class SocketBuffers extends AbstractByteBufAllocator {
     Arrays.setAll(buffers, index -> pool.directBuffer(CAPACITY_BYTES));
   }
 
-  void configureChannel(ChannelConfig config) {
+  /** Netty reads again within an iteration only after a read has filled the buffer. */
+  void configureChannel(ChannelConfig config, int readLimitBytes) {
     config.setAllocator(this);
     config.setRecvByteBufAllocator(
-        new FixedRecvByteBufAllocator(CAPACITY_BYTES).maxMessagesPerRead(MAX_READS_PER_ITERATION));
+        new FixedRecvByteBufAllocator(CAPACITY_BYTES)
+            .maxMessagesPerRead(readLimitBytes / CAPACITY_BYTES));
   }
 
   void release() {

@@ -21,15 +21,16 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     void handleError(Throwable error);
   }
 
-  /** Reading pauses while the event loop has not handled this much input. */
-  static final int MAX_PENDING_BYTES =
-      SocketBuffers.MAX_READS_PER_ITERATION * SocketBuffers.CAPACITY_BYTES;
-
   private final NettyEventLoop eventLoop;
   private final Listener listener;
+
+  /** Reading pauses while the event loop has not handled this much input. */
+  private final int maxPendingBytes;
+
   private final AtomicInteger pendingBytes = new AtomicInteger();
 
-  SocketHandler(NettyEventLoop eventLoop, Listener listener) {
+  SocketHandler(NettyEventLoop eventLoop, Listener listener, int maxPendingBytes) {
+    this.maxPendingBytes = maxPendingBytes;
     this.eventLoop = eventLoop;
     this.listener = listener;
   }
@@ -72,7 +73,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
 
   private void submitInput(Channel channel, ByteBuf input) {
     int length = input.readableBytes();
-    if (pendingBytes.addAndGet(length) >= MAX_PENDING_BYTES) {
+    if (pendingBytes.addAndGet(length) >= maxPendingBytes) {
       updateReading(channel);
     }
     eventLoop.runOnLoop(
@@ -80,7 +81,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
           eventLoop.runTask(() -> listener.handleInput(input));
           input.release();
           int remainingBytes = pendingBytes.addAndGet(-length);
-          if (remainingBytes < MAX_PENDING_BYTES && remainingBytes + length >= MAX_PENDING_BYTES) {
+          if (remainingBytes < maxPendingBytes && remainingBytes + length >= maxPendingBytes) {
             eventLoop.getSocketLoop().execute(() -> updateReading(channel));
           }
         });
@@ -88,7 +89,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
 
   private void updateReading(Channel channel) {
     if (channel.isActive()) {
-      channel.config().setAutoRead(pendingBytes.get() < MAX_PENDING_BYTES);
+      channel.config().setAutoRead(pendingBytes.get() < maxPendingBytes);
     }
   }
 }

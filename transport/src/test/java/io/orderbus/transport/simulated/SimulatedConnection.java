@@ -11,6 +11,7 @@ import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.KeepaliveTimer;
 import io.orderbus.transport.Network;
+import io.orderbus.transport.ReadLimits;
 import io.orderbus.transport.simulated.SimulatedNetwork.Endpoint;
 import io.orderbus.transport.simulated.SimulatedNetwork.Listener;
 import java.util.ArrayDeque;
@@ -356,7 +357,11 @@ final class SimulatedConnection implements Connection {
   private void readInput() {
     SimulatedEventLoop eventLoop = getEventLoop();
     eventLoop.chargeCpuNanos(eventLoop.getCpuCost().nanosPerSocketCall());
-    long endBytes = receivedBytes + eventLoop.getCpuCost().maxReadBytes();
+    long endBytes =
+        receivedBytes
+            + (long) eventLoop.getCpuCost().maxReadBytes()
+                * ReadLimits.getLimitBytes(local.identity().role(), outbound)
+                / ReadLimits.DEFAULT_BYTES;
     while (!unreadInput.isEmpty() && receivedBytes < endBytes && !eventLoop.isStopped()) {
       unreadInput.remove().run();
     }
