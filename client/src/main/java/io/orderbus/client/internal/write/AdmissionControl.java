@@ -81,6 +81,10 @@ public final class AdmissionControl {
   private @Nullable FairShare fairShare;
   private long lastAckNanos;
   private long lastLateAckNanos;
+
+  /** The longest time without an acknowledgement since the last prompt one. */
+  private long stallNanos;
+
   private long lastBacklogNanos;
   private boolean hadReadyBroker = true;
   private boolean failingOver;
@@ -173,6 +177,10 @@ public final class AdmissionControl {
     backlogBytes = newBacklogBytes;
     limitReached |= backlogBytes >= overloadLimitBytes;
     ageNanos = newAgeNanos;
+    stallNanos =
+        ageNanos < lateLatencyNanos
+            ? 0
+            : Math.max(stallNanos, Math.min(ageNanos, nowNanos - lastAckNanos));
     if (backlogBytes > 0) {
       lastBacklogNanos = nowNanos;
     } else if (nowNanos - lastBacklogNanos >= 2 * lateLatencyNanos) {
@@ -200,9 +208,15 @@ public final class AdmissionControl {
     }
   }
 
-  /** Handles a batch that the broker has dropped, which shows an overload without a measurement. */
+  /**
+   * Handles a batch that the broker has dropped, which shows an overload without a measurement.
+   * That does not hold if a stall has caused most of the delay: all producers send their backlogs
+   * at its end, and so overflow a broker that has spare capacity.
+   */
   public void handleDrop() {
-    if (overloadLimitBytes == NO_LIMIT && !failingOver && ageNanos >= lateLatencyNanos) {
+    if (overloadLimitBytes == NO_LIMIT
+        && !failingOver
+        && ageNanos >= Math.max(lateLatencyNanos, 2 * stallNanos)) {
       overloadLimitBytes = Math.max(FAIRNESS_BYTES, (long) (recentRate * overloadLatencyNanos));
     }
   }

@@ -37,6 +37,27 @@ class AdmissionControlTest {
   }
 
   @Test
+  void refusesNothingWhenBrokerDropsBacklogOfStall() {
+    while (nowMillis < 2000) {
+      runTick(BYTES_PER_MILLI * TICK_MILLIS);
+    }
+    isLimitReachedAfterPause(400, 1000);
+
+    admission.handleDrop();
+
+    assertThat(runTick(1000)).isFalse();
+  }
+
+  @Test
+  void limitsBacklogWhenBrokerDropsBatchWithoutStall() {
+    isLimitReachedDuringSlowdown(100);
+
+    admission.handleDrop();
+
+    assertThat(admission.getLimitBytes()).isLessThan(400 * BYTES_PER_MILLI);
+  }
+
+  @Test
   void endsOverloadLimitWhileIdle() {
     assertThat(isLimitReachedDuringSlowdown(1000)).isTrue();
 
