@@ -30,6 +30,7 @@ final class EntryRing {
   private long firstIndex = 1;
   private long nextIndex = 1;
   private long chunkBytes;
+  private long firstTimestampMicros;
 
   EntryRing(ByteBufAllocator allocator) {
     this.allocator = allocator;
@@ -50,6 +51,11 @@ final class EntryRing {
     return new Entry(chunks[slot].slice(starts[slot], lengths[slot]));
   }
 
+  /** Returns the timestamp of the first entry, which must exist. Allocates nothing. */
+  long getFirstTimestampMicros() {
+    return firstTimestampMicros;
+  }
+
   long getMemoryBytes() {
     return chunkBytes + (nextIndex - firstIndex) * SLOT_BYTES;
   }
@@ -63,6 +69,9 @@ final class EntryRing {
     if (nextIndex - firstIndex == chunks.length) {
       doubleSlots();
     }
+    if (nextIndex == firstIndex) {
+      firstTimestampMicros = entry.getTimestampMicros();
+    }
     int length = entry.getLength();
     ByteBuf chunk = retainChunk(length);
     int slot = getSlot(nextIndex++);
@@ -74,6 +83,9 @@ final class EntryRing {
 
   void removeFirst() {
     release(firstIndex++);
+    if (firstIndex < nextIndex) {
+      firstTimestampMicros = get(firstIndex).getTimestampMicros();
+    }
   }
 
   void removeLast() {

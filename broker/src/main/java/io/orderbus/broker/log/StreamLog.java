@@ -59,7 +59,6 @@ public final class StreamLog {
     this.allocator = allocator;
     this.listener = listener;
     this.entries = new EntryRing(allocator);
-    cache.addLog(this);
   }
 
   public int getStreamId() {
@@ -117,10 +116,9 @@ public final class StreamLog {
 
   /** Returns a timestamp that no entry before the cached ones exceeds, except across a reset. */
   public long getFirstCachedTimestampMicros() {
-    long firstIndex = entries.getFirstIndex();
-    return firstIndex > commitIndex
+    return entries.getFirstIndex() > commitIndex
         ? commitTimestampMicros
-        : entries.get(firstIndex).getTimestampMicros();
+        : entries.getFirstTimestampMicros();
   }
 
   /** Returns the producer table as of the commit index. */
@@ -256,7 +254,6 @@ public final class StreamLog {
   public void close() {
     discardUncommitted();
     evict(Long.MAX_VALUE);
-    cache.removeLog(this);
   }
 
   long getCommittedBytes() {
@@ -282,6 +279,11 @@ public final class StreamLog {
         entries.getFirstIndex() > commitIndex
             ? 0
             : entries.getMemoryBytes() - uncommittedBytes - uncommittedSlotBytes;
+    if (oldBytes == 0 && committedBytes > 0) {
+      cache.addLog(this);
+    } else if (oldBytes > 0 && committedBytes == 0) {
+      cache.removeLog(this);
+    }
     cache.addBytes(committedBytes - oldBytes, owned ? uncommittedDelta : 0);
   }
 

@@ -1,14 +1,17 @@
 package io.orderbus.broker.log;
 
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
+import java.util.Objects;
 import java.util.Set;
 
 /** The memory budget that the logs of all of a broker's streams share. */
 public final class TailCache {
   private final long capacityBytes;
+
+  /** The logs that hold committed entries. */
   private final Set<StreamLog> logs = new LinkedHashSet<>();
+
+  private final BatchIndex batchIndex;
   private long committedBytes;
   private long uncommittedBytes;
   private long orderedBytes;
@@ -42,13 +45,25 @@ public final class TailCache {
     orderedBytes += Math.max(0, uncommittedDelta);
   }
 
-  /** Evicts from the largest log, so that a busy stream cannot displace an idle one's tail. */
+  /**
+   * Evicts the oldest entries first, so that a reader or an offload can lag by the same time on
+   * every stream. Half of the capacity is reserved in equal parts, so that a busy stream cannot
+   * displace an idle one's tail.
+   */
   void evictExcess() {
     while (committedBytes > capacityBytes) {
-      // A step is large enough to make the search for the largest log rare, and small enough not
-      // to delay an acknowledgement.
-      Collections.max(logs, Comparator.comparingLong(StreamLog::getCommittedBytes))
-          .evict(capacityBytes / 2048);
+      long reservedBytes = capacityBytes / 2 / logs.size();
+      StreamLog oldest = null;
+      for (StreamLog log : logs) {
+        if (log.getCommittedBytes() > reservedBytes
+            && (oldest == null
+                || log.getFirstCachedTimestampMicros() < oldest.getFirstCachedTimestampMicros())) {
+          oldest = log;
+        }
+      }
+      // A step is large enough to make the search for the oldest log rare, and small enough not to
+      // delay an acknowledgement.
+      Objects.requireNonNull(oldest).evict(capacityBytes / 2048);
     }
   }
 }

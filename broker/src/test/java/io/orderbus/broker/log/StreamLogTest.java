@@ -3,9 +3,12 @@ package io.orderbus.broker.log;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Result.ProducerInfo;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class StreamLogTest {
@@ -79,7 +82,7 @@ class StreamLogTest {
   }
 
   @Test
-  void evictsFromLargestLogAndKeepsUncommittedEntries() {
+  void keepsIdleTailAndUncommittedEntries() {
     TestLog idle = new TestLog(cache);
     idle.openProducer("idle");
     for (int sequence = 1; sequence <= 1000; sequence++) {
@@ -92,6 +95,24 @@ class StreamLogTest {
     assertThat(log.findEntry(500)).isNotNull();
     assertThat(log.findEntry(1001)).isNotNull();
     assertThat(idle.log.findEntry(1)).isNotNull();
+  }
+
+  @Test
+  void evictsOlderEntriesOfSlowStreamBeforeThoseOfBusyStream() {
+    TailCache sharedCache = new TailCache(100_000);
+    TestLog slow = new TestLog(sharedCache);
+    TestLog busy = new TestLog(sharedCache);
+    for (TestLog stream : List.of(slow, busy)) {
+      stream.timestampMicros = stream == busy ? 1 : 0;
+      for (int count = 0; count < 100; count++) {
+        stream.appendEntry(EntryType.BARRIER, 0, Unpooled.buffer().writeZero(1000));
+        stream.commitAll();
+      }
+    }
+
+    // Each log has a quarter of the capacity reserved, and the newer entries get the other half.
+    assertThat(slow.log.getCommittedBytes()).isBetween(20_000L, 25_000L);
+    assertThat(busy.log.getCommittedBytes()).isGreaterThan(70_000);
   }
 
   @Test

@@ -18,6 +18,9 @@ public final class TestLog implements StreamLog.Listener {
   public final StreamLog log;
   public final List<Long> committedBatchOffsets = new ArrayList<>();
 
+  /** The timestamp of new entries. */
+  public long timestampMicros;
+
   public TestLog(TailCache cache) {
     log = new StreamLog(1, cache, allocator, this);
   }
@@ -52,7 +55,13 @@ public final class TestLog implements StreamLog.Listener {
   public void appendEntry(EntryType type, int recordCount, ByteBuf body) {
     Entry entry =
         Entry.create(
-            allocator, type, log.getLastIndex() + 1, log.getEndOffset(), recordCount, 0, body);
+            allocator,
+            type,
+            log.getLastIndex() + 1,
+            log.getEndOffset(),
+            recordCount,
+            timestampMicros,
+            body);
     log.append(entry);
     entry.bytes().release();
   }
