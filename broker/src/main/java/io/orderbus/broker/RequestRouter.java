@@ -1,6 +1,7 @@
 package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.broker.session.ServedStream;
 import io.orderbus.broker.snapshot.SnapshotService;
 import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.protocol.MalformedDataException;
@@ -8,6 +9,7 @@ import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.GetCondition;
+import io.orderbus.protocol.message.Command.ListBatches;
 import io.orderbus.protocol.message.Command.LookupStream;
 import io.orderbus.protocol.message.Command.ObserveCluster;
 import io.orderbus.protocol.message.Command.PingBroker;
@@ -77,6 +79,7 @@ final class RequestRouter {
         streams.getPeers().handleTestRequest(test);
         callback.accept(new Result.Done());
       }
+      case ListBatches list -> callback.accept(listBatches(list));
       case LookupStream lookup -> lookUpStream(lookup, callback);
       case TargetCommand command -> throw MalformedDataException.createUnexpected(command);
     }
@@ -99,6 +102,24 @@ final class RequestRouter {
     } else {
       streams.getOrCreateStream(streamId).getRole().execute(command, callback);
     }
+  }
+
+  /** Committed batches never change within a generation, so a deposed owner may answer too. */
+  private Result listBatches(ListBatches request) {
+    return new Result.BatchesListed(
+        streams
+            .findStream(request.streamId())
+            .map(ServedStream::getContext)
+            .filter(stream -> stream.getMetadata().getGeneration() == request.generation())
+            .map(
+                stream ->
+                    stream
+                        .log()
+                        .findBatches(
+                            request.producerName(),
+                            request.firstSequence(),
+                            request.lastSequence()))
+            .orElse(List.of()));
   }
 
   /** The metadata alone misses the failures that the leader cannot commit. */
@@ -139,17 +160,6 @@ final class RequestRouter {
       return new Failure(
           ErrorCode.STREAM_NOT_FOUND, "stream %s does not exist".formatted(lookup.name()));
     }
-    // Within a zone, the stable sorts keep the order that makes its serving broker the first.
-    List<NodeInfo> brokers =
-        Placement.getZones(metadata, Role.BROKER).stream()
-            .flatMap(
-                zone -> Placement.rankNodes(metadata, Role.BROKER, zone, stream.ownerId()).stream())
-            .sorted(
-                Comparator.comparing((NodeMetadata node) -> node.status() != NodeStatus.UP)
-                    .thenComparing(node -> !node.info().zone().equals(lookup.zone()))
-                    .thenComparing(node -> !stream.isOwnedBy(node.info())))
-            .map(NodeMetadata::info)
-            .toList();
     return new StreamRoute(
         stream.streamId(),
         stream.getGeneration(),

@@ -9,6 +9,7 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ClientMessage.ProducerHeartbeat;
+import io.orderbus.protocol.message.Command.ListBatches;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ReplicationMessage;
 import io.orderbus.protocol.message.ReplicationMessage.AppendRefused;
@@ -104,6 +105,15 @@ public final class Follower implements StreamRole {
     } else {
       commands.forwardCommand(peer.getLink(), command, callback);
     }
+  }
+
+  @Override
+  public boolean tryListBatches(ListBatches request, Consumer<Result> callback) {
+    if (owner == null || !owner.getLink().isConnected()) {
+      return false;
+    }
+    commands.forwardCommand(owner.getLink(), request, callback);
+    return true;
   }
 
   @Override

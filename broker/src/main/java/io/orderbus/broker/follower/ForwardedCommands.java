@@ -1,6 +1,6 @@
 package io.orderbus.broker.follower;
 
-import io.orderbus.protocol.message.Command.StreamCommand;
+import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
@@ -24,7 +24,7 @@ final class ForwardedCommands {
     this.eventLoop = eventLoop;
   }
 
-  void forwardCommand(Link link, StreamCommand command, Consumer<Result> callback) {
+  void forwardCommand(Link link, Command command, Consumer<Result> callback) {
     long id = nextId++;
     Cancellable call =
         link.call(

@@ -21,6 +21,9 @@ public final class Producer {
   private boolean hasCursor;
   private long cursor;
 
+  /** Where the {@link BatchIndex} has the batch that ends at {@code lastSequence}. */
+  private long indexPosition = BatchIndex.NO_POSITION;
+
   public Producer(ProducerState state) {
     EpochSummary epoch = state.getNewestEpoch();
     initialState = state;
@@ -124,6 +127,14 @@ public final class Producer {
       hasCursor = true;
       cursor = batch.getCursor();
     }
+  }
+
+  long getIndexPosition() {
+    return indexPosition;
+  }
+
+  void setIndexPosition(long position) {
+    indexPosition = position;
   }
 
   private ProducerState createState(boolean open, CloseReason reason) {

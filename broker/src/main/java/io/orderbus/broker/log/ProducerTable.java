@@ -65,6 +65,9 @@ public final class ProducerTable {
     Producer previous = producersByName.put(state.name(), producer);
     if (previous != null) {
       openProducersByEpoch.remove(previous.getProducerEpoch());
+      if (previous.getLastSequence() == producer.getLastSequence()) {
+        producer.setIndexPosition(previous.getIndexPosition());
+      }
     }
     if (state.open()) {
       openProducersByEpoch.put(producer.getProducerEpoch(), producer);

@@ -5,6 +5,7 @@ import io.netty.buffer.ByteBufAllocator;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.Checkpoint;
+import io.orderbus.protocol.log.CommittedBatch;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
@@ -170,6 +171,19 @@ public final class StreamLog {
     return entries.get(low);
   }
 
+  /**
+   * Returns the committed batches of a producer from {@code firstSequence} to {@code lastSequence}
+   * inclusive, in order. The list is empty unless the {@link BatchIndex} has a batch that starts at
+   * {@code firstSequence}.
+   */
+  public List<CommittedBatch> findBatches(
+      String producerName, long firstSequence, long lastSequence) {
+    Producer producer = producers.findByName(producerName);
+    return producer == null
+        ? List.of()
+        : cache.getBatchIndex().findBatches(producer, firstSequence, lastSequence);
+  }
+
   /** Adds a copy of the next entry as uncommitted. */
   public void append(Entry entry) {
     if (entry.getIndex() != getLastIndex() + 1 || entry.getBaseOffset() != getEndOffset()) {
@@ -326,6 +340,7 @@ public final class StreamLog {
                     streamId, entry.getIndex(), batch.getProducerEpoch(), batch.getBaseSequence()));
       }
       producer.applyBatch(batch, offset);
+      cache.getBatchIndex().addBatch(producer, batch, offset);
       listener.handleCommittedBatch(batch, offset);
     }
   }

@@ -19,6 +19,11 @@ public final class TailCache {
   /** Limits the committed entries to {@code capacityBytes}. Owners limit the uncommitted ones. */
   public TailCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
+    this.batchIndex = new BatchIndex(capacityBytes);
+  }
+
+  BatchIndex getBatchIndex() {
+    return batchIndex;
   }
 
   /** Returns the uncommitted bytes of the streams that this broker owns. */

@@ -2,6 +2,7 @@ package io.orderbus.broker.role;
 
 import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.message.Command.ListBatches;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -28,6 +29,14 @@ public interface StreamRole {
 
   /** Executes or forwards {@code command}. Calls {@code callback} at most once. */
   void execute(StreamCommand command, Consumer<Result> callback);
+
+  /**
+   * Asks the owner for batches that this broker has skipped. Returns false if there is no other
+   * broker to ask. Otherwise {@code callback} runs once, in a later task.
+   */
+  default boolean tryListBatches(ListBatches request, Consumer<Result> callback) {
+    return false;
+  }
 
   /** Handles a target's notice about any segment of the stream. */
   void handleSynced(Target target, Synced synced);

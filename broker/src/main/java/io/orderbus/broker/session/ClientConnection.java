@@ -143,14 +143,9 @@ public final class ClientConnection {
     progress.close();
   }
 
-  void sendAck(BatchReader batch, long baseOffset) {
-    Acks.writeAck(
-        acks.startItem(),
-        batch.getStreamId(),
-        batch.getProducerEpoch(),
-        batch.getBaseSequence(),
-        batch.getRecordCount(),
-        baseOffset);
+  void sendAck(
+      int streamId, long producerEpoch, long baseSequence, int recordCount, long baseOffset) {
+    Acks.writeAck(acks.startItem(), streamId, producerEpoch, baseSequence, recordCount, baseOffset);
   }
 
   /** Returns the time of the pending acknowledgements. It reads the clock once per message. */

@@ -11,6 +11,7 @@ import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.CloseReason;
+import io.orderbus.protocol.log.CommittedBatch;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.LogPosition;
@@ -19,11 +20,15 @@ import io.orderbus.protocol.message.ClientMessage.ProducerEnded;
 import io.orderbus.protocol.message.ClientMessage.ProducerExpired;
 import io.orderbus.protocol.message.ClientMessage.ProducerReady;
 import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
+import io.orderbus.protocol.message.Command.ListBatches;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.BatchesListed;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -32,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One producer epoch on one client connection. It acknowledges the epoch's batches as they commit,
- * and searches the log for those that committed while it was not looking.
+ * and finds those that committed earlier: in this broker's memory, in the owner's, or in the log.
  */
 final class ProducerSession {
   private static final long THROTTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
@@ -58,6 +63,11 @@ final class ProducerSession {
   private boolean caughtUp;
 
   private boolean searchingObjects;
+
+  /** Whether the owner was asked for acknowledgements since the session last had them all. */
+  private boolean hasAskedOwner;
+
+  private boolean closed;
   private @Nullable Cancellable throttleTimer;
   private @Nullable Cancellable search;
 
@@ -111,15 +121,11 @@ final class ProducerSession {
   /** Acknowledges a committed batch of this epoch, if it is the next one. */
   void acknowledge(BatchReader batch, long baseOffset) {
     if (batch.getBaseSequence() == ackedSequence + 1) {
-      ackedSequence = batch.getLastSequence();
-      client.sendAck(batch, baseOffset);
-      if (!arrivals.isEmpty()) {
-        StreamContext context = stream.getContext();
-        if (!context.getMetadata().isOwnedBy(context.broker().self())) {
-          counters.recordConfirmedBytes(batch.getLength());
-        }
-        recordLatency(batch.getRecordCount());
+      StreamContext context = stream.getContext();
+      if (!arrivals.isEmpty() && !context.getMetadata().isOwnedBy(context.broker().self())) {
+        counters.recordConfirmedBytes(batch.getLength());
       }
+      acknowledgeNextBatch(batch.getRecordCount(), baseOffset);
     } else if (search == null
         && batch.getBaseSequence() <= ackedSequence
         && ackedSequence < batch.getLastSequence()) {
@@ -170,6 +176,7 @@ final class ProducerSession {
   }
 
   void close() {
+    closed = true;
     Stream.of(throttleTimer, search).filter(Objects::nonNull).forEach(Cancellable::cancel);
     stream.getClients().removeSession(this);
   }
@@ -177,6 +184,14 @@ final class ProducerSession {
   private boolean isUncommitted(BatchReader batch) {
     Producer producer = log.getProducers().findOpen(producerEpoch);
     return producer != null && batch.getBaseSequence() > producer.getLastSequence();
+  }
+
+  private void acknowledgeNextBatch(int recordCount, long baseOffset) {
+    client.sendAck(getStreamId(), producerEpoch, ackedSequence + 1, recordCount, baseOffset);
+    ackedSequence += recordCount;
+    if (!arrivals.isEmpty()) {
+      recordLatency(recordCount);
+    }
   }
 
   /** Records the latency of the batch that ends at {@code ackedSequence}. */
@@ -222,20 +237,12 @@ final class ProducerSession {
       return;
     }
     EpochSummary epoch = found.get();
+    acknowledgeBatches(log.findBatches(producerName, ackedSequence + 1, epoch.lastSequence()));
     if (ackedSequence < epoch.lastSequence()) {
       caughtUp &= suspendReason != SuspendReason.UNAVAILABLE;
-      OffsetSearch offsetSearch =
-          new OffsetSearch(
-              getReader(),
-              epoch,
-              ackedSequence + 1,
-              offset -> replayAcks(offset, epoch),
-              this::handleExpiry);
-      search = offsetSearch;
-      searchingObjects = getReader().isCold(epoch.endOffset() - 1);
-      updateReadiness();
-      offsetSearch.setColdProbeListener(this::reportColdSearch);
-      offsetSearch.start();
+      if (!tryAskOwner(epoch)) {
+        searchLog(epoch);
+      }
     } else if (!producer.isOpen(producerEpoch)) {
       boolean isSuperseded = producer.getProducerEpoch() != producerEpoch;
       client.send(
@@ -248,9 +255,64 @@ final class ProducerSession {
       client.removeSession(this);
     } else {
       caughtUp = true;
+      hasAskedOwner = false;
       searchingObjects = false;
       updateReadiness();
     }
+  }
+
+  /** An expired write is reported as expired, whether or not an index still has it. */
+  private void acknowledgeBatches(List<CommittedBatch> batches) {
+    long retainedOffset = getReader().getRetainedStart().offset();
+    for (CommittedBatch batch : batches) {
+      if (batch.baseSequence() == ackedSequence + 1 && batch.baseOffset() >= retainedOffset) {
+        acknowledgeNextBatch(batch.recordCount(), batch.baseOffset());
+      }
+    }
+  }
+
+  /** A search would read the entries of all producers from the targets, once for each session. */
+  private boolean tryAskOwner(EpochSummary epoch) {
+    if (hasAskedOwner) {
+      return false;
+    }
+    var query =
+        new ListBatches(
+            getStreamId(),
+            request.generation(),
+            producerName,
+            ackedSequence + 1,
+            epoch.lastSequence());
+    hasAskedOwner = stream.getRole().tryListBatches(query, this::handleOwnerResult);
+    if (hasAskedOwner) {
+      search = Cancellable.NONE;
+      updateReadiness();
+    }
+    return hasAskedOwner;
+  }
+
+  private void handleOwnerResult(Result result) {
+    if (!closed) {
+      if (result instanceof BatchesListed(List<CommittedBatch> batches)) {
+        acknowledgeBatches(batches);
+      }
+      restartSearch();
+    }
+  }
+
+  private void searchLog(EpochSummary epoch) {
+    OffsetSearch offsetSearch =
+        new OffsetSearch(
+            getReader(),
+            epoch,
+            ackedSequence + 1,
+            offset -> replayAcks(offset, epoch),
+            this::handleExpiry);
+    search = offsetSearch;
+    searchingObjects = getReader().isCold(epoch.endOffset() - 1);
+    updateReadiness();
+    offsetSearch.setColdProbeListener(this::reportColdSearch);
+    offsetSearch.start();
   }
 
   /** The first missing acknowledgement can be cold although the last one is not. */

@@ -3,9 +3,6 @@ package io.orderbus.broker.session;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
-import io.orderbus.broker.log.TestLog;
-import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
@@ -43,9 +40,12 @@ class ClientConnectionTest {
             _ -> {
               throw new UnsupportedOperationException();
             });
-    BatchReader batch = new BatchReader().reset(TestLog.writeBatch(Unpooled.buffer(), 1, 1, 1));
-    assertThat(batch.nextBatch()).isTrue();
-    client.sendAck(batch, 0);
+    client.sendAck(
+        /* streamId= */ 1,
+        /* producerEpoch= */ 1,
+        /* baseSequence= */ 1,
+        /* recordCount= */ 1,
+        /* baseOffset= */ 0);
     client.handleClose();
     return eventLoop.getAllocator().buffer().writeZero(32);
   }

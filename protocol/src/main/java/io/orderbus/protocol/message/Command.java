@@ -383,6 +383,18 @@ public sealed interface Command {
   record TestBrokerPath(String brokerId, long bytesPerSecond) implements Command {}
 
   /**
+   * Follower to owner: lists a producer's committed batches from {@code firstSequence} to {@code
+   * lastSequence} inclusive, which the follower has skipped and must acknowledge. The owner answers
+   * at once from memory, and only for its own {@code generation} of the stream. Result: {@link
+   * Result.BatchesListed}.
+   */
+  @Since(4)
+  @TypeId(170)
+  record ListBatches(
+      int streamId, int generation, String producerName, long firstSequence, long lastSequence)
+      implements Command {}
+
+  /**
    * Makes the running controllers take part in Raft without the log status of {@code controllerId}.
    * Result: {@link Result.Done}.
    *

@@ -5,6 +5,7 @@ import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.log.CommittedBatch;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
@@ -224,6 +225,11 @@ public sealed interface Result {
   @Since(4)
   @TypeId(240)
   record UpgradeFinalized(int featureLevel) implements Result {}
+
+  /** A prefix of the requested batches, which is empty if the first one is not in memory. */
+  @Since(4)
+  @TypeId(170)
+  record BatchesListed(List<CommittedBatch> batches) implements Result {}
 
   /** The upload is in progress. */
   @TypeId(80)

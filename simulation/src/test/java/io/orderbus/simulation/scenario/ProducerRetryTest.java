@@ -28,6 +28,7 @@ import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.Write;
 import io.orderbus.transport.Cancellable;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
@@ -235,8 +236,9 @@ final class ProducerRetryTest {
     venue.runFor(ofMillis(20));
     Cancellable reverseCut = venue.network.cutOneWay(client::equals, hasRole(BROKER));
     Write lostWrite = producer.append(1, RECORD_BYTES);
-    // The tail cache holds 1 MiB.
+    // The tail cache holds 1 MiB, and the index of its broker 4,096 batches.
     venue.commitBulkData(2);
+    commitSingleBatches(4096);
     venue.waitForOffload();
     venue.setObjectStoreDown(true);
     long faultNanos = venue.getTimeNanos();
@@ -268,6 +270,17 @@ final class ProducerRetryTest {
         () -> committedWrites.stream().allMatch(write -> write.getAckNanos() != Write.NONE));
     venue.verifyWritesResume(List.of(producer), venue.getTimeNanos());
     cluster.verifyHistories();
+  }
+
+  private void commitSingleBatches(int batchCount) {
+    RecordingProducer filler = venue.openProducer(venue.getClient("a"), "filler");
+    Write last = null;
+    for (int count = 0; count < batchCount; count++) {
+      last = filler.append(1, RECORD_BYTES);
+      cluster.getSimulator().runFor(Duration.ofNanos(50_000));
+    }
+    cluster.waitUntil("the last batch", RESUME_LIMIT, last::isCommitted);
+    filler.close();
   }
 
   private AppendResult.Outcome queryOutcome(Write write) {
