@@ -1,0 +1,157 @@
+package io.orderbus.simulation.overload;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.protocol.message.ClientMessage.Append;
+import io.orderbus.protocol.message.ClientMessage.Deliver;
+import io.orderbus.protocol.message.ReplicationMessage.Replicate;
+import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.TrafficCounter.Flow;
+import io.orderbus.transport.simulated.CpuCost;
+import java.util.List;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** No reaction to a failure or an overload adds load to the brokers' loops, which are the limit. */
+final class PeakFailureTest {
+  enum OwnerFault {
+    KILL,
+    /** The clients and controllers notice only the silence, so a backlog accumulates. */
+    POWER_LOSS,
+    GRACEFUL_STOP
+  }
+
+  /** The simulated loops have no uploads and no bursts, so this load stands for the real peak. */
+  private static final double FAILOVER_RATE_FACTOR = 1.3;
+
+  /** A constant load of this factor already meets backpressure. */
+  private static final double CAPACITY_RATE_FACTOR = 2.2;
+
+  private static final long NORMAL_LATENCY_MILLIS = 20;
+
+  private final PeakCluster peak = new PeakCluster(/* seed= */ 1);
+
+  @ParameterizedTest
+  @EnumSource
+  void refusesNoWriteWhileHottestOwnerFailsAndReturns(OwnerFault fault) {
+    peak.setRateFactor(FAILOVER_RATE_FACTOR);
+    long faultNanos = peak.runFor(ofSeconds(3));
+    ServerHost owner = peak.cluster.getOwner(peak.streams.getFirst());
+    switch (fault) {
+      case KILL -> owner.kill();
+      case POWER_LOSS -> owner.powerOff();
+      case GRACEFUL_STOP -> owner.drain();
+    }
+    long recoveryNanos = peak.runFor(ofSeconds(2));
+    peak.traffic.reset();
+    peak.runFor(ofSeconds(1));
+
+    // Only the zones with a running broker of a stream's group get a relay.
+    assertThat(countBytes(flow -> flow.isBetween(Role.STORAGE, Role.BROKER), StoreEntry.class))
+        .as("relayed bytes")
+        .isLessThan(2 * countAppendedBytes());
+    assertThat(countBytes(_ -> true, Replicate.class))
+        .as("second copies, which also follow each move of a stream")
+        .isLessThan(countAppendedBytes() / 100);
+
+    owner.start();
+    peak.runFor(ofSeconds(4));
+    peak.traffic.reset();
+    long endNanos = peak.runFor(ofMillis(500));
+
+    assertThat(countBytes(PeakFailureTest::isAcrossZonesWithClient, Append.class, Deliver.class))
+        .as("client traffic between zones after the return")
+        .isZero();
+    peak.cluster.verifyHistories();
+    WriteStatistics writes = WriteStatistics.of(peak.producers, faultNanos, endNanos);
+    assertThat(writes.backpressureCount() + writes.rejectedCount() + writes.unknownCount())
+        .as("%s", writes)
+        .isZero();
+    assertThat(WriteStatistics.of(peak.producers, recoveryNanos, endNanos).maxLatencyMillis())
+        .isLessThan(NORMAL_LATENCY_MILLIS);
+  }
+
+  /** The load rises to four times the peak within 1 s, as in workloads/peak-overload.yaml. */
+  @Test
+  void commitsEveryAcceptedWriteAtCapacityInOverload() {
+    peak.setRateFactor(1);
+    long peakStartNanos = peak.runFor(ofSeconds(1));
+    long peakEndNanos = peak.runFor(ofSeconds(2));
+    peak.traffic.reset();
+    for (int step = 1; step <= 10; step++) {
+      peak.setRateFactor(1 + 0.3 * step);
+      peak.runFor(ofMillis(100));
+    }
+    long overloadStartNanos = peak.runFor(ofSeconds(1));
+    long overloadEndNanos = peak.runFor(ofSeconds(2));
+    peak.setRateFactor(1);
+
+    assertThat(countBytes(_ -> true, Replicate.class))
+        .as("second copies")
+        .isLessThan(countAppendedBytes() / 100);
+    verifyRecovery();
+    long peakCount =
+        WriteStatistics.of(peak.producers, peakStartNanos, peakEndNanos).committedCount();
+    WriteStatistics overload =
+        WriteStatistics.of(peak.producers, overloadStartNanos, overloadEndNanos);
+    assertThat(overload.backpressureCount()).isPositive();
+    assertThat(overload.committedCount()).isGreaterThan((long) (CAPACITY_RATE_FACTOR * peakCount));
+  }
+
+  @Test
+  void commitsEveryAcceptedWriteWhileAllServersAreSlow() {
+    peak.setRateFactor(1);
+    peak.runFor(ofSeconds(2));
+    setSlowdownFactor(3);
+    peak.runFor(ofSeconds(5));
+    setSlowdownFactor(1);
+
+    verifyRecovery();
+    assertThat(WriteStatistics.of(peak.producers).backpressureCount()).isPositive();
+  }
+
+  /** Requires normal latency 2 s from now, and that no accepted write has failed at any time. */
+  private void verifyRecovery() {
+    long startNanos = peak.runFor(ofSeconds(2));
+    long endNanos = peak.runFor(ofMillis(500));
+    peak.cluster.verifyHistories();
+
+    WriteStatistics all = WriteStatistics.of(peak.producers);
+    assertThat(all.rejectedCount() + all.unknownCount()).as("%s", all).isZero();
+    WriteStatistics recovered = WriteStatistics.of(peak.producers, startNanos, endNanos);
+    assertThat(recovered.backpressureCount()).isZero();
+    assertThat(recovered.maxLatencyMillis()).isLessThan(NORMAL_LATENCY_MILLIS);
+  }
+
+  private void setSlowdownFactor(int factor) {
+    CpuCost normal = CpuCost.MEASURED.scaleBytes(PeakCluster.BYTE_SCALE);
+    CpuCost cost =
+        new CpuCost(
+            factor * normal.nanosPerByte(),
+            factor * normal.nanosPerMessage(),
+            factor * normal.nanosPerSocketCall(),
+            normal.maxReadBytes());
+    peak.cluster.getServers().forEach(host -> host.setCpuCost(cost));
+  }
+
+  private long countAppendedBytes() {
+    return countBytes(flow -> flow.isBetween(Role.CLIENT, Role.BROKER), Append.class);
+  }
+
+  private long countBytes(Predicate<Flow> filter, Class<?>... messageTypes) {
+    return peak.traffic
+        .getTraffic(filter.and(flow -> List.of(messageTypes).contains(flow.messageType())))
+        .byteCount();
+  }
+
+  private static boolean isAcrossZonesWithClient(Flow flow) {
+    return (flow.source().getRole() == Role.CLIENT || flow.destination().getRole() == Role.CLIENT)
+        && !flow.source().getZone().equals(flow.destination().getZone());
+  }
+}
