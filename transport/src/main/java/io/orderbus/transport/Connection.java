@@ -59,6 +59,9 @@ public interface Connection {
     return !isWritable();
   }
 
+  /** Raises the read limit of an open connection to {@link ReadLimits#PRIORITIZED_BYTES}. */
+  default void prioritizeInput() {}
+
   /** Returns how much has arrived of a message that is incomplete, or 0. */
   default int getPartialMessageBytes() {
     return 0;

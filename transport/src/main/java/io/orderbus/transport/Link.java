@@ -119,6 +119,11 @@ public final class Link {
     return connected && connection.isWritable();
   }
 
+  /** See {@link Connection#prioritizeInput}. Call it after each connect. */
+  public void prioritizeInput() {
+    connection.prioritizeInput();
+  }
+
   /** See {@link Connection#isSilent}. */
   public boolean isSilent() {
     return connected && connection.isSilent();

@@ -123,6 +123,7 @@ final class Peer implements Link.Listener {
 
   @Override
   public void handleConnect() {
+    link.prioritizeInput();
     monitor.sendProbe();
     followersByStreamId.values().forEach(Follower::sendFollow);
   }

@@ -417,6 +417,7 @@ public final class Target {
     @Override
     public void handleConnect() {
       connectionCount++;
+      link.prioritizeInput();
       sendProbe();
       listener.handleTargetConnect(Target.this);
     }

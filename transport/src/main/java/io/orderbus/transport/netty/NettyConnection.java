@@ -61,6 +61,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   private final FrameReader reader;
   private final FrameWriter writer;
   private final KeepaliveTimer tickTimer;
+  private final SocketHandler socketHandler;
   private final Runnable flushTask = this::flush;
 
   private Runnable onOpenFailure = () -> {};
@@ -110,6 +111,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
             offered -> wireVersion = wireVersions.negotiate(offered),
             this::handleFrame);
     this.writer = new FrameWriter(eventLoop.getAllocator());
+    this.socketHandler = new SocketHandler(eventLoop, this);
     this.tickTimer = new KeepaliveTimer(eventLoop, TICK_NANOS, this::handleTick);
   }
 
@@ -167,6 +169,11 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   }
 
   @Override
+  public void prioritizeInput() {
+    socketHandler.setReadLimit(getChannel(), ReadLimits.PRIORITIZED_BYTES);
+  }
+
+  @Override
   public int getPartialMessageBytes() {
     return reader.getPartialBytes();
   }
@@ -221,11 +228,8 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
     if (credentials != null) {
       tls = new TlsRenewal(eventLoop, credentials, keyLimits, socket, outbound, this);
     }
-    socket.pipeline().addLast(new SocketHandler(eventLoop, this, getReadLimitBytes()));
-  }
-
-  int getReadLimitBytes() {
-    return ReadLimits.getLimitBytes(identity.role(), outbound);
+    socket.pipeline().addLast(socketHandler);
+    socketHandler.setReadLimit(socket, ReadLimits.getInitialLimitBytes(identity.role(), outbound));
   }
 
   NettyEventLoop getSocketLoop() {

@@ -138,10 +138,7 @@ final class NettyNetwork implements Network {
   }
 
   private void attachSocket(NettyConnection connection, Channel channel) {
-    connection
-        .getSocketLoop()
-        .getSocketBuffers()
-        .configureChannel(channel.config(), connection.getReadLimitBytes());
+    connection.getSocketLoop().getSocketBuffers().configureChannel(channel.config());
     connection.attach(channel, credentials, keyLimits);
     channel.config().setConnectTimeoutMillis(0); // The connection's idle timeout applies.
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);

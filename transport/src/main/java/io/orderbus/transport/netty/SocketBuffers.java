@@ -27,12 +27,9 @@ final class SocketBuffers extends AbstractByteBufAllocator {
     Arrays.setAll(buffers, index -> pool.directBuffer(CAPACITY_BYTES));
   }
 
-  /** Netty reads again within an iteration only after a read has filled the buffer. */
-  void configureChannel(ChannelConfig config, int readLimitBytes) {
+  void configureChannel(ChannelConfig config) {
     config.setAllocator(this);
-    config.setRecvByteBufAllocator(
-        new FixedRecvByteBufAllocator(CAPACITY_BYTES)
-            .maxMessagesPerRead(readLimitBytes / CAPACITY_BYTES));
+    config.setRecvByteBufAllocator(new FixedRecvByteBufAllocator(CAPACITY_BYTES));
   }
 
   void release() {

@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import java.io.IOException;
 import java.util.concurrent.atomic.AtomicInteger;
 
@@ -25,14 +26,26 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   private final Listener listener;
 
   /** Reading pauses while the event loop has not handled this much input. */
-  private final int maxPendingBytes;
+  private volatile int maxPendingBytes;
 
   private final AtomicInteger pendingBytes = new AtomicInteger();
 
-  SocketHandler(NettyEventLoop eventLoop, Listener listener, int maxPendingBytes) {
-    this.maxPendingBytes = maxPendingBytes;
+  SocketHandler(NettyEventLoop eventLoop, Listener listener) {
     this.eventLoop = eventLoop;
     this.listener = listener;
+  }
+
+  /**
+   * Sets how much one iteration reads from {@code channel}. Netty reads again only after a read has
+   * filled its buffer.
+   */
+  void setReadLimit(Channel channel, int limitBytes) {
+    maxPendingBytes = limitBytes;
+    MaxMessagesRecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
+    allocator.maxMessagesPerRead(limitBytes / SocketBuffers.CAPACITY_BYTES);
+    if (!channel.config().isAutoRead()) {
+      eventLoop.getSocketLoop().execute(() -> updateReading(channel));
+    }
   }
 
   @Override

@@ -55,6 +55,7 @@ final class SimulatedConnection implements Connection {
   private long ticksSinceRead;
   private boolean sentSinceTick;
   private boolean outbound;
+  private boolean inputPrioritized;
   private boolean bandwidthLimited;
   private boolean standbyRequested;
 
@@ -145,6 +146,11 @@ final class SimulatedConnection implements Connection {
   public boolean isOverflowing() {
     return state != State.OPEN
         || queuedBytes > (long) OVERFLOW_FACTOR * network.getHighWatermarkBytes();
+  }
+
+  @Override
+  public void prioritizeInput() {
+    inputPrioritized = true;
   }
 
   @Override
@@ -360,7 +366,7 @@ final class SimulatedConnection implements Connection {
     long endBytes =
         receivedBytes
             + (long) eventLoop.getCpuCost().maxReadBytes()
-                * ReadLimits.getLimitBytes(local.identity().role(), outbound)
+                * getReadLimitBytes()
                 / ReadLimits.DEFAULT_BYTES;
     while (!unreadInput.isEmpty() && receivedBytes < endBytes && !eventLoop.isStopped()) {
       unreadInput.remove().run();
@@ -368,6 +374,12 @@ final class SimulatedConnection implements Connection {
     if (!unreadInput.isEmpty()) {
       eventLoop.execute(this::readInput);
     }
+  }
+
+  private int getReadLimitBytes() {
+    return inputPrioritized
+        ? ReadLimits.PRIORITIZED_BYTES
+        : ReadLimits.getInitialLimitBytes(local.identity().role(), outbound);
   }
 
   private void transmitPacket(Runnable onArrival) {
