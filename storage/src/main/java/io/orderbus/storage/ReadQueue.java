@@ -7,10 +7,9 @@ import io.orderbus.node.disk.IoThread;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.ErrorCode;
-import io.orderbus.protocol.message.Message.Response;
-import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EntriesRead;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.storage.PendingReads.Read;
 import io.orderbus.storage.file.FileAccess;
 import io.orderbus.storage.file.FileWindow;
 import io.orderbus.storage.index.DataFile;
@@ -22,31 +21,21 @@ import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Serves reads in order of arrival on a few threads. A read waits while its connection has a
- * backlog, so that responses cannot pile up in front of sync notices.
+ * Serves {@link PendingReads} on a few threads. A read waits while its connection has a backlog, so
+ * that responses cannot pile up in front of sync notices.
  */
 final class ReadQueue implements AutoCloseable {
-  private record PendingRead(
-      Connection connection, long requestId, ReadEntries request, long arrivalNanos) {
-    void respond(Result result) {
-      connection.send(new Response(requestId, result));
-    }
-  }
-
   /** A thread and its buffers, which serve one read at a time. */
   private record Worker(IoThread thread, FileWindow window, ByteBuf entries) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ReadQueue.class);
-  private static final int MAX_PENDING_READS = 4096;
 
   /**
    * The rest of the broker's timeout is for the read and its response. A queue that served older
@@ -59,7 +48,7 @@ final class ReadQueue implements AutoCloseable {
   private final EventLoop eventLoop;
   private final SegmentIndex index;
   private final Runnable onFileUnused;
-  private final Queue<PendingRead> pendingReads = new ArrayDeque<>();
+  private final PendingReads pendingReads = new PendingReads();
 
   /** {@code onFileUnused} runs when a read ends whose file was trimmed meanwhile. */
   ReadQueue(
@@ -80,29 +69,30 @@ final class ReadQueue implements AutoCloseable {
   }
 
   void submitRead(Connection connection, long requestId, ReadEntries request) {
-    PendingRead read = new PendingRead(connection, requestId, request, eventLoop.getTimeNanos());
-    if (pendingReads.size() >= MAX_PENDING_READS) {
-      read.respond(Failure.createUnavailable(MAX_PENDING_READS + " reads are already queued"));
-    } else {
-      pendingReads.add(read);
+    Read read = new Read(connection, requestId, request, eventLoop.getTimeNanos());
+    if (pendingReads.tryAdd(read)) {
       startReads();
+    } else {
+      read.respond(
+          Failure.createUnavailable(
+              "%d reads with priority=%s are already queued"
+                  .formatted(PendingReads.MAX_READS_PER_PRIORITY, request.priority())));
     }
   }
 
   void cancelReads(Connection connection) {
-    pendingReads.removeIf(read -> read.connection().equals(connection));
+    pendingReads.removeReads(connection);
   }
 
   void startReads() {
-    for (Iterator<PendingRead> reads = pendingReads.iterator();
-        !idleWorkers.isEmpty() && reads.hasNext(); ) {
-      PendingRead read = reads.next();
-      if (read.connection().isWritable()) {
-        reads.remove();
-        findExtent(read.request())
-            .ifPresentOrElse(
-                extent -> startReadUnlessLate(read, extent), () -> respondNotFound(read));
+    while (!idleWorkers.isEmpty()) {
+      Read read = pendingReads.pollNext();
+      if (read == null) {
+        return;
       }
+      findExtent(read.request())
+          .ifPresentOrElse(
+              extent -> startReadUnlessLate(read, extent), () -> respondNotFound(read));
     }
   }
 
@@ -116,7 +106,7 @@ final class ReadQueue implements AutoCloseable {
         .flatMap(segment -> segment.findReadableExtent(request.position()));
   }
 
-  private void respondNotFound(PendingRead read) {
+  private void respondNotFound(Read read) {
     ReadEntries request = read.request();
     read.respond(
         index.mayHaveUnindexedEntries(request.streamId(), request.segmentId())
@@ -124,7 +114,7 @@ final class ReadQueue implements AutoCloseable {
             : new Failure(ErrorCode.ENTRY_NOT_FOUND, "the target has no entry for " + request));
   }
 
-  private void startReadUnlessLate(PendingRead read, Extent extent) {
+  private void startReadUnlessLate(Read read, Extent extent) {
     long delayNanos = eventLoop.getTimeNanos() - read.arrivalNanos();
     if (delayNanos > MAX_QUEUE_DELAY_NANOS) {
       read.respond(
@@ -136,7 +126,8 @@ final class ReadQueue implements AutoCloseable {
     }
   }
 
-  private void startRead(PendingRead read, Extent extent) {
+  private void startRead(Read read, Extent extent) {
+    pendingReads.recordStart(read);
     Worker worker = idleWorkers.pop();
     ByteBuf entries = worker.entries();
     DataFile file = extent.getFile();

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.ReadEntries;
+import io.orderbus.protocol.message.ReadPriority;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -32,7 +33,12 @@ class EntryCollectorTest {
   private int collectEntries(Duration timePerEntry) {
     var request =
         new ReadEntries(
-            1, segment.segmentId(), LogPosition.atIndex(0), ENTRY_COUNT - 1, 1 << 20, true);
+            1,
+            segment.segmentId(),
+            LogPosition.atIndex(0),
+            ENTRY_COUNT - 1,
+            1 << 20,
+            ReadPriority.URGENT);
     var collector = new EntryCollector(request, Unpooled.buffer(), 0, () -> nowNanos);
     int entryCount = 0;
     do {

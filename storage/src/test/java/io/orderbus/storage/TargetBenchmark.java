@@ -9,6 +9,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.ReadPriority;
 import io.orderbus.protocol.message.Result.EntriesRead;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -162,7 +163,8 @@ public final class TargetBenchmark {
     long byteCount = 0;
     for (long index = trimIndex; index <= lastIndex; ) {
       var position = LogPosition.atIndex(index);
-      var request = new ReadEntries(streamId, SEGMENT_ID, position, lastIndex, 1 << 20, true);
+      var request =
+          new ReadEntries(streamId, SEGMENT_ID, position, lastIndex, 1 << 20, ReadPriority.URGENT);
       ByteBuf entries = ((EntriesRead) target.call(request)).entries();
       byteCount += entries.readableBytes();
       for (; entries.isReadable(); index++) {

@@ -7,6 +7,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.ReadEntries;
+import io.orderbus.protocol.message.ReadPriority;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.metadata.Segment;
 import java.util.Objects;
@@ -66,6 +67,7 @@ public record TestSegment(int streamId, long segmentId, long firstIndex, int max
   }
 
   public ReadEntries createRead(LogPosition position, long lastIndex, int maxBytes) {
-    return new ReadEntries(streamId, segmentId, position, lastIndex, maxBytes, false);
+    return new ReadEntries(
+        streamId, segmentId, position, lastIndex, maxBytes, ReadPriority.OFFLOAD);
   }
 }

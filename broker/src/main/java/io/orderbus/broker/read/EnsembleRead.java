@@ -2,7 +2,6 @@ package io.orderbus.broker.read;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.targets.Target;
-import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EntriesRead;
@@ -15,7 +14,6 @@ import java.util.function.Consumer;
 final class EnsembleRead implements Cancellable {
   private final Iterator<Target> sources;
   private final ReadEntries request;
-  private final WorkClass workClass;
   private final Consumer<ByteBuf> onEntries;
   private final Runnable onFailure;
   private Cancellable pending;
@@ -27,17 +25,12 @@ final class EnsembleRead implements Cancellable {
    * @param onEntries gets a buffer that is valid during the call
    */
   EnsembleRead(
-      List<Target> sources,
-      ReadEntries request,
-      WorkClass workClass,
-      Consumer<ByteBuf> onEntries,
-      Runnable onFailure) {
+      List<Target> sources, ReadEntries request, Consumer<ByteBuf> onEntries, Runnable onFailure) {
     this.sources = sources.iterator();
     this.request = request;
-    this.workClass = workClass;
     this.onEntries = onEntries;
     this.onFailure = onFailure;
-    this.pending = SegmentReader.read(this.sources.next(), request, workClass, this::handleResult);
+    this.pending = SegmentReader.read(this.sources.next(), request, this::handleResult);
   }
 
   @Override
@@ -49,7 +42,7 @@ final class EnsembleRead implements Cancellable {
     if (result instanceof EntriesRead(ByteBuf entries)) {
       onEntries.accept(entries);
     } else if (sources.hasNext()) {
-      pending = SegmentReader.read(sources.next(), request, workClass, this::handleResult);
+      pending = SegmentReader.read(sources.next(), request, this::handleResult);
     } else {
       onFailure.run();
     }

@@ -45,6 +45,12 @@ public final class LogCursor implements Cancellable {
   /** A longer pause releases the fetched entries, so that stuck readers hold no memory. */
   private static final long PAUSE_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /**
+   * A reader is a replay if it is behind by more than this multiple of the stream's cached records.
+   * Unlike a lag in time, that is known before its first fetch.
+   */
+  private static final int REPLAY_LAG_FACTOR = 32;
+
   private final StreamLog log;
   private final LogReader reader;
   private final ReadAhead readAhead;
@@ -149,9 +155,27 @@ public final class LogCursor implements Cancellable {
   private void queueStep() {
     if (!stepQueued) {
       stepQueued = true;
-      boolean isTailRead = workClass == WorkClass.CATCH_UP && !isBehindTailCache();
-      scheduler.accept(isTailRead ? WorkClass.TAIL_READ : workClass, this::runStep);
+      scheduler.accept(getCurrentWorkClass(), this::runStep);
     }
+  }
+
+  /** A reader's class depends on how far it is behind. */
+  private WorkClass getCurrentWorkClass() {
+    if (workClass != WorkClass.CATCH_UP) {
+      return workClass;
+    }
+    long lagRecordCount = log.getCommitOffset() - position.offset();
+    long cachedRecordCount = log.getCommitOffset() - log.getFirstCachedOffset();
+    if (lagRecordCount <= cachedRecordCount) {
+      return WorkClass.TAIL_READ;
+    }
+    return lagRecordCount <= REPLAY_LAG_FACTOR * cachedRecordCount
+        ? WorkClass.CATCH_UP
+        : WorkClass.REPLAY;
+  }
+
+  private boolean hasFetchCapacity() {
+    return reader.getFetchBudget().hasCapacity(getCurrentWorkClass(), paused);
   }
 
   private boolean isBehindTailCache() {
@@ -202,7 +226,7 @@ public final class LogCursor implements Cancellable {
         restartPauseTimer();
       }
     }
-    if (visitedBytes > 0 && chargedBytes > 0 && !reader.getFetchBudget().hasCapacity(paused)) {
+    if (visitedBytes > 0 && chargedBytes > 0 && !hasFetchCapacity()) {
       fetchScale = 1;
       releaseFetchedEntries();
     }
@@ -211,6 +235,7 @@ public final class LogCursor implements Cancellable {
 
   /** Sets either {@code fetchedEntries} or {@code fetching}. */
   private void fetchEntries() {
+    readAhead.setWorkClass(getCurrentWorkClass());
     ByteBuf entries = readAhead.takeEntries(position);
     if (entries == null) {
       entries = reader.copyCachedObjectEntries(position, STEP_BYTES);
@@ -223,13 +248,18 @@ public final class LogCursor implements Cancellable {
     if (!readAhead.awaitEntries(position, this::endFetch)) {
       fetch =
           reader.fetch(
-              workClass, position, fetchScale, this::handleFetched, onExpired, onUnreadable);
+              getCurrentWorkClass(),
+              position,
+              fetchScale,
+              this::handleFetched,
+              onExpired,
+              onUnreadable);
     }
   }
 
   private void handleFetched(ByteBuf entries, boolean isFromTargets) {
     // A reservation before the fetch would make reads from targets wait for the object store.
-    if (workClass == WorkClass.CATCH_UP && !reader.getFetchBudget().hasCapacity(paused)) {
+    if (workClass == WorkClass.CATCH_UP && !hasFetchCapacity()) {
       droppedBytes = entries.readableBytes();
       fetchScale = 1;
       endFetch();

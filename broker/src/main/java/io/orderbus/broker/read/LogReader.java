@@ -14,6 +14,7 @@ import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.protocol.message.Command.ReadEntries;
+import io.orderbus.protocol.message.ReadPriority;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Segment;
@@ -119,7 +120,7 @@ public final class LogReader {
       LogCursor.Visitor visitor,
       Runnable onExpired,
       Consumer<UnreadableRange> onUnreadable) {
-    var readAhead = new ReadAhead(this, eventLoop, scheduler, workClass);
+    var readAhead = new ReadAhead(this, eventLoop, scheduler);
     return new LogCursor(
         log,
         this,
@@ -304,14 +305,19 @@ public final class LogReader {
       if (!position.isWithin(segment.startIndex() - 1, segment.startOffset())) {
         var request =
             new ReadEntries(
-                stream.streamId(), segment.segmentId(), position, lastIndex, maxBytes, false);
+                stream.streamId(),
+                segment.segmentId(),
+                position,
+                lastIndex,
+                maxBytes,
+                toReadPriority(workClass));
         List<Target> sources =
             sortSources.apply(segment.ensemble()).stream()
                 .filter(target -> !isOffloaded || isSourceOfTrimmedEntries(target))
                 .toList();
         return sources.isEmpty()
             ? eventLoop.schedule(0, onFailure)
-            : new EnsembleRead(sources, request, workClass, onEntries, onFailure);
+            : new EnsembleRead(sources, request, onEntries, onFailure);
       }
       lastIndex = Math.min(lastIndex, segment.startIndex() - 1);
     }
@@ -320,6 +326,16 @@ public final class LogReader {
     }
     throw new InvariantViolationError(
         "no segment or object holds %s: %s".formatted(position, stream));
+  }
+
+  private static ReadPriority toReadPriority(WorkClass workClass) {
+    return switch (workClass) {
+      case SEARCH -> ReadPriority.SEARCH;
+      case UPLOAD, OFFLOAD, ARCHIVE_START -> ReadPriority.OFFLOAD;
+      case TAIL_READ, CATCH_UP -> ReadPriority.CATCH_UP;
+      case REPLAY -> ReadPriority.REPLAY;
+      case REPAIR, ROLL, COMPACTION, SCRUB -> ReadPriority.REPAIR;
+    };
   }
 
   /** Excludes a target that may not answer: the object store is faster than its timeout. */

@@ -25,6 +25,8 @@ final class ReadAhead {
   private static final long UNREAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private static final class Range {
+    final WorkClass workClass;
+
     /** Inclusive. It is lowered if the target returns less. */
     long lastIndex;
 
@@ -32,12 +34,15 @@ final class ReadAhead {
     Cancellable pending = Cancellable.NONE;
 
     @Nullable ByteBuf entries;
+
+    Range(WorkClass workClass) {
+      this.workClass = workClass;
+    }
   }
 
   private final LogReader reader;
   private final EventLoop eventLoop;
   private final BackgroundScheduler scheduler;
-  private final WorkClass workClass;
 
   /** Disjoint ranges by their first index. Each holds one of the scheduler's buffers. */
   private final NavigableMap<Long, Range> ranges = new TreeMap<>();
@@ -48,14 +53,18 @@ final class ReadAhead {
   /** The first index that the cursor neither holds nor has visited. */
   private long startIndex;
 
+  private WorkClass workClass = WorkClass.CATCH_UP;
   private long meanEntryBytes = 1;
   private @Nullable Runnable onProgress;
 
-  ReadAhead(
-      LogReader reader, EventLoop eventLoop, BackgroundScheduler scheduler, WorkClass workClass) {
+  ReadAhead(LogReader reader, EventLoop eventLoop, BackgroundScheduler scheduler) {
     this.reader = reader;
     this.eventLoop = eventLoop;
     this.scheduler = scheduler;
+  }
+
+  /** Sets the class of later reads. */
+  void setWorkClass(WorkClass workClass) {
     this.workClass = workClass;
   }
 
@@ -135,7 +144,7 @@ final class ReadAhead {
     // Half of the largest response, so that it is rarely short when entries get larger.
     long entryCount = Math.max(1, reader.getMaxFetchBytes() / 2 / meanEntryBytes);
     Long nextIndex = ranges.higherKey(firstIndex);
-    Range range = new Range();
+    Range range = new Range(workClass);
     range.lastIndex =
         Math.min(firstIndex + entryCount, nextIndex == null ? Long.MAX_VALUE : nextIndex) - 1;
     ranges.put(firstIndex, range);
@@ -180,7 +189,7 @@ final class ReadAhead {
     if (range.entries != null) {
       range.entries.release();
     }
-    scheduler.releaseBuffers(workClass, 1);
+    scheduler.releaseBuffers(range.workClass, 1);
   }
 
   private void reportProgress() {

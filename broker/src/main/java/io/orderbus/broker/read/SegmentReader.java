@@ -2,7 +2,6 @@ package io.orderbus.broker.read;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.targets.Target;
-import io.orderbus.node.background.WorkClass;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
@@ -28,15 +27,6 @@ public final class SegmentReader {
    */
   public static Cancellable read(Target target, ReadEntries request, Consumer<Result> callback) {
     return target.sendRead(request, result -> callback.accept(check(target, request, result)));
-  }
-
-  /** The same for a cursor of {@code workClass}. */
-  static Cancellable read(
-      Target target, ReadEntries request, WorkClass workClass, Consumer<Result> callback) {
-    return workClass == WorkClass.CATCH_UP
-        ? target.submitSubscriptionRead(
-            request, result -> callback.accept(check(target, request, result)))
-        : read(target, request, callback);
   }
 
   private static Result check(Target target, ReadEntries request, Result result) {

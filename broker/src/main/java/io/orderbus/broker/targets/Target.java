@@ -66,7 +66,6 @@ public final class Target {
   private final SyncTimeouts timeouts;
   private final Link link;
   private final Link backgroundLink;
-  private final SubscriptionReadQueue subscriptionReads;
   private final TargetHealth health;
   private final ProbeWindow probeWindow;
 
@@ -100,7 +99,6 @@ public final class Target {
     var peer = new ExpectedPeer(Role.STORAGE, node.info().nodeId());
     this.link = new Link(eventLoop, network, node.info().address(), peer, new LinkListener());
     this.backgroundLink = new Link(eventLoop, network, node.info().address(), peer);
-    this.subscriptionReads = new SubscriptionReadQueue(eventLoop, backgroundLink);
     if (node.mode() == NodeMode.REMOVED) {
       close();
     }
@@ -178,29 +176,17 @@ public final class Target {
 
   /** Sends {@code request}, and reports it as a slow read if the result is late. */
   public Cancellable sendRead(ReadEntries request, Consumer<Result> callback) {
-    return (request.urgent() ? link : backgroundLink)
-        .call(request, REQUEST_TIMEOUT_NANOS, measureRead(callback));
-  }
-
-  /** Like {@link #sendRead}, through the {@link SubscriptionReadQueue}, whose delay also counts. */
-  public Cancellable submitSubscriptionRead(ReadEntries request, Consumer<Result> callback) {
-    return subscriptionReads.submitRead(request, measureRead(callback));
-  }
-
-  /** Wraps {@code callback} so that a late result is reported as a slow read. */
-  private Consumer<Result> measureRead(Consumer<Result> callback) {
     long startNanos = eventLoop.getTimeNanos();
-    return result -> {
-      if (eventLoop.getTimeNanos() - startNanos >= timeouts.slowNanos()) {
-        reportSlowRead();
-      }
-      callback.accept(result);
-    };
-  }
-
-  /** Returns the calls on the background link, and the reads that are queued for it. */
-  int countBackgroundRequests() {
-    return backgroundLink.getPendingCallCount() + subscriptionReads.getQueuedCount();
+    return (request.urgent() ? link : backgroundLink)
+        .call(
+            request,
+            REQUEST_TIMEOUT_NANOS,
+            result -> {
+              if (eventLoop.getTimeNanos() - startNanos >= timeouts.slowNanos()) {
+                reportSlowRead();
+              }
+              callback.accept(result);
+            });
   }
 
   /** Makes the target {@link #isSlowToRead} for a hold-down. */

@@ -98,7 +98,7 @@ public final class TargetPool {
    * less than a stream. Two pending reads keep a connection busy.
    */
   public List<Target> sortForReadAhead(List<Member> members) {
-    return sortForReading(members, target -> target.countBackgroundRequests() / 2);
+    return sortForReading(members, target -> target.getBackgroundLink().getPendingCallCount() / 2);
   }
 
   private List<Target> sortForReading(List<Member> members, ToIntFunction<Target> getLoad) {

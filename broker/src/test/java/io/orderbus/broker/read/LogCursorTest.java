@@ -69,7 +69,7 @@ class LogCursorTest {
     return new LogCursor(
         source.log,
         null,
-        new ReadAhead(null, null, null, WorkClass.CATCH_UP),
+        new ReadAhead(null, null, null),
         WorkClass.CATCH_UP,
         (_, task) -> backgroundSteps.add(task::runStep),
         LogPosition.atOffset(0),

@@ -14,8 +14,10 @@ public enum WorkClass {
   UPLOAD(0, 16, 32),
   /** Reading the entries of an object. */
   OFFLOAD(0, 16, 24),
-  /** A reader that needs the targets or the object store. */
+  /** A reader that is not far behind the tail cache. */
   CATCH_UP(0, 4, 24),
+  /** A reader that is far behind. However many replays run, they share this one weight. */
+  REPLAY(0, 1, 24),
   REPAIR(0, 1, 4),
   /** Rewriting a spill file that is mostly trimmed. */
   COMPACTION(0, 4, 0),

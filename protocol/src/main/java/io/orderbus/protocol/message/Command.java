@@ -235,8 +235,6 @@ public sealed interface Command {
    * lastIndex}: at least one, and then no more than {@code maxBytes}. Result: {@link
    * Result.EntriesRead}, or {@link ErrorCode#ENTRY_NOT_FOUND} if the target lacks the entry at
    * {@code position} or it is corrupt.
-   *
-   * @param urgent whether a takeover waits for it; other reads yield to appends
    */
   @TypeId(22)
   record ReadEntries(
@@ -245,10 +243,15 @@ public sealed interface Command {
       LogPosition position,
       long lastIndex,
       int maxBytes,
-      boolean urgent)
+      ReadPriority priority)
       implements TargetCommand {
     /** How long a broker waits for the result. */
     public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+    /** Returns whether a takeover waits for the read. Other reads yield to appends. */
+    public boolean urgent() {
+      return priority == ReadPriority.URGENT;
+    }
   }
 
   /**

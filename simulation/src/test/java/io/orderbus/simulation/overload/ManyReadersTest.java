@@ -17,7 +17,6 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Readers of an offload backlog saturate the targets' background read threads. The default sizes
@@ -29,7 +28,7 @@ final class ManyReadersTest {
   private static final int BACKGROUND_READ_THREADS = 2;
   private static final long READ_NANOS = ofMillis(20).toNanos();
   private static final BrokerTuning TUNING = BrokerTuning.DEFAULT;
-  private static final ClusterConfig CONFIG =
+  static final ClusterConfig CONFIG =
       ClusterConfig.DEFAULT
           .withCacheBytes((1 << 20) / SCALE)
           .withTuning(
@@ -81,10 +80,6 @@ final class ManyReadersTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value =
-          "The readers keep most of the disk. See journal/bugs/readers-starve-offload-reads.md.",
-      withExceptions = AssertionError.class)
   void offloadDrainsBacklogWithVerySlowReads() {
     assertBacklogDrainsWithVerySlowReads();
   }
@@ -116,7 +111,7 @@ final class ManyReadersTest {
         () -> cluster.getMetadata(stream).offloadedOffset() >= endOffset);
   }
 
-  private static void setReadLatency(ServerHost target, long latencyNanos) {
+  static void setReadLatency(ServerHost target, long latencyNanos) {
     for (int number = 1; number <= BACKGROUND_READ_THREADS; number++) {
       target.getDisk().setThreadLatency("read-background-" + number, latencyNanos);
     }

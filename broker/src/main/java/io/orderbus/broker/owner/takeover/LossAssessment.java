@@ -24,6 +24,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.ReadPriority;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EntriesRead;
 import io.orderbus.protocol.message.Result.Failure;
@@ -386,7 +387,7 @@ public final class LossAssessment implements StreamRole {
             start,
             survey.getLastIndex(holder),
             FETCHES_PER_OBJECT * stream.broker().tuning().fetchBytes(),
-            /* urgent= */ true);
+            ReadPriority.URGENT);
     Target target = stream.broker().targets().getTarget(holder.member().targetId());
     long startNanos = stream.broker().eventLoop().getTimeNanos();
     request =

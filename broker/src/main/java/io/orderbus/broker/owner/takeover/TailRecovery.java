@@ -14,6 +14,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.ReadPriority;
 import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EntriesRead;
@@ -281,7 +282,7 @@ public final class TailRecovery implements LogRecovery {
             LogPosition.atIndex(index),
             lastIndex,
             FETCHES_PER_READ * stream.broker().tuning().fetchBytes(),
-            true);
+            ReadPriority.URGENT);
     Target source = findNextSource(index).orElse(null);
     if (source != null) {
       askedTargetIds.add(source.getId());
