@@ -6,6 +6,7 @@ import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.server.config.BrokerMemory;
 import io.orderbus.server.config.ConfigFiles;
+import io.orderbus.transport.EventLoop;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
 import picocli.CommandLine.Command;
@@ -20,19 +21,20 @@ public final class BrokerCommand extends ServerCommand {
     ConfigFiles.BrokerFile config = ConfigFiles.readBroker(configFile, nodeId);
     BrokerMemory.checkJvmLimit(config.broker());
     BrokerMemory.checkHostLimit(config.broker());
-    return runNode(
-        Role.BROKER,
-        config.broker().node(),
-        (loop, network, security) -> {
-          var objectStore =
-              CompletableFuture.supplyAsync(() -> new S3ObjectStore(config.objectStore(), loop));
-          loop.reserveMemory(config.broker().getExpectedBufferBytes());
-          BrokerNode broker =
-              BrokerNode.start(
-                  config.broker(), loop, network, objectStore.join(), security.getPolicy());
-          security.setPolicyListener(policy -> loop.execute(() -> broker.setAccessPolicy(policy)));
-          return broker;
-        });
+    return runNode(Role.BROKER, config.broker().node(), loop -> prepareBroker(config, loop));
+  }
+
+  private static NodeStarter prepareBroker(ConfigFiles.BrokerFile config, EventLoop loop) {
+    var objectStore =
+        CompletableFuture.supplyAsync(() -> new S3ObjectStore(config.objectStore(), loop));
+    loop.execute(() -> loop.reserveMemory(config.broker().getExpectedBufferBytes()));
+    return (network, security) -> {
+      BrokerNode broker =
+          BrokerNode.start(
+              config.broker(), loop, network, objectStore.join(), security.getPolicy());
+      security.setPolicyListener(policy -> loop.execute(() -> broker.setAccessPolicy(policy)));
+      return broker;
+    };
   }
 
   @Override

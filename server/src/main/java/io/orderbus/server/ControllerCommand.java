@@ -20,7 +20,7 @@ public final class ControllerCommand extends ServerCommand {
     return runNode(
         Role.CONTROLLER,
         config.node(),
-        (loop, network, _) -> ControllerNode.start(config, loop, network, new LocalDisk()));
+        loop -> (network, _) -> ControllerNode.start(config, loop, network, new LocalDisk()));
   }
 
   @Override

@@ -19,6 +19,7 @@ import io.orderbus.server.process.Logging;
 import io.orderbus.server.security.NodeSecurity;
 import io.orderbus.server.warmup.OutageWatch;
 import io.orderbus.server.warmup.WarmUp;
+import io.orderbus.server.warmup.WarmUpSchedule;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.netty.NettyRuntime;
@@ -33,6 +34,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,9 +43,9 @@ import picocli.CommandLine.Option;
 
 /** Runs one node until a signal or a fatal error ends the process. */
 abstract class ServerCommand implements Callable<Void> {
-  /** Starts a node on {@code loop}. */
+  /** Starts a node, on its event loop. */
   interface NodeStarter {
-    Node startNode(EventLoop loop, Network network, NodeSecurity security);
+    Node startNode(Network network, NodeSecurity security);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
@@ -96,9 +98,10 @@ abstract class ServerCommand implements Callable<Void> {
   /**
    * Starts a node on a new event loop, and never returns.
    *
-   * @param nodeStarter runs on the loop
+   * @param preparation runs at once, so that slow work which it starts overlaps the rest of the
+   *     start.
    */
-  Void runNode(Role role, NodeConfig config, NodeStarter nodeStarter)
+  Void runNode(Role role, NodeConfig config, Function<EventLoop, NodeStarter> preparation)
       throws IOException, InterruptedException {
     Logging.enableServerEvents();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
@@ -107,15 +110,16 @@ abstract class ServerCommand implements Callable<Void> {
     if (role != Role.CONTROLLER) {
       Thread.ofPlatform().name("huge-pages").daemon().start(HugePages::collapseHeap);
     }
+    NettyRuntime runtime =
+        NettyRuntime.start(config.nodeId(), getLoopOptions(role), ServerCommand::haltOnFailure);
+    EventLoop loop = runtime.getEventLoop();
+    NodeStarter nodeStarter = preparation.apply(loop);
     NodeSecurity security = NodeSecurity.open(configFile, role, config);
     var controllerAddresses =
         new FileWatcher<>(
             "controllers' addresses",
             List.of(configFile),
             new ControllerAddressLoader(config.controllers().keySet(), this::readNodeConfig));
-    NettyRuntime runtime =
-        NettyRuntime.start(config.nodeId(), getLoopOptions(role), ServerCommand::haltOnFailure);
-    EventLoop loop = runtime.getEventLoop();
     Optional<ThreadScheduling> scheduling =
         SchedulerCalls.find()
             .map(
@@ -123,13 +127,30 @@ abstract class ServerCommand implements Callable<Void> {
                     new ThreadScheduling(calls, runtime.invokeAndWait(calls::getCurrentThreadId)));
     Network network = security.createNetwork(runtime, config.getIdleTimeout());
     Supplier<Node> starter =
-        () -> runtime.invokeAndWait(() -> nodeStarter.startNode(loop, network, security));
+        () -> runtime.invokeAndWait(() -> nodeStarter.startNode(network, security));
     Optional<MonitoringServer> httpPort = startHttpPort(role, security, starter);
-    CompletableFuture<?> warmedUp = warmUp(role, config, runtime, network, security);
+    var warmUpOptions = new WarmUp.Options(role, security.usesTls(), getLoopOptions(role));
+    var warmUp =
+        new WarmUpSchedule(
+            WarmUpSchedule.Timing.DEFAULT,
+            cancellation -> startWarmUp(warmUpOptions, cancellation, scheduling));
+    if (warmUpEnabled && role != Role.CONTROLLER) {
+      OutageWatch watch = runtime.invokeAndWait(() -> new OutageWatch(role, config, loop, network));
+      warmUp.runBeforeJoining(watch.getFirstReport(), watch.getOutage());
+      loop.execute(watch::cancel);
+    }
     Node node = starter.get();
-    httpPort.ifPresent(server -> server.serveNode(config, role, loop, node, warmedUp));
+    CompletableFuture<?> warmedUp =
+        warmUpEnabled
+            ? warmUp.runAfterJoining(
+                () -> runtime.invokeAndWait(node::findReadinessProblem).isEmpty())
+            : CompletableFuture.completedFuture(null);
+    // A controller has no traffic to prepare for, so only its first failover needs the warm-up.
+    CompletableFuture<?> prepared =
+        role == Role.CONTROLLER ? CompletableFuture.completedFuture(null) : warmedUp;
+    httpPort.ifPresent(server -> server.serveNode(config, role, loop, node, prepared));
     var _ =
-        warmedUp.thenRun(
+        prepared.thenRun(
             () -> scheduling.ifPresent(threads -> threads.startUpdating(role != Role.CONTROLLER)));
     security.reportToStatus(loop, node);
     NodeProblems.Source configProblems =
@@ -182,35 +203,16 @@ abstract class ServerCommand implements Callable<Void> {
     }
   }
 
-  /**
-   * Starts the warm-up, and blocks until the node should start. A broker or target gets traffic
-   * once it registers, so it waits for the warm-up, unless the cluster needs it sooner.
-   *
-   * @return a future that completes when the node is warm enough to report ready
-   */
-  private CompletableFuture<?> warmUp(
-      Role role, NodeConfig config, NettyRuntime runtime, Network network, NodeSecurity security) {
-    if (!warmUpEnabled) {
-      return CompletableFuture.completedFuture(null);
-    }
-    var options = new WarmUp.Options(role, security.usesTls(), getLoopOptions(role));
-    CompletableFuture<?> warmedUp =
-        CompletableFuture.runAsync(
-            () -> WarmUp.runAndLog(options), Thread.ofPlatform().name("warm-up").daemon()::start);
-    if (role == Role.CONTROLLER) {
-      return CompletableFuture.completedFuture(null);
-    }
-    EventLoop loop = runtime.getEventLoop();
-    CompletableFuture<?> outage = new CompletableFuture<>();
-    OutageWatch watch =
-        runtime.invokeAndWait(
-            () -> new OutageWatch(role, config, loop, network, () -> outage.complete(null)));
-    CompletableFuture.anyOf(warmedUp, outage).join();
-    loop.execute(watch::cancel);
-    if (!warmedUp.isDone()) {
-      LOG.info("joining before the end of the warm-up, because the cluster needs this node");
-    }
-    return warmedUp;
+  private static CompletableFuture<?> startWarmUp(
+      WarmUp.Options options,
+      CompletableFuture<?> cancellation,
+      Optional<ThreadScheduling> scheduling) {
+    return CompletableFuture.runAsync(
+        () -> {
+          scheduling.ifPresent(ThreadScheduling::prepareWarmUpThread);
+          WarmUp.runAndLog(options, cancellation);
+        },
+        Thread.ofPlatform().name("warm-up").daemon()::start);
   }
 
   private static NettyRuntime.Options getLoopOptions(Role role) {

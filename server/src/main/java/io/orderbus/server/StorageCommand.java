@@ -23,9 +23,9 @@ public final class StorageCommand extends ServerCommand {
     return runNode(
         Role.STORAGE,
         config.node(),
-        (loop, network, _) -> {
-          loop.reserveMemory(RESERVED_BYTES);
-          return StorageNode.start(config, loop, network, new LocalDisk());
+        loop -> {
+          loop.execute(() -> loop.reserveMemory(RESERVED_BYTES));
+          return (network, _) -> StorageNode.start(config, loop, network, new LocalDisk());
         });
   }
 

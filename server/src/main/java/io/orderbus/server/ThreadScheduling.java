@@ -75,6 +75,18 @@ final class ThreadScheduling {
             .scheduleWithFixedDelay(update, 0, UPDATE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
   }
 
+  /**
+   * Lowers the priority of the compilers, of the calling thread, and so of the threads that those
+   * start. Call it on the thread of a warm-up, which then yields to other servers on the same
+   * cores.
+   */
+  void prepareWarmUpThread() {
+    scheduler.setPriority(scheduler.getCurrentThreadId(), BACKGROUND_NICE_VALUE, 0);
+    listThreadIds().stream()
+        .filter(threadId -> BACKGROUND_NAMES.matcher(readName(threadId)).matches())
+        .forEach(id -> scheduler.setPriority(Integer.parseInt(id), BACKGROUND_NICE_VALUE, 0));
+  }
+
   void updateThreads(boolean pinsAppendPath) {
     BitSet cores = scheduler.getCores((int) ProcessHandle.current().pid());
     if (!cores.equals(processCores) || pinned != pinsAppendPath) {
@@ -82,10 +94,7 @@ final class ThreadScheduling {
       pinned = pinsAppendPath;
       knownThreadIds.clear();
     }
-    Set<String> threadIds =
-        new HashSet<>(
-            Arrays.asList(
-                Objects.requireNonNullElse(THREAD_DIRECTORY.toFile().list(), new String[0])));
+    Set<String> threadIds = listThreadIds();
     knownThreadIds.retainAll(threadIds);
     threadIds.stream().filter(knownThreadIds::add).forEach(this::updateThread);
   }
@@ -93,7 +102,7 @@ final class ThreadScheduling {
   /** Sets the cores of every thread, because a new one inherits those of its creator. */
   private void updateThread(String threadId) {
     int id = Integer.parseInt(threadId);
-    String name = readFile(THREAD_DIRECTORY.resolve(threadId, "comm")).orElse("");
+    String name = readName(threadId);
     boolean isBackground = BACKGROUND_NAMES.matcher(name).matches();
     if (isBackground) {
       scheduler.setPriority(id, BACKGROUND_NICE_VALUE, 0);
@@ -121,6 +130,15 @@ final class ThreadScheduling {
             fields ->
                 new PinningPolicy.Sample(
                     System.nanoTime(), Long.parseLong(fields[0]), Long.parseLong(fields[1])));
+  }
+
+  private static Set<String> listThreadIds() {
+    return new HashSet<>(
+        Arrays.asList(Objects.requireNonNullElse(THREAD_DIRECTORY.toFile().list(), new String[0])));
+  }
+
+  private static String readName(String threadId) {
+    return readFile(THREAD_DIRECTORY.resolve(threadId, "comm")).orElse("");
   }
 
   private static long countMachineCores() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -39,21 +40,43 @@ class ThreadSchedulingTest {
     assertThat(getSchedulingAfterUpdate("loop", true, false)).isEqualTo(readScheduling());
   }
 
+  @Test
+  void lowersPriorityOfThreadsThatAWarmUpStarts() throws Exception {
+    SchedulerCalls calls = SchedulerCalls.find().orElseThrow();
+    var scheduling = new ThreadScheduling(calls, calls.getCurrentThreadId());
+
+    Scheduling child =
+        callOnThread(
+            "warm-up",
+            () -> {
+              scheduling.prepareWarmUpThread();
+              return callOnThread("wal-writer", ThreadSchedulingTest::readScheduling);
+            });
+
+    assertThat(child)
+        .isEqualTo(
+            new Scheduling(
+                Math.max(10, readScheduling().niceValue()), readScheduling().coreCount()));
+  }
+
   private static Scheduling getSchedulingAfterUpdate(String threadName, boolean... pinnedStates)
       throws Exception {
+    return callOnThread(
+        threadName,
+        () -> {
+          SchedulerCalls calls = SchedulerCalls.find().orElseThrow();
+          var scheduling = new ThreadScheduling(calls, calls.getCurrentThreadId());
+          for (boolean pinned : pinnedStates) {
+            scheduling.updateThreads(pinned);
+          }
+          return readScheduling();
+        });
+  }
+
+  private static <T> T callOnThread(String threadName, Callable<T> task) throws Exception {
     try (var thread =
         Executors.newSingleThreadExecutor(Thread.ofPlatform().name(threadName).factory())) {
-      return thread
-          .submit(
-              () -> {
-                SchedulerCalls calls = SchedulerCalls.find().orElseThrow();
-                var scheduling = new ThreadScheduling(calls, calls.getCurrentThreadId());
-                for (boolean pinned : pinnedStates) {
-                  scheduling.updateThreads(pinned);
-                }
-                return readScheduling();
-              })
-          .get();
+      return thread.submit(task).get();
     }
   }
 

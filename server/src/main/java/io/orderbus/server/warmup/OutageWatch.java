@@ -1,11 +1,13 @@
 package io.orderbus.server.warmup;
 
 import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.health.Diagnosis;
 import io.orderbus.protocol.health.Verdict;
 import io.orderbus.protocol.message.Command.InspectCluster;
+import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
@@ -18,6 +20,7 @@ import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells a node that has not registered yet when the cluster may need it, so that a warm-up does not
@@ -28,15 +31,14 @@ import java.util.TreeMap;
 public final class OutageWatch implements Cancellable {
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final NodeConfig config;
-  private final Runnable onOutage;
+  private final CompletableFuture<Void> firstReport = new CompletableFuture<>();
+  private final CompletableFuture<Void> outage = new CompletableFuture<>();
   private final Map<String, Link> linksById = new TreeMap<>();
   private final Cancellable pollTimer;
 
-  /** Polls the controllers until it is cancelled. {@code onOutage} can run more than once. */
-  public OutageWatch(
-      Role role, NodeConfig config, EventLoop eventLoop, Network network, Runnable onOutage) {
+  /** Polls the controllers until it is cancelled. */
+  public OutageWatch(Role role, NodeConfig config, EventLoop eventLoop, Network network) {
     this.config = config;
-    this.onOutage = onOutage;
     Network peers = new IncarnationCheckingNetwork(network, eventLoop, role, _ -> {});
     config
         .controllers()
@@ -44,9 +46,23 @@ public final class OutageWatch implements Cancellable {
             (id, address) ->
                 linksById.put(
                     id,
-                    new Link(eventLoop, peers, address, new ExpectedPeer(Role.CONTROLLER, id))));
+                    new Link(
+                        eventLoop,
+                        peers,
+                        address,
+                        new ExpectedPeer(Role.CONTROLLER, id),
+                        new ConnectListener())));
     this.pollTimer =
         eventLoop.scheduleRepeating(config.failureTimeout().toNanos(), this::requestReports);
+  }
+
+  /** Completes with the leader's first report, and after {@link #getOutage} if that shows one. */
+  public CompletableFuture<Void> getFirstReport() {
+    return firstReport;
+  }
+
+  public CompletableFuture<Void> getOutage() {
+    return outage;
   }
 
   @Override
@@ -67,6 +83,15 @@ public final class OutageWatch implements Cancellable {
             .anyMatch(node -> node.status() != NodeStatus.UP && !node.info().zone().equals(zone));
   }
 
+  /** For its first failure timeouts, a new leader still lists the brokers as up. */
+  static boolean hasStreamsWithoutBroker(ClusterReport report) {
+    ClusterMetadata metadata = report.toMetadata();
+    return !metadata.getStreams().isEmpty()
+        && metadata.getNodes().stream()
+            .filter(node -> node.info().role() == Role.BROKER)
+            .allMatch(node -> report.findCondition(node.info().nodeId()).isEmpty());
+  }
+
   private void requestReports() {
     long timeoutNanos = config.failureTimeout().multipliedBy(5).toNanos();
     var command = new InspectCluster(metadata.getVersion(), InspectCluster.Requirement.NOTHING);
@@ -80,11 +105,12 @@ public final class OutageWatch implements Cancellable {
     if (result instanceof Result.ClusterInspected(ClusterReport report)
         && isLeader(controllerId, report)) {
       metadata.apply(report.metadata());
-      if (hasOutageOutside(
-          config.zone(),
-          new ClusterReport(report.controllers(), metadata.createUpdate(0), report.conditions()))) {
-        onOutage.run();
+      var wholeReport =
+          new ClusterReport(report.controllers(), metadata.createUpdate(0), report.conditions());
+      if (hasOutageOutside(config.zone(), wholeReport) || hasStreamsWithoutBroker(wholeReport)) {
+        outage.complete(null);
       }
+      firstReport.complete(null);
     }
   }
 
@@ -92,5 +118,17 @@ public final class OutageWatch implements Cancellable {
     return report.controllers().stream()
         .filter(controller -> controller.controllerId().equals(controllerId))
         .anyMatch(controller -> controller.state() == ControllerReport.State.LEADER);
+  }
+
+  private final class ConnectListener implements Link.Listener {
+    @Override
+    public void handleConnect() {
+      requestReports();
+    }
+
+    @Override
+    public void handleMessage(Message message) {
+      throw MalformedDataException.createUnexpected(message);
+    }
   }
 }

@@ -58,32 +58,37 @@ public final class WarmUp {
     this.admin = clients.getLast().getAdmin();
   }
 
-  /** Runs the warm-up, and blocks for that time. Its failure is only logged. */
-  public static void runAndLog(Options options) {
+  /** Runs the warm-up until it ends or {@code cancellation} completes. A failure is only logged. */
+  public static void runAndLog(Options options, CompletableFuture<?> cancellation) {
     LOG.info("warming up");
     long startNanos = System.nanoTime();
     try {
       if (options.role != Role.CONTROLLER) {
         CompilerExclusions.excludeUnusedCode(options.role);
       }
-      Summary summary = run(options, COMPILATION_TIMEOUT);
+      Summary summary = run(options, COMPILATION_TIMEOUT, cancellation);
       LOG.info(
           "warmed up in {} ms: record_count={}, compilation_settled={}",
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
           summary.recordCount,
           summary.isCompiled);
     } catch (IOException | RuntimeException e) {
-      LOG.warn("the warm-up failed, so the first peak and the first failover may be slower", e);
+      if (!cancellation.isDone()) {
+        LOG.warn("the warm-up failed, so the first peak and the first failover may be slower", e);
+      }
     }
   }
 
-  static Summary run(Options options, Duration compilationTimeout) throws IOException {
+  static Summary run(
+      Options options, Duration compilationTimeout, CompletableFuture<?> cancellation)
+      throws IOException {
     // A controller has no optimizing compiler, and no traffic to prepare for.
     var compilation =
         new CompilationMonitor(
             options.role == Role.CONTROLLER ? Duration.ZERO : compilationTimeout);
     CompletableFuture<?> failure =
         new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    var _ = cancellation.thenRun(() -> failure.cancel(false));
     try (LoopbackCluster cluster = new LoopbackCluster(options, failure)) {
       cluster.startNodes();
       return new WarmUp(cluster, new SyntheticTraffic(STEP_INTERVAL, failure))

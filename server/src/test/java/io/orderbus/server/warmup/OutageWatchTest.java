@@ -104,6 +104,24 @@ class OutageWatchTest {
         .isEqualTo(expected);
   }
 
+  @ParameterizedTest
+  @CsvSource({"broker-b, false", "storage-b, true"})
+  void needsNodeUntilTheLeaderHearsABroker(String connectedId, boolean expected) {
+    ClusterMetadata metadata = new ClusterMetadata();
+    metadata.apply(
+        new MetadataUpdate(
+            0,
+            1,
+            List.of(
+                createNode(Role.BROKER, "b", NodeStatus.UP),
+                createNode(Role.STORAGE, "b", NodeStatus.UP)),
+            List.of(new StreamMetadata(1, "orders", 1, "broker-b", 1, List.of(), 0, 0, 1))));
+    var condition = NodeCondition.create(connectedId, false, List.of(), AccessDigests.NONE);
+
+    assertThat(OutageWatch.hasStreamsWithoutBroker(createReport(metadata, List.of(condition))))
+        .isEqualTo(expected);
+  }
+
   private static NodeMetadata createNode(Role role, String zone, NodeStatus status) {
     String nodeId = (role == Role.BROKER ? "broker-" : "storage-") + zone;
     return new NodeMetadata(new NodeInfo(nodeId, role, zone, ADDRESS, 1, 1), status, 1);

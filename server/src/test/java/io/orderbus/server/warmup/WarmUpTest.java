@@ -1,6 +1,7 @@
 package io.orderbus.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.netty.util.ResourceLeakDetector;
 import io.netty.util.ResourceLeakDetector.Level;
@@ -8,8 +9,11 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.netty.NettyRuntime;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -38,11 +42,26 @@ class WarmUpTest {
         WarmUp.run(
             new WarmUp.Options(
                 role, usesTls, new NettyRuntime.Options(Duration.ZERO, role == Role.BROKER)),
-            Duration.ZERO);
+            Duration.ZERO,
+            new CompletableFuture<>());
 
     assertThat(summary.stream().epoch()).isGreaterThanOrEqualTo(3);
     assertThat(summary.stream().ensemble()).contains("storage-b", "storage-c");
     assertThat(summary.recordCount()).isPositive();
+    verifyNoThreadRemains();
+  }
+
+  @Test
+  void endsOnCancellationAndLeavesNoThread() throws InterruptedException {
+    var options = new WarmUp.Options(Role.BROKER, false, NettyRuntime.Options.DEFAULT);
+
+    assertThatThrownBy(
+            () -> WarmUp.run(options, Duration.ZERO, CompletableFuture.completedFuture(null)))
+        .isInstanceOf(CancellationException.class);
+    verifyNoThreadRemains();
+  }
+
+  private static void verifyNoThreadRemains() throws InterruptedException {
     for (Thread thread : Thread.getAllStackTraces().keySet()) {
       if (thread.getName().startsWith("warm-up")) {
         assertThat(thread.join(Duration.ofSeconds(10))).as(thread.getName()).isTrue();

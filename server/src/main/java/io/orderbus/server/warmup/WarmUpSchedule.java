@@ -1,0 +1,91 @@
+package io.orderbus.server.warmup;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Decides when a server warms up. A broker or target gets traffic once it joins, so it warms up
+ * first. In an outage it serves first, since a warm-up would take the cores that the takeovers
+ * need. Confined to the thread that starts the node.
+ */
+public final class WarmUpSchedule {
+  /**
+   * The waits of a schedule.
+   *
+   * @param reportTimeout how long the start waits for the leader's report
+   * @param postponement from the node's readiness to a postponed warm-up
+   * @param readinessTimeout after which a node that is not ready counts as ready
+   */
+  public record Timing(Duration reportTimeout, Duration postponement, Duration readinessTimeout) {
+    public static final Timing DEFAULT =
+        new Timing(Duration.ofSeconds(5), Duration.ofSeconds(5), Duration.ofSeconds(30));
+  }
+
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUpSchedule.class);
+  private static final long READINESS_POLL_NANOS = Duration.ofMillis(100).toNanos();
+
+  private final Timing timing;
+  private final Function<CompletableFuture<?>, CompletableFuture<?>> warmUp;
+  private CompletableFuture<?> firstAttempt = CompletableFuture.completedFuture(null);
+  private boolean warmedUp;
+
+  /**
+   * Creates a schedule.
+   *
+   * @param warmUp starts a warm-up that ends early if its argument completes, and returns its end
+   */
+  public WarmUpSchedule(
+      Timing timing, Function<CompletableFuture<?>, CompletableFuture<?>> warmUp) {
+    this.timing = timing;
+    this.warmUp = warmUp;
+  }
+
+  /**
+   * Blocks until the node should join.
+   *
+   * @param report completes with the leader's first report
+   * @param outage completes when the cluster needs the node; before {@code report}, if that shows
+   *     it
+   */
+  public void runBeforeJoining(CompletableFuture<?> report, CompletableFuture<?> outage) {
+    CompletableFuture.anyOf(report, outage)
+        .completeOnTimeout(null, timing.reportTimeout.toNanos(), NANOSECONDS)
+        .join();
+    if (!outage.isDone()) {
+      firstAttempt = warmUp.apply(outage);
+      CompletableFuture.anyOf(firstAttempt, outage).join();
+      warmedUp = !outage.isDone();
+    }
+    if (!warmedUp) {
+      LOG.info("joining before the warm-up, because the cluster needs this node");
+    }
+  }
+
+  /** Runs the warm-up later, unless it has run. Returns its end. */
+  public CompletableFuture<?> runAfterJoining(BooleanSupplier isNodeReady) {
+    return warmedUp
+        ? firstAttempt
+        : firstAttempt
+            .thenRunAsync(
+                () -> waitForRecovery(isNodeReady),
+                Thread.ofPlatform().name("warm-up-delay").daemon()::start)
+            .thenCompose(_ -> warmUp.apply(new CompletableFuture<>()));
+  }
+
+  private void waitForRecovery(BooleanSupplier isNodeReady) {
+    long deadlineNanos = System.nanoTime() + timing.readinessTimeout.toNanos();
+    while (!isNodeReady.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
+      LockSupport.parkNanos(READINESS_POLL_NANOS);
+    }
+    new CompletableFuture<>()
+        .completeOnTimeout(null, timing.postponement.toNanos(), NANOSECONDS)
+        .join();
+  }
+}

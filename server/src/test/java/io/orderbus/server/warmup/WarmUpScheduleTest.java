@@ -1,0 +1,81 @@
+package io.orderbus.server.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class WarmUpScheduleTest {
+  private static final Duration UNREACHED_TIMEOUT = Duration.ofHours(1);
+  private static final WarmUpSchedule.Timing TIMING =
+      new WarmUpSchedule.Timing(UNREACHED_TIMEOUT, Duration.ZERO, UNREACHED_TIMEOUT);
+
+  private final CompletableFuture<?> report = new CompletableFuture<>();
+  private final CompletableFuture<?> outage = new CompletableFuture<>();
+  private final AtomicInteger readinessCheckCount = new AtomicInteger();
+  private final List<String> events = new CopyOnWriteArrayList<>();
+
+  @Test
+  void warmsUpOnceBeforeJoiningAHealthyCluster() {
+    report.complete(null);
+
+    runSchedule(new WarmUpSchedule(TIMING, this::completeWarmUp));
+
+    assertThat(events).containsExactly("warm-up", "join");
+  }
+
+  @Test
+  void warmsUpOnlyAfterTheNodeIsReadyInAnOutage() {
+    outage.completeOnTimeout(null, 50, TimeUnit.MILLISECONDS);
+
+    runSchedule(new WarmUpSchedule(TIMING, this::completeWarmUp));
+
+    assertThat(events).containsExactly("join", "ready", "warm-up");
+  }
+
+  @Test
+  void cancelsAndRepeatsAWarmUpThatAnOutageInterrupts() {
+    report.complete(null);
+
+    runSchedule(
+        new WarmUpSchedule(
+            TIMING,
+            cancellation -> {
+              outage.complete(null);
+              events.add(cancellation.isDone() ? "cancelled warm-up" : "warm-up");
+              return CompletableFuture.completedFuture(null);
+            }));
+
+    assertThat(events).containsExactly("cancelled warm-up", "join", "ready", "warm-up");
+  }
+
+  @Test
+  void warmsUpWithoutALeader() {
+    var timing = new WarmUpSchedule.Timing(Duration.ZERO, UNREACHED_TIMEOUT, UNREACHED_TIMEOUT);
+
+    runSchedule(new WarmUpSchedule(timing, this::completeWarmUp));
+
+    assertThat(events).containsExactly("warm-up", "join");
+  }
+
+  private void runSchedule(WarmUpSchedule schedule) {
+    schedule.runBeforeJoining(report, outage);
+    events.add("join");
+    schedule
+        .runAfterJoining(() -> readinessCheckCount.incrementAndGet() > 2 && events.add("ready"))
+        .join();
+  }
+
+  private CompletableFuture<?> completeWarmUp(CompletableFuture<?> cancellation) {
+    assertThat(cancellation).isNotDone();
+    events.add("warm-up");
+    return CompletableFuture.completedFuture(null);
+  }
+}
