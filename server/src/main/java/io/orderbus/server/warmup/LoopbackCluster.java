@@ -177,7 +177,8 @@ final class LoopbackCluster implements AutoCloseable {
   }
 
   private NettyRuntime startRuntime(NettyRuntime.Options loop) {
-    return NettyRuntime.start(Logging.WARM_UP_THREAD_PREFIX, loop, failure::completeExceptionally);
+    return NettyRuntime.start(
+        Logging.WARM_UP_THREAD_PREFIX, loop.withSmallBuffers(), failure::completeExceptionally);
   }
 
   /** A controller's code is compiled without a profile, so the class of its disk has no effect. */

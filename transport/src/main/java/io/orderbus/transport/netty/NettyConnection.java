@@ -160,7 +160,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   public boolean isWritable() {
     return state == State.OPEN
         && Math.max(inFlightBytes, iterationBytes) + writer.getQueuedBytes()
-            <= HIGH_WATERMARK_BYTES;
+            <= eventLoop.getSocketLimits().highWatermarkBytes();
   }
 
   @Override

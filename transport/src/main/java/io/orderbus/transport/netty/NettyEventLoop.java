@@ -44,6 +44,7 @@ final class NettyEventLoop implements EventLoop {
   private final Ticker clock;
   private final ByteBufAllocator allocator;
   private final SocketBuffers socketBuffers;
+  private final SocketLimits socketLimits;
   private final MemoryReserve memoryReserve;
   private final Consumer<Throwable> fatalErrorHandler;
   private final BusyPoll busyPoll;
@@ -71,6 +72,7 @@ final class NettyEventLoop implements EventLoop {
             System.nanoTime());
     this.allocator = allocator;
     this.socketBuffers = new SocketBuffers(allocator);
+    this.socketLimits = options.hasSmallBuffers() ? SocketLimits.SMALL : SocketLimits.DEFAULT;
     this.memoryReserve = new MemoryReserve(allocator);
     this.fatalErrorHandler = fatalErrorHandler;
     this.ioLoop = new IoLoop(threadName, driver);
@@ -238,6 +240,10 @@ final class NettyEventLoop implements EventLoop {
 
   SocketBuffers getSocketBuffers() {
     return socketBuffers;
+  }
+
+  SocketLimits getSocketLimits() {
+    return socketLimits;
   }
 
   boolean isStopped() {

@@ -142,6 +142,7 @@ final class NettyNetwork implements Network {
     connection.attach(channel, credentials, keyLimits);
     channel.config().setConnectTimeoutMillis(0); // The connection's idle timeout applies.
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
+    eventLoop.getSocketLimits().configureChannel(channel.config());
     connection.getSocketLoop().register(channel).addListener(connection::abortOnFailure);
   }
 

@@ -26,9 +26,19 @@ public final class NettyRuntime implements AutoCloseable {
    * @param maxPollTime how long it polls under load before it sleeps; see {@link BusyPoll}
    * @param hasSocketThread whether a second thread reads, writes and encrypts the sockets that it
    *     dials; see journal/socket-thread.md
+   * @param hasSmallBuffers whether a short burst fills its sockets and send queues. A warm-up needs
+   *     that, or the compiler omits the branches of backpressure, which every peak takes.
    */
-  public record Options(Duration maxPollTime, boolean hasSocketThread) {
+  public record Options(Duration maxPollTime, boolean hasSocketThread, boolean hasSmallBuffers) {
     public static final Options DEFAULT = new Options(Duration.ZERO, false);
+
+    public Options(Duration maxPollTime, boolean hasSocketThread) {
+      this(maxPollTime, hasSocketThread, /* hasSmallBuffers= */ false);
+    }
+
+    public Options withSmallBuffers() {
+      return new Options(maxPollTime, hasSocketThread, /* hasSmallBuffers= */ true);
+    }
   }
 
   private final NettyEventLoop eventLoop;

@@ -192,6 +192,30 @@ class ConnectionTest extends LoopbackTestBase {
   }
 
   @Test
+  void becomesUnwritableAfterShortBurstWithSmallBuffers() throws Exception {
+    Address address = server.listen(LONG_TIMEOUT, serverHandler);
+    NettyRuntime.Options options = NettyRuntime.Options.DEFAULT.withSmallBuffers();
+    try (NettyRuntime runtime = NettyRuntime.start("warm-up", options, client.fatalErrors::add)) {
+      runtime.invokeAndWait(
+          () ->
+              runtime
+                  .createNetwork(TestRuntime.CLIENT, LONG_TIMEOUT.toNanos())
+                  .connect(address, clientHandler));
+      Connection connection = clientHandler.takeOpened();
+
+      boolean isWritable =
+          runtime.invokeAndWait(
+              () -> {
+                connection.send(createAppend(MEBIBYTE / 2));
+                return connection.isWritable();
+              });
+
+      assertThat(isWritable).isFalse();
+      clientHandler.takeEvent(Writable.class);
+    }
+  }
+
+  @Test
   void boundsInputOfBlockedLoopAndThenDeliversAllOfIt() throws Exception {
     openConnection(server.listen(LONG_TIMEOUT, serverHandler));
     Connection connection = serverHandler.takeOpened();

@@ -80,6 +80,13 @@ public final class ClientWarmUp {
     }
   }
 
+  private NettyRuntime startRuntime() {
+    return NettyRuntime.start(
+        THREAD_NAME,
+        NettyRuntime.Options.DEFAULT.withSmallBuffers(),
+        failure::completeExceptionally);
+  }
+
   /** Starts a broker and a client, and stops them after {@code runTraffic}. */
   private long runClient(Consumer<SyntheticTraffic> runTraffic) {
     Address address = networks.reserveAddress();
@@ -87,10 +94,10 @@ public final class ClientWarmUp {
     ClientConfig config =
         new ClientConfig(
             List.of(address), ZONE, TIMEOUT, TIMEOUT, ClientConfig.DEFAULT_PRODUCER_QUEUE_BYTES);
-    NettyRuntime brokerRuntime = NettyRuntime.start(THREAD_NAME, failure::completeExceptionally);
+    NettyRuntime brokerRuntime = startRuntime();
     StubBroker broker = new StubBroker(brokerRuntime.getEventLoop(), brokerInfo, STREAM_NAMES);
     try (brokerRuntime;
-        var clientRuntime = NettyRuntime.start(THREAD_NAME, failure::completeExceptionally)) {
+        var clientRuntime = startRuntime()) {
       Network brokerNetwork = networks.createNetwork(brokerRuntime, brokerIdentity);
       networks.releaseAddress(address);
       brokerRuntime.invokeAndWait(() -> brokerNetwork.listen(address, broker));

@@ -41,6 +41,9 @@ public final class SyntheticTraffic {
   private static final int BURST_RECORD_COUNT = 1500;
   private static final int LARGE_RECORD_INTERVAL = 64;
 
+  /** These exceed a send queue and a reader's credit. */
+  private static final int BURSTS_PER_BACKLOG = 5;
+
   /** The first reader stops polling for this many steps, and then polls for as many. */
   private static final int READER_PAUSE_STEPS = 1000;
 
@@ -131,6 +134,13 @@ public final class SyntheticTraffic {
       } while (random.nextBoolean());
       if (stepCount % BURST_INTERVAL_STEPS == 0) {
         appendBurst(chooseProducer());
+      }
+      if (stepCount == PROFILED_STEP_COUNT / 3
+          || stepCount % (4 * READER_PAUSE_STEPS) == READER_PAUSE_STEPS) {
+        // The second case meets the first reader's pause, and exhausts its credit.
+        for (int index = 0; index < BURSTS_PER_BACKLOG; index++) {
+          appendBurst(producers.get(0));
+        }
       }
     }
     boolean isFirstReaderPaused = stepCount / READER_PAUSE_STEPS % 2 == 1;
