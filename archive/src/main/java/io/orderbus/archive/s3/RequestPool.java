@@ -82,6 +82,16 @@ final class RequestPool implements AutoCloseable {
     threads.shutdownNow();
   }
 
+  /** Waits briefly after {@link #close}, and returns whether all requests have ended. */
+  boolean awaitTermination() {
+    try {
+      return threads.awaitTermination(1, TimeUnit.SECONDS);
+    } catch (InterruptedException _) {
+      Thread.currentThread().interrupt();
+      return false;
+    }
+  }
+
   private <T> T runRequest(Supplier<T> request, long deadlineNanos) {
     if (System.nanoTime() - deadlineNanos >= 0) {
       throw new IllegalStateException(

@@ -1,9 +1,7 @@
 package io.orderbus.archive.s3;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.orderbus.archive.ArchivedObject;
 import io.orderbus.archive.BucketMarkers;
@@ -82,25 +80,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int MAX_PAGE_KEY_COUNT = 1000;
   private static final int STATUS_NO_CONTENT = 204;
   static final int STATUS_RANGE_NOT_SATISFIABLE = 416;
-  private static final int PAGE_BYTES = 8 << 10;
 
-  /** The base-2 logarithm of the pages in a chunk, which holds about three objects. */
-  private static final int CHUNK_ORDER = 11;
-
-  /**
-   * Pooled, since garbage at the rate of cold reads grows the heap, which stalls the event loop.
-   */
-  private final ByteBufAllocator downloadAllocator =
-      new PooledByteBufAllocator(
-          /* preferDirect= */ false,
-          /* nHeapArena= */ 1,
-          /* nDirectArena= */ 0,
-          PAGE_BYTES,
-          CHUNK_ORDER,
-          /* smallCacheSize= */ 0,
-          /* normalCacheSize= */ 0,
-          /* useCacheForAllThreads= */ false);
-
+  private final DownloadPool downloads = new DownloadPool();
   private final String bucket;
   private final String location;
   private final @Nullable String kmsKeyId;
@@ -162,7 +143,19 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       Function<ByteBuf, T> decoder,
       Consumer<T> onDecoded,
       Consumer<RuntimeException> onFailure) {
-    reads.submitRequest(() -> getObject(object, decoder), onDecoded, onFailure);
+    int capacity =
+        object.sizeBytes() > ArchivedObject.MAX_OBJECT_BYTES ? 0 : (int) object.sizeBytes();
+    ByteBuf content = downloads.allocateBuffer(capacity);
+    reads.submitRequest(
+        () -> getObject(object, content, decoder),
+        decoded -> {
+          downloads.releaseBuffer(content);
+          onDecoded.accept(decoded);
+        },
+        failure -> {
+          downloads.releaseBuffer(content);
+          onFailure.accept(failure);
+        });
   }
 
   @Override
@@ -208,6 +201,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     listings.close();
     deletions.close();
     client.close();
+    if (reads.awaitTermination()) {
+      downloads.releaseAllBuffers();
+    }
   }
 
   private int deleteObject(String key) {
@@ -328,9 +324,9 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
   }
 
-  private <T> T getObject(Summary object, Function<ByteBuf, T> decoder) {
-    int maxBytes = Math.toIntExact(object.sizeBytes());
-    ByteBuf content = downloadAllocator.heapBuffer(maxBytes, maxBytes);
+  private <T> T getObject(Summary object, ByteBuf content, Function<ByteBuf, T> decoder) {
+    ArchivedObject.checkSize(object.sizeBytes());
+    int maxBytes = content.capacity();
     try {
       TransferTimeout.runRequest(
           computeTransferTimeout(maxBytes),
@@ -345,14 +341,14 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                   (response, body) -> {
                     requireField("GetObject", "ETag", response.eTag());
                     int receivedBytes =
-                        new YieldingInputStream(transfer.trackProgress(body))
-                            .readNBytes(content.array(), content.arrayOffset(), maxBytes);
+                        DownloadPool.readBody(
+                            new YieldingInputStream(transfer.trackProgress(body)), content);
                     if (receivedBytes < maxBytes && !isWholeBody(response, receivedBytes)) {
                       throw new EOFException(
                           "the response for key=%s ended after %d of %d bytes"
                               .formatted(object.key(), receivedBytes, maxBytes));
                     }
-                    return content.writerIndex(receivedBytes);
+                    return content;
                   }));
       return decoder.apply(content);
     } catch (NoSuchKeyException _) {
@@ -365,8 +361,6 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       }
       // The range starts at 0, so the object is empty.
       return decoder.apply(content);
-    } finally {
-      content.release();
     }
   }
 
