@@ -11,13 +11,14 @@ import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandleProxies;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 
 /**
  * Linux's system calls for scheduling, of which glibc before 2.41 wraps only some. A call that
  * fails changes nothing, which is harmless: its thread has probably exited.
  */
-public final class SchedulerCalls {
+public class SchedulerCalls {
   /** libc's {@code syscall}, with the arguments of {@code sched_getaffinity}. */
   public interface AffinityCall {
     long call(long number, long threadId, long maskBytes, MemorySegment mask);
@@ -35,6 +36,8 @@ public final class SchedulerCalls {
       Map.of(
           "Linux amd64", new Numbers(203, 204, 314, 315, 186),
           "Linux aarch64", new Numbers(122, 123, 274, 275, 178));
+  private static final String PLATFORM =
+      System.getProperty("os.name") + " " + System.getProperty("os.arch");
   private static final int MASK_WORD_COUNT = 64;
 
   // The layout of struct sched_attr.
@@ -54,14 +57,16 @@ public final class SchedulerCalls {
           AttributeCall.class,
           FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, ADDRESS, JAVA_LONG, JAVA_LONG));
 
-  private SchedulerCalls(Numbers numbers) {
-    this.numbers = numbers;
+  /** Requires a platform for which {@link #find} returns a value. */
+  SchedulerCalls() {
+    this.numbers = Objects.requireNonNull(NUMBERS_BY_PLATFORM.get(PLATFORM));
   }
 
   /** Returns nothing on another operating system or architecture. */
   static Optional<SchedulerCalls> find() {
-    String platform = System.getProperty("os.name") + " " + System.getProperty("os.arch");
-    return Optional.ofNullable(NUMBERS_BY_PLATFORM.get(platform)).map(SchedulerCalls::new);
+    return NUMBERS_BY_PLATFORM.containsKey(PLATFORM)
+        ? Optional.of(new SchedulerCalls())
+        : Optional.empty();
   }
 
   int getCurrentThreadId() {

@@ -42,6 +42,7 @@ final class ThreadScheduling {
   private static final int MIN_NICE_VALUE = -20;
   private static final long SHORT_SLICE_NANOS = 200_000;
   private static final long UPDATE_INTERVAL_MILLIS = 100;
+  private static final int PROCESS_ID = (int) ProcessHandle.current().pid();
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
 
   private final SchedulerCalls scheduler;
@@ -88,7 +89,7 @@ final class ThreadScheduling {
   }
 
   void updateThreads(boolean pinsAppendPath) {
-    BitSet cores = scheduler.getCores((int) ProcessHandle.current().pid());
+    BitSet cores = scheduler.getCores(PROCESS_ID);
     if (!cores.equals(processCores) || pinned != pinsAppendPath) {
       processCores = cores;
       pinned = pinsAppendPath;
@@ -110,17 +111,28 @@ final class ThreadScheduling {
       scheduler.setPriority(
           id, MIN_NICE_VALUE, name.startsWith(COLLECTOR_NAME_PREFIX) ? 0 : SHORT_SLICE_NANOS);
     }
-    if (processCores.cardinality() < MIN_CORE_COUNT) {
-      return;
+    // Linux 6.2 and later limit a thread to the cores that were set, whatever its cpuset becomes.
+    // The process's first thread is idle and never set, so it shows the current cpuset.
+    if (id != PROCESS_ID) {
+      scheduler.setCores(
+          id,
+          selectCores(
+              isBackground || name.startsWith(COLLECTOR_NAME_PREFIX),
+              pinned && (threadId.equals(loopThreadId) || name.equals(WAL_WRITER_NAME))));
     }
+  }
+
+  private BitSet selectCores(boolean avoidsFirstCore, boolean isPinned) {
     BitSet cores = (BitSet) processCores.clone();
-    int firstCore = cores.nextSetBit(0);
-    if (isBackground || name.startsWith(COLLECTOR_NAME_PREFIX)) {
-      cores.clear(firstCore);
-    } else if (pinned && (threadId.equals(loopThreadId) || name.equals(WAL_WRITER_NAME))) {
-      cores.clear(firstCore + 1, cores.length());
+    if (cores.cardinality() >= MIN_CORE_COUNT) {
+      int firstCore = cores.nextSetBit(0);
+      if (avoidsFirstCore) {
+        cores.clear(firstCore);
+      } else if (isPinned) {
+        cores.clear(firstCore + 1, cores.length());
+      }
     }
-    scheduler.setCores(id, cores);
+    return cores;
   }
 
   private Optional<PinningPolicy.Sample> sampleLoop() {

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
@@ -14,6 +17,22 @@ import org.junit.jupiter.api.condition.OS;
 @EnabledOnOs(OS.LINUX)
 class ThreadSchedulingTest {
   private record Scheduling(int niceValue, int coreCount) {}
+
+  /** As in Linux 6.2 and later, a thread has those of its cpuset's cores that were last set. */
+  private static final class CpusetCalls extends SchedulerCalls {
+    private final Map<Integer, Long> masksByThreadId = new HashMap<>();
+    long cpuset;
+
+    @Override
+    BitSet getCores(int threadId) {
+      return BitSet.valueOf(new long[] {cpuset & masksByThreadId.getOrDefault(threadId, -1L)});
+    }
+
+    @Override
+    void setCores(int threadId, BitSet cores) {
+      masksByThreadId.put(threadId, cores.toLongArray()[0]);
+    }
+  }
 
   @Test
   void lowersPriorityOfBackgroundThreadAndTakesOneCore() throws Exception {
@@ -57,6 +76,20 @@ class ThreadSchedulingTest {
         .isEqualTo(
             new Scheduling(
                 Math.max(10, readScheduling().niceValue()), readScheduling().coreCount()));
+  }
+
+  @Test
+  void followsChangesOfTheCpuset() {
+    CpusetCalls calls = new CpusetCalls();
+    int loopThreadId = calls.getCurrentThreadId();
+    var scheduling = new ThreadScheduling(calls, loopThreadId);
+
+    for (long cpuset : new long[] {0b00111, 0b11100, 0b11111, 0b00011, 0b00110}) {
+      calls.cpuset = cpuset;
+      scheduling.updateThreads(false);
+
+      assertThat(calls.getCores(loopThreadId)).isEqualTo(BitSet.valueOf(new long[] {cpuset}));
+    }
   }
 
   private static Scheduling getSchedulingAfterUpdate(String threadName, boolean... pinnedStates)
