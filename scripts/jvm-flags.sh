@@ -46,6 +46,24 @@ case ${1:-} in
   *) jvm_flags+=(-XX:+UseSerialGC -Xms32m -Xmx1g -XX:TieredStopAtLevel=1 "$broker_memory_flag") ;;
 esac
 
+# Prints each memory limit of this process's cgroup, for versions 1 and 2, in and outside a container.
+list_memory_limits() {
+  local controllers path file
+  while IFS=: read -r _ controllers path; do
+    [[ -z $controllers || $controllers == memory ]] || continue
+    for file in /sys/fs/cgroup/"$controllers"{"$path",}/memory.{max,limit_in_bytes}; do
+      [[ ! -r $file ]] || echo "$(<"$file")"
+    done
+  done </proc/self/cgroup
+}
+# The kernel would kill a JVM whose initial heap fills the limit, before it can say what it needs.
+if [[ ${1:-} =~ ^(broker|storage|controller)$ && -r /proc/self/cgroup && ${jvm_flags[*]} =~ -Xms([0-9]+)m ]]; then
+  min_limit_bytes=$((BASH_REMATCH[1] * 2 << 20))
+  for limit_bytes in $(list_memory_limits); do
+    [[ $limit_bytes == max ]] || ((limit_bytes >= min_limit_bytes)) || jvm_flags+=(-Xms16m)
+  done
+fi
+
 # These come last, so they override the defaults. Without a NUL, read reports the end of its input.
 read -r -d '' -a user_flags <<<"${ORDERBUS_JAVA_OPTS:-}" || true
 jvm_flags+=(${user_flags[@]+"${user_flags[@]}"})

@@ -20,8 +20,11 @@ public final class BrokerCommand extends ServerCommand {
   public Void call() throws IOException, InterruptedException {
     ConfigFiles.BrokerFile config = ConfigFiles.readBroker(configFile, nodeId);
     BrokerMemory.checkJvmLimit(config.broker());
-    BrokerMemory.checkHostLimit(config.broker());
-    return runNode(Role.BROKER, config.broker().node(), loop -> prepareBroker(config, loop));
+    return runNode(
+        Role.BROKER,
+        config.broker().node(),
+        BrokerMemory.getDirectBytes(config.broker()),
+        loop -> prepareBroker(config, loop));
   }
 
   private static NodeStarter prepareBroker(ConfigFiles.BrokerFile config, EventLoop loop) {

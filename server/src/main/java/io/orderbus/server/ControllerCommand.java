@@ -14,12 +14,16 @@ import picocli.CommandLine.Command;
     description = "Run a controller. SIGTERM drains and stops it.",
     footer = "%nExample:%n  ./orderbus controller --config controller-a.yaml")
 public final class ControllerCommand extends ServerCommand {
+  /** The buffers of its connections. */
+  private static final long DIRECT_BYTES = 32 << 20;
+
   @Override
   public Void call() throws IOException, InterruptedException {
     ControllerConfig config = ConfigFiles.readController(configFile, nodeId);
     return runNode(
         Role.CONTROLLER,
         config.node(),
+        DIRECT_BYTES,
         loop -> (network, _) -> ControllerNode.start(config, loop, network, new LocalDisk()));
   }
 

@@ -11,6 +11,7 @@ import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.HostMemory;
 import io.orderbus.server.config.HttpConfig;
 import io.orderbus.server.monitoring.MonitoringServer;
 import io.orderbus.server.process.ExitCode;
@@ -98,11 +99,14 @@ abstract class ServerCommand implements Callable<Void> {
   /**
    * Starts a node on a new event loop, and never returns.
    *
+   * @param directBytes the buffers that the node needs under load
    * @param preparation runs at once, so that slow work which it starts overlaps the rest of the
    *     start.
    */
-  Void runNode(Role role, NodeConfig config, Function<EventLoop, NodeStarter> preparation)
+  Void runNode(
+      Role role, NodeConfig config, long directBytes, Function<EventLoop, NodeStarter> preparation)
       throws IOException, InterruptedException {
+    HostMemory.checkProcess(config.nodeId(), directBytes, warmUpEnabled);
     Logging.enableServerEvents();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
     // Many message types are first used in a failover, which must not wait for their codecs.

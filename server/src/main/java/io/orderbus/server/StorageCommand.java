@@ -17,12 +17,16 @@ public final class StorageCommand extends ServerCommand {
   /** Holds the send queues of a few connections that relay entries or answer reads. */
   private static final long RESERVED_BYTES = 32 << 20;
 
+  /** The reserve, and the buffers of the WAL writer, the reads and the spill. */
+  private static final long DIRECT_BYTES = 4 * RESERVED_BYTES;
+
   @Override
   public Void call() throws IOException, InterruptedException {
     StorageConfig config = ConfigFiles.readStorage(configFile, nodeId);
     return runNode(
         Role.STORAGE,
         config.node(),
+        DIRECT_BYTES,
         loop -> {
           loop.execute(() -> loop.reserveMemory(RESERVED_BYTES));
           return (network, _) -> StorageNode.start(config, loop, network, new LocalDisk());

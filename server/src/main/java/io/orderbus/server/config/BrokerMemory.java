@@ -1,9 +1,8 @@
 package io.orderbus.server.config;
 
-import com.sun.management.OperatingSystemMXBean;
 import io.netty.util.internal.PlatformDependent;
+import io.orderbus.archive.s3.DownloadPool;
 import io.orderbus.broker.BrokerConfig;
-import java.lang.management.ManagementFactory;
 
 /** Throws {@link IllegalArgumentException} for a {@code cache_size} that would exhaust memory. */
 public final class BrokerMemory {
@@ -11,37 +10,25 @@ public final class BrokerMemory {
 
   /** Checks this JVM's limit, which the launcher sets alike for a broker and for cluster check. */
   public static void checkJvmLimit(BrokerConfig config) {
-    checkLimit(
-        config,
-        PlatformDependent.maxDirectMemory(),
-        "the JVM's limit",
-        "Lower cache_size, or raise -XX:MaxDirectMemorySize in ORDERBUS_JAVA_OPTS, for the broker"
-            + " and for cluster check.");
-  }
-
-  /** Checks the memory of this machine or container. */
-  public static void checkHostLimit(BrokerConfig config) {
-    checkLimit(
-        config,
-        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize(),
-        "the host's memory",
-        "Lower cache_size.");
-  }
-
-  private static void checkLimit(
-      BrokerConfig config, long limitBytes, String limitName, String action) {
-    // A quarter of the limit stays free for send queues and reads.
-    double requiredBytes = Math.max(config.cacheBytes(), config.getExpectedBufferBytes()) * 4.0 / 3;
+    long requiredBytes = getDirectBytes(config);
+    long limitBytes = PlatformDependent.maxDirectMemory();
     if (requiredBytes > limitBytes) {
       throw new IllegalArgumentException(
-          "%s: cache_size=%dMiB needs %.0fMiB of direct memory, but %s is %dMiB. %s"
+          ("%s: cache_size=%dMiB needs %dMiB of direct memory, but the JVM's limit is %dMiB. Lower"
+                  + " cache_size, or raise -XX:MaxDirectMemorySize in ORDERBUS_JAVA_OPTS, for the"
+                  + " broker and for cluster check.")
               .formatted(
                   config.node().nodeId(),
                   config.cacheBytes() >> 20,
-                  Math.ceil(requiredBytes / (1 << 20)),
-                  limitName,
-                  limitBytes >> 20,
-                  action));
+                  Math.ceilDiv(requiredBytes, 1 << 20),
+                  limitBytes >> 20));
     }
+  }
+
+  /** Returns the direct memory that a broker needs. A quarter is for send queues and reads. */
+  public static long getDirectBytes(BrokerConfig config) {
+    // The cast saturates, where the arithmetic of longs would overflow.
+    double bufferBytes = Math.max(config.cacheBytes(), config.getExpectedBufferBytes());
+    return (long) ((bufferBytes + DownloadPool.EXPECTED_BYTES) * 4 / 3);
   }
 }
