@@ -41,10 +41,18 @@ public final class BackgroundScheduler {
   /** Also bounds how long the charges for work outside of tasks can delay a task. */
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** In this many sample intervals, a backlog of operations starts, however low the rate is. */
+  private static final int OPERATION_DEADLINE_SAMPLES = 100;
+
   private static final class WorkQueue {
     final WorkClass workClass;
     final SequencedSet<Task> tasks = new LinkedHashSet<>();
     int bufferCount;
+
+    /** The most tasks that have waited at a sample, since none did. */
+    int backlogTaskCount;
+
+    int startCountSinceSample;
 
     /** The charges divided by the weight. The queue with the lowest value runs next. */
     long virtualTime;
@@ -62,6 +70,7 @@ public final class BackgroundScheduler {
       if (workClass == WorkClass.UPLOAD) {
         bufferCount++;
       }
+      startCountSinceSample++;
       return Math.max(MIN_CHARGE_BYTES, tasks.removeFirst().runStep());
     }
   }
@@ -176,6 +185,22 @@ public final class BackgroundScheduler {
     sampleNanos = refillNanos;
     sampleAppendedBytes = appendedBytes;
     chargedBytesSinceSample = 0;
+    startOverdueOperations(getQueue(WorkClass.ROLL));
+    startOverdueOperations(getQueue(WorkClass.ARCHIVE_START));
+  }
+
+  /**
+   * The minimum rate follows the appends, so it ends a backlog of bytes. A backlog of operations
+   * follows the number of streams instead, and needs a minimum of its own.
+   */
+  private void startOverdueOperations(WorkQueue queue) {
+    int minStartCount = Math.ceilDiv(queue.backlogTaskCount, OPERATION_DEADLINE_SAMPLES);
+    while (queue.startCountSinceSample < minStartCount && queue.hasRunnableTask()) {
+      chargeBytes(queue.runTask());
+    }
+    queue.startCountSinceSample = 0;
+    queue.backlogTaskCount =
+        queue.tasks.isEmpty() ? 0 : Math.max(queue.backlogTaskCount, queue.tasks.size());
   }
 
   private void wakeUpFor(WorkQueue queue) {

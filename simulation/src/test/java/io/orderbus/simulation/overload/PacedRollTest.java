@@ -12,7 +12,6 @@ import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** After a zone's return, streams must roll back to three zones within 16 s. */
 final class PacedRollTest {
@@ -31,7 +30,6 @@ final class PacedRollTest {
     zoneServers.forEach(ServerHost::kill);
     cluster.runFor(ofSeconds(5));
     if (countThreeZoneStreams() > 0) {
-      // An AssertionError would count as the expected failure.
       throw new IllegalStateException("a stream has not rolled to two zones");
     }
     zoneServers.forEach(ServerHost::start);
@@ -43,9 +41,6 @@ final class PacedRollTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Each latency spike halves the background rate, which paces the rolls",
-      withExceptions = AssertionError.class)
   void rollsAllStreamsDespiteSyncLatencySpikes() {
     for (int cycle = 0; cycle < LATENCY_CYCLE_COUNT; cycle++) {
       runWithDiskLatency(ofMillis(10), ofMillis(200));
