@@ -36,6 +36,12 @@ public final class LogCursor implements Cancellable {
   /** The same for a call of {@link #resume}. */
   private static final int MAX_RESUME_BYTES = 1 << 20;
 
+  /**
+   * A byte that the loop sends or receives costs as much as this many copies. So offload stays
+   * within the tail cache on a busy loop, where reading the targets would add load.
+   */
+  private static final int COPIES_PER_TRANSFER = 8;
+
   /** Bounds the burst that follows a pause or a fetch. */
   private static final int MAX_BUDGET_RECORDS = 8192;
 
@@ -186,7 +192,9 @@ public final class LogCursor implements Cancellable {
     stepQueued = false;
     long retryBytes = droppedBytes;
     droppedBytes = 0;
-    return retryBytes + visitEntries(STEP_BYTES, Long.MAX_VALUE);
+    boolean onlyCopies = workClass == WorkClass.OFFLOAD && !isBehindTailCache();
+    return retryBytes
+        + visitEntries(STEP_BYTES, Long.MAX_VALUE) / (onlyCopies ? COPIES_PER_TRANSFER : 1);
   }
 
   /**

@@ -38,6 +38,12 @@ public final class BackgroundScheduler {
    */
   private static final long BURST_BYTES = 128 << 10;
 
+  /**
+   * The part of an iteration that earns the minimum rate. So an iteration runs a bounded amount,
+   * and the share of background work falls to nothing as the appends fill the loop.
+   */
+  private static final long MAX_CREDITED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
   /** Also bounds how long the charges for work outside of tasks can delay a task. */
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
@@ -265,9 +271,8 @@ public final class BackgroundScheduler {
   private void refillTokens() {
     long elapsedNanos = eventLoop.getTimeNanos() - refillNanos;
     refillNanos += elapsedNanos;
-    // Tasks that waited through a long iteration get the minimum rate for it, but not for a pause.
     long waitNanos =
-        runRequested || refillTimer != null ? Math.min(elapsedNanos, SAMPLE_INTERVAL_NANOS / 4) : 0;
+        runRequested || refillTimer != null ? Math.min(elapsedNanos, MAX_CREDITED_WAIT_NANOS) : 0;
     double limitBytes =
         Math.max(tokenBytes, BURST_BYTES + rate.getMinBytesPerSecond() * waitNanos / 1e9);
     tokenBytes = Math.min(tokenBytes + rate.getBytesPerSecond() * elapsedNanos / 1e9, limitBytes);
