@@ -96,6 +96,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [The CPU time of uploads](upload-cost.md)
 - [The CPU time of an idle controller](controller-idle-cost.md)
 - [One scheduler for background work](background-scheduler.md)
+- [Recovery must not take what appends need](recovery-load.md)
 - [2,000 streams](many-streams.md)
 - [Control traffic](control-traffic.md)
 

@@ -102,3 +102,31 @@ kill has to free. A restarted node returns that much later, unless [the cluster 
 With the warm-up before the registration, `controller-old-disk.yaml` once stalled for 7 s: a restarted broker was still warming up when the
 other two were killed. Joining at once in every case would give a cold broker its zone's clients. So `OutageWatch` reads the metadata during the
 warm-up, and the node joins early only if a node of another zone is not up. `/ready` still waits for the warm-up.
+
+## Serving first, and yielding to neighbours
+
+Joining early was not enough. After a power loss of all nine servers for 3.2 s, nine warm-ups still took the cores that the takeovers needed: the stall was 15.2 s, against 8.5 s without any warm-up.
+At the peak, a restarted server's warm-up also ran at a higher priority than its neighbour's uploads.
+
+- A broker or target now waits for the leader's report before it starts to warm up. In an outage it joins, and warms up 5 s after it is ready. An outage that appears later cancels the warm-up.
+- A new leader lists the brokers as up for its first 800 ms. So a leader that hears no broker also counts as an outage.
+- The warm-up's threads and the compilers run at nice 10. Nice 19 was rejected: the carriers of the object transfers would inherit it for good, and a safepoint waits for them.
+- A broker creates its S3 client and its memory reserve while it loads its credentials. That work took 0.9 s after them.
+
+`power-loss`, with TLS and real disks, one run each on a machine with 14 to 17 cores of run-queue wait:
+
+| | Processes' start to the last takeover | To every producer's first acknowledgement | Longest stall |
+|---|---|---|---|
+| 6385c03d, on a quieter machine | 8.2 s to the first | | 15.2 s |
+| The same without a warm-up | 4.8 s | 5.6 s | 8.9 s |
+| Now, with the warm-up | 4.4 s | 4.9 s | 8.3 s |
+
+Of the remaining time, 2 to 3 s is the JVM's start and class loading. A class data archive was not tried. The postponed warm-up runs beside real traffic, and acknowledgements took up to 119 ms when all nine began.
+
+**Not chosen.** Joining at once whenever no leader answers would also cover a first start. But that cluster would then test its paths and place its streams while fifteen warm-ups starve it.
+
+## Backpressure
+
+The warm-up never filled a socket, so the first peak took branches that C2 had left out: a partial write, an unwritable connection, no credit. Its sockets now have small buffers, and its traffic has
+bursts of 5 MB. With a prototype of this change, the hot owner spent 36 of the open's first 2,000 ms in iterations over 10 ms, instead of 1,843, and the worst quarter's p99 was 43 ms instead of 635.
+Steal time differed (2 cores, against 6 to 9), so the gain is probably smaller.

@@ -238,13 +238,15 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A client kept dialing a name's former addresses](former-dns-addresses-dialed.md)
 - [`accept-older-metadata` discarded all records after an origin whose first object was lost](older-metadata-skips-assessment.md)
 - [Outdated path tests delay the handover from a throttled owner (open)](failed-path-tests-delay-handover.md)
-- [Latency spikes delay the return to three zones (open)](latency-spikes-delay-rolls.md)
+- [Latency spikes delayed the return to three zones](latency-spikes-delay-rolls.md)
 - [Targets that fill repeatedly move streams (open)](refilling-targets-move-streams.md)
 - [A certificate that every broker refused was reported as an outage](refused-certificate-reported-as-outage.md)
 - [One read of a slow disk exceeded the broker's timeout](slow-read-exceeds-timeout.md)
 
 ## Commands, configuration and examples
 
+- [A server ignored a change of its cpuset](cpuset-change-ignored.md)
+- [The kernel killed a broker that had passed its memory check](memory-limit-kills-broker.md)
 - [`produce` committed a file of the JDK](closed-standard-input.md)
 - [A retention past the limit broke `stream list`](command-limits.md)
 - [`consume` ignored its timeouts during a stuck cold read](consume-timeouts-cold-read.md)

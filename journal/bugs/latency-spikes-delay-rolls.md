@@ -1,4 +1,4 @@
-# Latency spikes delay the return to three zones (open)
+# Latency spikes delayed the return to three zones
 
 A model tester restarted a zone of a cluster with 2,000 streams, on a machine with CPU starvation. The return to three zones took over 40 s; the runbook promises 16 s.
 A model then measured it in the simulation, from the start of the zone's processes:
@@ -15,7 +15,10 @@ At the minimum rate, an idle broker starts 4 rolls a second. The streams commit 
 **Attempt.** Without the charge, the last row passes. That was not kept: the charge keeps the rolls of many streams from delaying commits (`ManyStreamsTest`). A minimum rate that meets 16 s
 for 4,096 streams would be 128 rolls a second on each of two brokers, about the initial rate, so rolls would no longer yield to appends. The simulation cannot show what that costs in latency.
 
-**Test.** `PacedRollTest.rollsAllStreamsDespiteSyncLatencySpikes`, expected to fail.
+**Fix.** The minimum rate ends a backlog of bytes, but a backlog of operations follows the number of streams. So every 100 ms, a broker starts at least a hundredth of its backlog of rolls, and likewise of
+offload starts. That is under half of the unhindered rate for 4,096 streams, and 10 a second for the venue's. A window of concurrent rolls was not built: it would start them faster after a zone's loss, when they help nobody.
+
+**Test.** `PacedRollTest.rollsAllStreamsDespiteSyncLatencySpikes`.
 
 ## Offload after an outage
 

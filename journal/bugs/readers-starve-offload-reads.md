@@ -14,7 +14,7 @@ Rejected: a priority in `ReadEntries` changes the wire protocol. One limit for t
 **Cost.** A broker's subscriptions get at most 8 reads of up to 1 MiB from a target in each round trip. With one slow target, 600 readers passed a backlog in 4.2 s instead of 3.4 s.
 Offload's share still falls with the number of brokers that read from a target.
 
-**Still open.** On real processes, a model tester delayed each `pread` by 2 ms. Beside 240 readers that kept reopening, at most 30% of a backlog was offloaded after 35 s; without them, it ended in 10 s (one run each).
-Offload has no priority in the target's queue, and a cancelled read frees its slot while the target still has it. No further fix was built.
+**That was not enough.** On real processes, a model tester delayed each `pread` by 2 ms. Beside 240 readers that kept reopening, at most 30% of a backlog was offloaded after 35 s; without them, it ended in 10 s (one run each).
+Offload has no priority in the target's queue, and a cancelled read frees its slot while the target still has it. [Read priorities](../recovery-load.md#read-priorities) have since replaced that queue.
 
-**Test.** `ManyReadersTest.offloadDrainsBacklog` fails without the fix. `offloadDrainsBacklogWithVerySlowReads` is expected to fail. Repair was not measured.
+**Test.** `ManyReadersTest.offloadDrainsBacklog` fails without the fix. `offloadDrainsBacklogWithVerySlowReads` needs the priorities. Repair was not measured.

@@ -1,0 +1,70 @@
+# Recovery must not take what appends need
+
+## Problem
+
+At 6385c03d, at the venue's peak with TLS, the recovery from a fault could be worse than the fault. These are single runs on real processes.
+
+| Recovery | Effect |
+|---|---|
+| A zone's heal, at 1 to 11 cores of steal time | 599,657 orders rejected. Both returning brokers' loops blocked for about 1 s, without using or waiting for a core. |
+| The drain after an object store outage of 10 s | The hot stream had not drained after 18 s. With a graceful stop in the same run, 538,480 orders were rejected. |
+| A server's return | It warmed up for 27 to 30 s, and the uploads of a broker on the same cores stopped for 6 s. |
+
+Part of that was the collapse of a saturated broker, which has its own entry. This one is about the recovery's own work. The warm-up is in [warm-up.md](warm-up.md).
+
+## Tracing
+
+**Real runs of the peak gave no usable trace.** On the shared development machine, each server's loop waited 0.4 to 0.7 s of every second for a core, and
+the cluster was overloaded before the fault. One such run showed two things all the same:
+
+- A returning broker's heap held 300 to 430 of its 512 MiB after a collection, and it collected about once a second. The object cache was on the heap.
+- Reaching a safepoint took up to 110 ms. The transfers' threads run Java code at nice 10, so the stopped loop waits until they get a core.
+
+So the decisions below rest on the [simulation with a CPU cost](simulated-cpu.md), with the scheduler's constants divided by its scale of 25.
+
+**A wrong guess.** I expected the scheduler to let a heal overload the loops. It does not: a cut of 12 s healed with a p99 of 5 ms at 1.3 times the peak, and 12 ms at 1.65 times,
+from the second second on. Readers were at the tail after 7 s, and after about 10 s. With unscaled constants, the same runs look four times worse, and would have led to needless tuning.
+
+## The drain
+
+The minimum rate, 1.5 times the append rate, was granted for up to 25 ms of each iteration. So on a loop that the appends nearly filled, the drain made iterations longer, which
+earned it more. An outage of 10 s, one seed; a factor of 1.95 leaves the hot owner about as little time as the loss of a broker does:
+
+| Credited part of an iteration | Ack p99 at 1.3, 1.65 and 1.95 times the peak, ms | Refused at 1.95 | The hot stream's backlog at 1.65 |
+|---|---|---|---|
+| 25 ms | 6.5, 21, 250 | 3% | Shrinks |
+| 2 ms, with offload from the cache unpaced | 6.0, 11, 15 | None | Grows while the load lasts |
+
+The choice is **4 ms**, between the two. An iteration then runs at most 128 KiB plus 4 ms of the minimum rate, so the drain's share falls to nothing as the appends fill the loop.
+In `SaturatedOwnerTest`, the longest acknowledgement during a drain fell from 277 to 35 ms. The cost is that a backlog on a saturated owner waits on the targets until the load falls or the stream moves.
+It needs no rule for full targets: they refuse appends, and that frees the loop.
+
+**The bound alone made things worse** on a loop with iterations of 15 ms, as on a stolen core. Offload fell behind the tail cache, and read 50 MB back from the targets in 3 s. A step
+within the cache only copies, so it is now charged an eighth of its bytes, and reads nothing back. An unpaced class would need 2 MiB in each iteration for that case, which every normal iteration would feel.
+
+## Read priorities
+
+`SubscriptionReadQueue` limited each broker's readers to 8 reads on a target. Offload's share still fell with the number of brokers, and a matcher waited behind every replay.
+A read now names its priority, and the target shares its threads by weight. That deletes the broker's queue and its timer.
+
+| Case | Before | After |
+|---|---|---|
+| A backlog beside 600 readers, with reads of 200 ms (`ManyReadersTest`) | Not offloaded in 20 s | Offloaded |
+| A reader 5 s behind, beside 300 replays (`ReplayPriorityTest`; before: one priority for all readers) | Falls further behind | At the tail in 0.5 s |
+
+Strict priorities were not built: replays would starve repair, and a drain would starve the matchers.
+
+**What failed.** A reader was first a replay if its last entry was 30 s old. A slow replay changes its broker every second, and a new cursor has no last entry, so all of them counted as recent.
+The class now follows from the offset alone: a replay is behind by over 32 times the cached records, about a minute at the peak. With 16, one reader in `BacklogReadTest` overtook the others and
+reached the end, where that test needs it to pause.
+
+## Downloads
+
+Objects were downloaded into a pool on the heap, and download threads allocated from it. That suggests two causes for the blocked loops: heap growth with frequent collections, and the pool's lock,
+which the loop needs to release an object. **Neither is confirmed.** Both are removed. The pool is off the heap, a broker's warm-up makes it resident, and only the loop allocates and releases.
+
+The loop's own pool was not used: its reserve pins a buffer every 2 MiB, so no object of 4 MiB fits. The cost is 256 MiB more resident memory for a broker that warms up.
+
+## Rolls
+
+See [latency spikes delayed the return to three zones](bugs/latency-spikes-delay-rolls.md).
