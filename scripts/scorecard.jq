@@ -20,7 +20,7 @@ def format_run:
   [.workload, .product] + (
     if .report == null then [range(10) | "-"] + [.failure]
     else .workload as $workload | .report | [.windows[].limits[].passed] as $limits
-      | [ .orders.rejected, .orders.unknown,
+      | [ .ack_latency_us.infinite_samples, .orders.unknown,
           (.ack_latency_us.p50, .ack_latency_us.p99, .read_latency_us.p99 | format_millis),
           (.max_stall_ms | to_number | format_number),
           (.server_cpu_cores | format_number), (.resources.steal_cores | format_cores),
@@ -52,7 +52,7 @@ def format_details:
   | "windows (ack p50/p99/p99.99, read p99, stall, rejected): " + (.windows | map(
       "\(.from_s)-\(.to_s)s \([.ack_latency_us["p50", "p99", "p99.99"] | format_millis] | join("/"))"
       + " \(.read_latency_us.p99 | format_millis) \(.max_stall_ms | to_number | format_number)"
-      + " \(.orders.rejected)") | join("; ")),
+      + " \(.ack_latency_us.infinite_samples)") | join("; ")),
     "worst ack p99 in each \($seconds) s: " + ([$series.ack_latency_us.p99
       | split_series($series; $seconds) | (max // 0) / 1000 | round | tostring] | join(" ")),
     (select(.orders.rejected > 0) | "rejected, thousands/s: " + ([$series.rejected_per_second
