@@ -154,6 +154,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A snapshot's commit waited for the periodic checkpoint](snapshot-waits-for-periodic-checkpoint.md)
 - [`verify` took a leftover copy of a marker for a corrupt manifest](marker-copy-read-as-manifest.md)
 - [Assessments of a loss held all upload buffers while their uploads failed](assessment-holds-upload-buffers.md)
+- [Old delete markers stopped retention, offload, `verify` and `restore`](delete-markers-stop-offload.md)
 - [Delete markers ended listings on a versioned bucket of SeaweedFS](delete-markers-end-listing.md)
 - [Deleted votes delayed a new cluster's offload by 15 s](deleted-votes-delay-offload.md)
 - [A snapshot of over 999 parts could not commit on a versioned bucket of SeaweedFS](large-snapshot-on-versioned-bucket.md)

@@ -33,6 +33,7 @@ public final class Archive {
   private final ObjectCatalog catalog;
   private final ObjectCache cache;
   private final ArchiveCleaner cleaner;
+  private final SweepQueue fullSweepQueue = new SweepQueue();
   private final SnapshotArchive snapshots;
   private final ObjectRenewal renewal;
   private final FindingMarkers findingMarkers;
@@ -52,10 +53,11 @@ public final class Archive {
     this.storeWithCopies = new OriginCopyStore(store, copies);
     this.retries = new RetryScheduler(loop);
     this.catalog = new ObjectCatalog(clusterId, storeWithCopies, origins);
-    this.snapshots = new SnapshotArchive(clusterId, storeWithCopies, retries, copies);
+    this.snapshots =
+        new SnapshotArchive(clusterId, storeWithCopies, retries, copies, new SweepQueue());
     this.renewal = new ObjectRenewal(clusterId, loop, storeWithCopies, retries);
     this.findingMarkers = new FindingMarkers(clusterId, store, objectStore);
-    this.cleaner = new ArchiveCleaner(clusterId, loop, store, retries, this);
+    this.cleaner = new ArchiveCleaner(clusterId, store, retries, this);
     this.cache = new ObjectCache(loop, storeWithCopies, catalog, CACHE_BYTES);
   }
 
@@ -110,13 +112,9 @@ public final class Archive {
         onFound);
   }
 
-  /**
-   * Stores {@code stream}, and then deletes its objects that have only expired entries.
-   *
-   * @param stream derived from committed metadata, of any age
-   */
-  public Cancellable applyDescriptor(StreamDescriptor stream, Runnable onFinished) {
-    return cleaner.applyDescriptor(stream, onFinished);
+  /** Returns the sweeper for a new owner of {@code stream}. */
+  public ExpirySweeper createExpirySweeper(StreamDescriptor stream) {
+    return new ExpirySweeper(cleaner, fullSweepQueue, loop, stream);
   }
 
   /**

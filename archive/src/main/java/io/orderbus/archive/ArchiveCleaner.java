@@ -5,12 +5,8 @@ import io.netty.buffer.Unpooled;
 import io.orderbus.archive.ConfirmedPut.Stage;
 import io.orderbus.archive.ObjectSweep.Selection;
 import io.orderbus.archive.StepSequence.Step;
-import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.transport.Cancellable;
-import io.orderbus.transport.EventLoop;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
@@ -21,94 +17,15 @@ import java.util.function.Supplier;
  */
 final class ArchiveCleaner {
   private final String clusterId;
-  private final EventLoop loop;
   private final ProvingStore store;
   private final RetryScheduler retries;
   private final Archive archive;
-  private final Map<Integer, SweepProgress> progressByStreamId = new HashMap<>();
 
-  ArchiveCleaner(
-      String clusterId,
-      EventLoop loop,
-      ProvingStore store,
-      RetryScheduler retries,
-      Archive archive) {
+  ArchiveCleaner(String clusterId, ProvingStore store, RetryScheduler retries, Archive archive) {
     this.clusterId = clusterId;
-    this.loop = loop;
     this.store = store;
     this.retries = retries;
     this.archive = archive;
-  }
-
-  Cancellable applyDescriptor(StreamDescriptor stream, Runnable onFinished) {
-    int streamId = stream.streamId();
-    if (stream.start().equals(LogPosition.FIRST)
-        || !OriginCopies.of(clusterId, streamId, stream.origins()).isRestored()) {
-      return applyToOwnObjects(stream, onFinished);
-    }
-    Selection expiredCopies =
-        OriginCopies.selectCopies(
-            clusterId,
-            streamId,
-            key ->
-                ObjectKey.parse(key)
-                    .filter(parsed -> parsed.end().index() <= stream.start().index())
-                    .isPresent());
-    return new StepSequence(
-        List.of(
-            onApplied -> applyToOwnObjects(stream, onApplied),
-            createSweep(streamId, expiredCopies)),
-        onFinished);
-  }
-
-  private Cancellable applyToOwnObjects(StreamDescriptor stream, Runnable onFinished) {
-    int streamId = stream.streamId();
-    LogPosition start = stream.start();
-    Step storeDescriptor = createDescriptorPut(stream);
-    if (start.equals(LogPosition.FIRST) && stream.origins().isEmpty()) {
-      return storeDescriptor.start(onFinished);
-    }
-    if (start.equals(LogPosition.FIRST)
-        || !stream.listRetainedRanges().getFirst().clusterId().equals(clusterId)) {
-      return createConfirmedDescriptorPut(stream, Stage.PUT).start(onFinished);
-    }
-    // The checkpoint at the start usually ends an object of expired records, so it gets its own.
-    ObjectKey checkpointKey =
-        new ObjectKey(
-            clusterId, streamId, start, new LogPosition(start.index() + 1, start.offset()));
-    String prefix = ObjectKey.formatPrefix(clusterId, streamId);
-    SweepProgress progress = progressByStreamId.computeIfAbsent(streamId, _ -> new SweepProgress());
-    Optional<StreamDescriptor> swept = progress.findSweepStart(stream, loop.getTimeNanos());
-    AtomicBoolean isCopied = new AtomicBoolean();
-    // The generation of the checkpoint's copy follows the put of the descriptor too.
-    Step confirmDescriptor =
-        onConfirmed ->
-            createConfirmedDescriptorPut(stream, isCopied.get() ? Stage.PROOF : Stage.GENERATION)
-                .start(onConfirmed);
-    Selection expiredObjects =
-        new Selection(
-            prefix,
-            swept
-                .map(earlier -> ObjectKey.formatStartAfter(prefix, earlier.start()))
-                .orElse(prefix),
-            ObjectKey.formatStartAfter(prefix, checkpointKey.end()),
-            key ->
-                ObjectKey.parse(key)
-                    .filter(
-                        parsed ->
-                            isCopied.get() ? !parsed.equals(checkpointKey) : !parsed.covers(start))
-                    .isPresent());
-    return new StepSequence(
-        List.of(
-            storeDescriptor,
-            onCopied -> copyEntry(checkpointKey, isCopied, onCopied),
-            confirmDescriptor,
-            createSweep(streamId, expiredObjects),
-            createDescriptorSweep(streamId, swept, stream.formatKey())),
-        () -> {
-          progress.recordSweep(stream, swept.isEmpty(), loop.getTimeNanos());
-          onFinished.run();
-        });
   }
 
   Step createDescriptorPut(StreamDescriptor stream) {
@@ -135,7 +52,6 @@ final class ArchiveCleaner {
   }
 
   Cancellable sweepStream(int streamId, Step storeTombstone, Runnable onFinished) {
-    progressByStreamId.remove(streamId);
     String prefix = ObjectKey.formatPrefix(clusterId, streamId);
     String tombstoneKey = StreamDescriptor.formatTombstoneKey(clusterId, streamId);
     String markerPrefix = new WatermarkMarkers(clusterId, streamId).formatPrefix();
@@ -157,7 +73,7 @@ final class ArchiveCleaner {
    * Stores the entry at the start of {@code key} as an object of its own, and sets {@code
    * isCopied}. Does neither if its object is missing or in an archive tier.
    */
-  private Cancellable copyEntry(ObjectKey key, AtomicBoolean isCopied, Runnable onFinished) {
+  Cancellable copyEntry(ObjectKey key, AtomicBoolean isCopied, Runnable onFinished) {
     ByteBuf entry = Unpooled.buffer();
     Step read =
         onRead ->
@@ -197,8 +113,7 @@ final class ArchiveCleaner {
             onFinished);
   }
 
-  private Step createDescriptorSweep(
-      int streamId, Optional<StreamDescriptor> first, String currentKey) {
+  Step createDescriptorSweep(int streamId, Optional<StreamDescriptor> first, String currentKey) {
     String prefix = StreamDescriptor.formatPrefix(clusterId, streamId);
     // A key without its last digit sorts shortly before the key.
     String startAfter =
@@ -209,7 +124,7 @@ final class ArchiveCleaner {
     return createSweep(streamId, new Selection(prefix, startAfter, currentKey, _ -> true));
   }
 
-  private Step createSweep(int streamId, Selection selection) {
+  Step createSweep(int streamId, Selection selection) {
     return onFinished -> new ObjectSweep(store, retries, streamId, selection, onFinished);
   }
 }

@@ -115,6 +115,7 @@ final class MonitoredObjectStore implements ProvingStore {
   private boolean isFailureSelective;
 
   private boolean isScopeProbePending;
+  private boolean isListingProbePending;
 
   MonitoredObjectStore(ProvingStore store, String clusterId, EventLoop loop) {
     this.store = store;
@@ -310,9 +311,18 @@ final class MonitoredObjectStore implements ProvingStore {
     if (deletes.isFailing() && deletes.pendingCount == 0) {
       delete(lastDeletedKey, () -> {}, _ -> {});
     }
-    if (lists.isIdleFor(lists.isFailing() ? 0 : IDLE_PROBE_INTERVAL_NANOS)) {
+    // A pending listing may be slow for hours, so it does not replace the probe.
+    if (!isListingProbePending
+        && (lists.isFailing()
+            || loop.getTimeNanos() - lists.resultNanos >= IDLE_PROBE_INTERVAL_NANOS)) {
+      isListingProbePending = true;
       // No key sorts after '~', so the store has nothing to scan.
-      list(clusterPrefix, clusterPrefix + "~", /* maxKeyCount= */ 1, _ -> {}, _ -> {});
+      list(
+          clusterPrefix,
+          clusterPrefix + "~",
+          /* maxKeyCount= */ 1,
+          _ -> isListingProbePending = false,
+          _ -> isListingProbePending = false);
     }
   }
 

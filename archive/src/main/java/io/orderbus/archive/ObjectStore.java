@@ -52,7 +52,10 @@ public interface ObjectStore {
       Consumer<T> onDecoded,
       Consumer<RuntimeException> onFailure);
 
-  /** Lists the first keys that have {@code prefix} and sort after {@code startAfter}, in order. */
+  /**
+   * Lists the first keys that have {@code prefix} and sort after {@code startAfter}, in order. It
+   * may take long if it passes many delete markers, and delays no other request then.
+   */
   void list(
       String prefix,
       String startAfter,

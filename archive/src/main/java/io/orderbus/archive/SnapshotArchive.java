@@ -24,17 +24,20 @@ public final class SnapshotArchive {
   private final ProvingStore store;
   private final RetryScheduler retries;
   private final IntFunction<OriginCopies> copies;
+  private final SweepQueue sweepQueue;
   private final PartChecksums checksums;
 
   SnapshotArchive(
       String clusterId,
       ProvingStore store,
       RetryScheduler retries,
-      IntFunction<OriginCopies> copies) {
+      IntFunction<OriginCopies> copies,
+      SweepQueue sweepQueue) {
     this.clusterId = clusterId;
     this.store = store;
     this.retries = retries;
     this.copies = copies;
+    this.sweepQueue = sweepQueue;
     this.checksums = new PartChecksums(clusterId, store);
   }
 
@@ -172,7 +175,7 @@ public final class SnapshotArchive {
               key -> SnapshotObjects.parseSnapshotId(key).filter(isObsolete).isPresent());
       steps.add(onSwept -> new ObjectSweep(store, retries, streamId, obsoleteCopies, onSwept));
     }
-    return new StepSequence(steps, onFinished);
+    return sweepQueue.enqueueStep(onSwept -> new StepSequence(steps, onSwept)).start(onFinished);
   }
 
   /** Returns the step that deletes all snapshots of a stream that the bucket shows as deleted. */

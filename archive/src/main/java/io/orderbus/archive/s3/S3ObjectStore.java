@@ -62,11 +62,13 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private static final int UPLOAD_THREAD_COUNT = 48;
   private static final int COPY_THREAD_COUNT = 48;
   private static final int READ_THREAD_COUNT = 288;
-  private static final int LISTING_THREAD_COUNT = 288;
   private static final int DELETION_THREAD_COUNT = 16;
   private static final Duration IDLE_TIMEOUT = Duration.ofSeconds(20);
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(2);
   private static final Duration BASE_REQUEST_TIMEOUT = Duration.ofSeconds(4);
+
+  /** Only a slow listing can reach it, since all other requests have shorter timeouts. */
+  private static final Duration SOCKET_TIMEOUT = Duration.ofHours(6);
 
   /** Buffers hide progress, so a transfer extends its timeout by its duration at this rate. */
   private static final long MIN_TRANSFER_BYTES_PER_MILLISECOND = 2_000;
@@ -90,7 +92,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private final RequestPool uploads;
   private final RequestPool copies;
   private final RequestPool reads;
-  private final RequestPool listings;
+  private final ListingRunner listings;
   private final RequestPool deletions;
 
   /** Whether the response to the latest upload confirmed SSE-KMS. */
@@ -116,8 +118,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
         new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, Payload.OBJECTS, callbackExecutor);
     this.copies = new RequestPool("s3-copy-", COPY_THREAD_COUNT, Payload.KEYS, callbackExecutor);
     this.reads = new RequestPool("s3-read-", READ_THREAD_COUNT, Payload.OBJECTS, callbackExecutor);
-    this.listings =
-        new RequestPool("s3-list-", LISTING_THREAD_COUNT, Payload.KEYS, callbackExecutor);
+    this.listings = new ListingRunner(BASE_REQUEST_TIMEOUT, callbackExecutor);
     this.deletions =
         new RequestPool("s3-delete-", DELETION_THREAD_COUNT, Payload.KEYS, callbackExecutor);
     this.client = createClient(config);
@@ -165,7 +166,12 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       int maxKeyCount,
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
-    listings.submitRequest(() -> listObjects(prefix, startAfter, maxKeyCount), onPage, onFailure);
+    // No key sorts after '~'.
+    listings.submitListing(
+        () -> listObjects(prefix, startAfter, maxKeyCount),
+        () -> listObjects(prefix, prefix + "~", /* maxKeyCount= */ 1),
+        onPage,
+        onFailure);
   }
 
   @Override
@@ -378,7 +384,6 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
             .prefix(prefix)
             .startAfter(startAfter)
             .maxKeys(maxKeyCount == ALL_KEYS ? MAX_PAGE_KEY_COUNT : maxKeyCount)
-            .overrideConfiguration(createTimeout(BASE_REQUEST_TIMEOUT))
             .build();
     // S3 may return an empty page that is truncated, which only a continuation token can pass.
     for (ListObjectsV2Response page : client.listObjectsV2Paginator(request)) {
@@ -469,9 +474,10 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                         UPLOAD_THREAD_COUNT
                             + COPY_THREAD_COUNT
                             + READ_THREAD_COUNT
-                            + LISTING_THREAD_COUNT
+                            + ListingRunner.MAX_CONNECTION_COUNT
                             + DELETION_THREAD_COUNT)
                     .connectionTimeout(CONNECT_TIMEOUT)
+                    .socketTimeout(SOCKET_TIMEOUT)
                     .connectionMaxIdleTime(IDLE_TIMEOUT)
                     .expectContinueEnabled(false))
             .overrideConfiguration(options -> options.retryStrategy(AwsRetryStrategy.doNotRetry()))

@@ -2,7 +2,6 @@ package io.orderbus.archive.s3;
 
 import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.ObjectStore.Summary;
-import java.time.Duration;
 import java.util.List;
 import java.util.regex.Pattern;
 import software.amazon.awssdk.services.s3.S3Client;
@@ -14,12 +13,12 @@ import software.amazon.awssdk.services.s3.model.ListObjectVersionsResponse;
  * journal/bugs/delete-markers-end-listing.md.
  */
 final class VersionListing {
-  /** The server scans a whole directory for each request. */
-  private static final Duration REQUEST_TIMEOUT = Duration.ofMinutes(5);
-
-  /** A stream's entries, snapshots or markers, or the keys with a common start of their name. */
+  /**
+   * A stream's entries, snapshots or markers, or the keys with a common start of their name. A
+   * single digit starts the names of streams' directories.
+   */
   private static final Pattern SINGLE_DIRECTORY_SYNTAX =
-      Pattern.compile(".*(?<!/origins)/[0-9]{10}/|.*[^/]");
+      Pattern.compile(".*(?<!/origins)/[0-9]{10}/|.*[^/](?<!/[01])");
 
   private VersionListing() {}
 
@@ -40,7 +39,6 @@ final class VersionListing {
                   .bucket(bucket)
                   .prefix(prefix)
                   .keyMarker(keyMarker)
-                  .overrideConfiguration(options -> options.apiCallTimeout(REQUEST_TIMEOUT))
                   .build());
       boolean isTruncated =
           S3ObjectStore.requireField("ListObjectVersions", "IsTruncated", response.isTruncated());

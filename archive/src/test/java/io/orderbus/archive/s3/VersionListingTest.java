@@ -16,6 +16,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** In one directory, the mock has the object a, the deleted key b, and the object c. */
 class VersionListingTest {
@@ -42,9 +44,10 @@ class VersionListingTest {
   }
 
   /** ListObjectsV2 skips c, and continues with the next directory. */
-  @Test
-  void findsAnObjectThatAPageOfSeveralDirectoriesOmits() throws IOException {
-    assertThat(listPage("SeaweedFS 30GB 4.18", "venue/", DIRECTORY + "a").objects())
+  @ParameterizedTest
+  @ValueSource(strings = {"venue/", "venue/0"})
+  void findsAnObjectThatAPageOfSeveralDirectoriesOmits(String prefix) throws IOException {
+    assertThat(listPage("SeaweedFS 30GB 4.18", prefix, DIRECTORY + "a").objects())
         .containsExactly(new Summary(DIRECTORY + "c", 1));
   }
 
@@ -96,7 +99,7 @@ class VersionListingTest {
       </ListVersionsResult>
       """;
     }
-    if (List.of(query.split("&")).contains("prefix=venue/")) {
+    if (query.matches(".*prefix=venue/0?(&.*)?")) {
       return """
       <ListBucketResult><IsTruncated>false</IsTruncated>
       <Contents><Key>venue/0000000002/a</Key><Size>1</Size></Contents></ListBucketResult>

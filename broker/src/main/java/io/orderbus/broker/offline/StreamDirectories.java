@@ -18,23 +18,37 @@ final class StreamDirectories {
   /**
    * Returns each id that is not in {@code knownIds}, and whose directory under {@code prefix} has a
    * key that satisfies {@code keyFilter}. Each listing starts at an id that is not known, so a
-   * cluster with consecutive known ids needs one, which passes none of their delete markers.
+   * cluster with consecutive known ids needs two, which pass none of their delete markers.
    */
   static Set<Integer> findOtherIds(
       Bucket bucket, String prefix, Set<Integer> knownIds, Predicate<String> keyFilter) {
     Set<Integer> otherIds = new TreeSet<>();
-    // ':' sorts directly after the digits.
-    String endKey = prefix + ":";
-    String lastKey = prefix;
-    for (int nextId = 1; lastKey.compareTo(endKey) < 0; ) {
+    // Without the first digit, a listing would continue into the descriptors and snapshots.
+    for (String firstDigit : List.of("0", "1")) {
+      addOtherIds(bucket, prefix, firstDigit, knownIds, keyFilter, otherIds);
+    }
+    return otherIds;
+  }
+
+  private static void addOtherIds(
+      Bucket bucket,
+      String prefix,
+      String firstDigit,
+      Set<Integer> knownIds,
+      Predicate<String> keyFilter,
+      Set<Integer> otherIds) {
+    String lastKey = prefix + firstDigit;
+    for (int nextId = 1; ; ) {
       while (knownIds.contains(nextId) || otherIds.contains(nextId)) {
         nextId++;
       }
       String directory = prefix + String.format(Locale.ROOT, "%010d/", nextId);
       List<Summary> objects =
-          bucket.listPage(prefix, directory.compareTo(lastKey) > 0 ? directory : lastKey).objects();
+          bucket
+              .listPage(prefix + firstDigit, directory.compareTo(lastKey) > 0 ? directory : lastKey)
+              .objects();
       if (objects.isEmpty()) {
-        break;
+        return;
       }
       for (Summary object : objects) {
         lastKey = object.key();
@@ -47,6 +61,5 @@ final class StreamDirectories {
         }
       }
     }
-    return otherIds;
   }
 }

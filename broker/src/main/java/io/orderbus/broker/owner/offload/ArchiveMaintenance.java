@@ -1,5 +1,6 @@
 package io.orderbus.broker.owner.offload;
 
+import io.orderbus.archive.ExpirySweeper;
 import io.orderbus.archive.RefreshInterval;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.role.StreamContext;
@@ -26,6 +27,7 @@ final class ArchiveMaintenance {
 
   private final StreamContext stream;
   private final TickClock clock;
+  private final ExpirySweeper sweeper;
 
   /** The interval at which a run is repeated, for late uploads. */
   private final Backoff repeatBackoff = new Backoff(TimeUnit.SECONDS.toNanos(10), Long.MAX_VALUE);
@@ -43,6 +45,12 @@ final class ArchiveMaintenance {
   ArchiveMaintenance(StreamContext stream) {
     this.stream = stream;
     this.clock = stream.broker().clock();
+    this.sweeper =
+        stream
+            .broker()
+            .archive()
+            .createExpirySweeper(
+                StreamDescriptor.of(stream.broker().config().clusterId(), stream.getMetadata()));
   }
 
   /** Returns whether the bucket names the stream, which must precede its first object. */
@@ -96,6 +104,11 @@ final class ArchiveMaintenance {
   }
 
   void close() {
+    cancelRequests();
+    sweeper.close();
+  }
+
+  private void cancelRequests() {
     if (confirmation != null) {
       confirmation.cancel();
       confirmation = null;
@@ -127,18 +140,15 @@ final class ArchiveMaintenance {
   }
 
   private void startRun(StreamMetadata metadata) {
-    close();
+    cancelRequests();
     runStart = metadata.getRetainedStart();
     runNanos = clock.getTimeNanos();
     run =
-        stream
-            .broker()
-            .archive()
-            .applyDescriptor(
-                describeStream(metadata),
-                () -> {
-                  run = null;
-                  hasFinishedRun = true;
-                });
+        sweeper.applyDescriptor(
+            describeStream(metadata),
+            () -> {
+              run = null;
+              hasFinishedRun = true;
+            });
   }
 }
