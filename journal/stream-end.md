@@ -33,6 +33,9 @@ That adds 20 bytes for each stream to a write that already followed each waterma
 The operator accepts a lost tail by deleting the markers. If the assessment read the targets each time, that would no longer work, and a new command would be needed.
 So `MarkerRepair` turns the targets' watermark into a marker once, before the metadata adopts the bucket. From there on the marker is the only evidence, and `verify` and `restore` see it too.
 
+At first each watermark waited for that second. A cluster that was killed right after an offload had then not stored it, which the first tests missed: their WAL files were so small that each trim wrote the manifest.
+Now one watermark a second is written at once. Only those of a busy cluster's last second can be missing.
+
 A separate file was rejected by reasoning: nothing would order it before the reuse of a WAL file.
 
 ## Two cases without a fix

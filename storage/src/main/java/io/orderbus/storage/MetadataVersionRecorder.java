@@ -25,23 +25,34 @@ final class MetadataVersionRecorder {
   private final EventLoop eventLoop;
   private final Map<Integer, StreamMetadata> streamsById = new HashMap<>();
 
+  /**
+   * One watermark in each {@link #WATERMARK_DELAY} is written at once, so a rare one never waits.
+   */
+  private long nextImmediateWriteNanos;
+
   private boolean isWriteScheduled;
   private boolean recordsWatermarks;
 
   MetadataVersionRecorder(Catalog catalog, EventLoop eventLoop) {
     this.catalog = catalog;
     this.eventLoop = eventLoop;
+    this.nextImmediateWriteNanos = eventLoop.getTimeNanos();
   }
 
   void recordUpdate(MetadataUpdate update) {
     catalog.raiseStreamVersion(update.version());
     boolean hasOnlyWatermarks = update.nodes().isEmpty();
+    boolean hasAdvanced = false;
     for (StreamMetadata stream : update.streams()) {
       StreamMetadata previous = streamsById.put(stream.streamId(), stream);
       hasOnlyWatermarks &= previous != null && differsOnlyInWatermark(previous, stream);
+      hasAdvanced |= previous != null && previous.offloadedIndex() < stream.offloadedIndex();
     }
     recordWatermarks(update);
     if (!hasOnlyWatermarks) {
+      catalog.requestWrite();
+    } else if (hasAdvanced && eventLoop.getTimeNanos() - nextImmediateWriteNanos >= 0) {
+      nextImmediateWriteNanos = eventLoop.getTimeNanos() + WATERMARK_DELAY.toNanos();
       catalog.requestWrite();
     } else if (!isWriteScheduled) {
       isWriteScheduled = true;

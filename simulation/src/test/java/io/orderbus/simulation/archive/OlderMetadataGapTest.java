@@ -5,6 +5,7 @@ import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static io.orderbus.simulation.archive.ArchiveCluster.listRecords;
 import static io.orderbus.simulation.random.ControllerRollback.backUpControllers;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -43,7 +44,7 @@ class OlderMetadataGapTest {
 
   private static final int ASSESSMENT_PAGE_KEY_COUNT = 512;
 
-  private final ArchiveCluster venue =
+  private ArchiveCluster venue =
       new ArchiveCluster(
           ClusterConfig.DEFAULT
               .withStorage(32 << 10, StorageConfig.NO_SPILL_LIMIT)
@@ -64,9 +65,7 @@ class OlderMetadataGapTest {
     new Operator(venue.cluster, "a").waitForProblem("history_unreadable");
   }
 
-  /**
-   * The last checkpoint precedes the offload, so without a marker only the object count shows it.
-   */
+  /** The last checkpoint precedes the offload, so it does not show that the object is lost. */
   @Test
   void keepsAnOffloadedBacklogAfterALostObject() throws IOException {
     Runnable backup = backUpAndReplaceSegment();
@@ -269,6 +268,29 @@ class OlderMetadataGapTest {
     venue.appendObjects(venue.openProducer("gateway"), 1);
 
     assertThat(venue.readRecords(0)).isEqualTo(listRecords("old", 0, 40));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void waitsForAnObjectThatIsLostWithItsMarkerSoonAfterItsOffload(int objectCount)
+      throws IOException {
+    // With small WAL files, each trim frees one, which writes the manifest anyway.
+    venue =
+        new ArchiveCluster(
+            ClusterConfig.DEFAULT.withStorage(4 << 20, StorageConfig.NO_SPILL_LIMIT));
+    Runnable backup = backUpAndReplaceSegment();
+    venue.appendObjects(venue.openProducer("gateway"), objectCount);
+    long endOffset = venue.getMetadata().offloadedOffset();
+    venue.cluster.runFor(ofMillis(100));
+    venue.cluster.getServers().forEach(ServerHost::kill);
+    removeObjects(key -> key.end().offset() == endOffset);
+    venue.getObjects().keySet().removeIf(key -> key.startsWith(".watermarks/"));
+
+    venue.startOnBackup(backup);
+    venue.cluster.runFor(ofSeconds(15));
+
+    assertThat(venue.waitForResult(venue.client.getAdmin().getClusterStatusAsync()).problems())
+        .anyMatch(problem -> problem.description().contains(" to %d.".formatted(endOffset - 1)));
   }
 
   @Test
