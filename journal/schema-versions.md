@@ -71,7 +71,12 @@ Nine processes with TLS on one machine, always with the command and client of 0.
 | 0.3.0, full stop, 0.4.0, back to 0.3.0, 0.4.0, finalization | All 250,000 records were read. One old target blocked the finalization, and was shown as `version_mismatch`. Afterwards a controller of 0.3.0 refused its log. |
 | 0.4.0 and a build with schema version 5, which adds a field to the metadata and one to the controllers' reports. Five nodes forward and back, all forward, finalization. | One producer epoch committed 98,360 records through all restarts, and none failed. The old nodes blocked the finalization. Afterwards each role of 0.4.0, and a controller with an empty disk, exited and named both levels. |
 
+## Simulation
+
+`scripts/simulate --level previous` starts at level 3, and finalizes during or after the faults. Seeds 1 to 200 passed. The runs have a flag of their own,
+because one more random draw would give every recorded seed another schedule.
+
 ## Not done
 
-The random simulation has no mixed versions: servers have only one version so far, and `SchemaVersions.CURRENT` is a constant of the process.
+The random simulation has no mixed releases: servers have only one version so far, and `SchemaVersions.CURRENT` is a constant of the process.
 No declaration can be removed from a released version. That needs an `Until` annotation, or a rise of the oldest version.

@@ -90,6 +90,7 @@ final class RandomRun {
   private final Set<RarePath> rarePaths = EnumSet.noneOf(RarePath.class);
   private final Set<String> targetsAtSpillLimit = new HashSet<>();
   private final int sendQueueBytes;
+  private final boolean upgrades;
   private long traceHash;
 
   /** Whether a target has been at its spill limit since the previous recovery. */
@@ -97,9 +98,14 @@ final class RandomRun {
 
   private Cancellable expiryChecks = Cancellable.NONE;
 
-  private RandomRun(long seed) {
+  private RandomRun(long seed, boolean upgrades) {
+    this.upgrades = upgrades;
     sampler = new Sampler(new SplittableRandom(seed).split());
-    cluster = new SimulatedCluster(seed, sampler.drawClusterConfig());
+    cluster =
+        new SimulatedCluster(
+            seed,
+            sampler.drawClusterConfig(),
+            upgrades ? UpgradeDriver::writePreviousLogs : _ -> {});
     LOG.info("seed={}, {}", seed, cluster.getConfig());
     cluster.getNetwork().addObserver(this::recordMessage);
     sendQueueBytes = sampler.drawLogUniform(1 << 10, 256 << 10);
@@ -118,12 +124,17 @@ final class RandomRun {
 
   /** Runs {@code seed}. The message of a failure has the command that replays it. */
   static Summary runSeed(long seed) {
+    return runSeed(seed, /* upgrades= */ false);
+  }
+
+  /** With {@code upgrades}, the cluster starts at the previous feature level, and is finalized. */
+  static Summary runSeed(long seed, boolean upgrades) {
     try {
-      return new RandomRun(seed).run();
+      return new RandomRun(seed, upgrades).run();
     } catch (RuntimeException | Error e) {
       throw new AssertionError(
-          "seed %d failed %s%n  replay: ./scripts/simulate --log INFO %d"
-              .formatted(seed, e.getMessage(), seed),
+          "seed %d failed %s%n  replay: ./scripts/simulate --log INFO %s%d"
+              .formatted(seed, e.getMessage(), upgrades ? "--level previous " : "", seed),
           e);
     }
   }
@@ -133,6 +144,8 @@ final class RandomRun {
         sampler.drawBoolean(OPERATOR_PROBABILITY)
             ? Optional.of(new OperatorDriver(cluster, sampler, injector.getDiskDamage()))
             : Optional.empty();
+    Optional<UpgradeDriver> upgrade =
+        upgrades ? Optional.of(new UpgradeDriver(cluster, sampler)) : Optional.empty();
     FaultSchedule faults = new FaultSchedule(cluster, sampler, injector, hosts);
     cluster.runFor(Duration.ofSeconds(sampler.drawInt(3, 9)));
     workload.stopProducerChanges();
@@ -142,6 +155,7 @@ final class RandomRun {
     operator.ifPresent(OperatorDriver::finishOperations);
     Runnable controllerBackup = ControllerRollback.backUpControllers(cluster);
     verifyRecovery();
+    upgrade.ifPresent(UpgradeDriver::finishUpgrade);
     verifyPromisedFault();
     if (sampler.drawBoolean(LONG_FAULT_PROBABILITY)) {
       verifyLongFaults();

@@ -20,6 +20,8 @@ public final class SeedRunner {
   private final Map<RarePath, Long> runCountsByPath = new ConcurrentSkipListMap<>();
   private final long maxFailureCount = Long.getLong("simulation.maxFailures", Long.MAX_VALUE);
 
+  private final boolean upgrades = "previous".equals(System.getProperty("simulation.level"));
+
   private SeedRunner() {}
 
   /** Takes the first seed, the last seed and a thread count. Exits with 1 if a seed fails. */
@@ -66,7 +68,7 @@ public final class SeedRunner {
   private void runSeed(long seed, boolean printsStackTrace) {
     runCount.increment();
     try {
-      RandomRun.Summary summary = RandomRun.runSeed(seed);
+      RandomRun.Summary summary = RandomRun.runSeed(seed, upgrades);
       simulatedNanos.add(summary.simulatedNanos());
       recordCount.add(summary.recordCount());
       epochCount.add(summary.epochCount());

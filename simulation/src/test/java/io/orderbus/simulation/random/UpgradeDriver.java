@@ -1,0 +1,118 @@
+package io.orderbus.simulation.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.orderbus.client.Admin;
+import io.orderbus.client.OrderbusException;
+import io.orderbus.controller.consensus.LogId;
+import io.orderbus.controller.consensus.LogRecord;
+import io.orderbus.controller.state.Change;
+import io.orderbus.protocol.SchemaVersions;
+import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.metadata.Incarnation;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.simulation.fixture.StoredFormats;
+import io.orderbus.transport.Cancellable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.zip.CRC32C;
+
+/** An operator who finalizes the upgrade of a cluster that starts at the previous feature level. */
+final class UpgradeDriver {
+  private static final int PREVIOUS_LEVEL = SchemaVersions.CURRENT - 1;
+  private static final int LOG_FORMAT_VERSION = 4;
+  private static final Duration TIMEOUT = Duration.ofSeconds(20);
+
+  private final SimulatedCluster cluster;
+  private final Sampler sampler;
+  private final Admin admin;
+  private final List<CompletableFuture<Integer>> requests = new ArrayList<>();
+  private Cancellable timer = Cancellable.NONE;
+
+  /** In half of the runs, sends finalizations until {@link #finishUpgrade}. */
+  UpgradeDriver(SimulatedCluster cluster, Sampler sampler) {
+    this.cluster = cluster;
+    this.sampler = sampler;
+    admin = cluster.startClient(sampler.drawElement(SimulatedCluster.ZONES)).getClient().getAdmin();
+    if (sampler.drawBoolean(0.5)) {
+      scheduleFinalization();
+    }
+  }
+
+  /** Gives each controller the log with which the previous release starts a cluster. */
+  static void writePreviousLogs(SimulatedCluster cluster) {
+    Codec<LogRecord> codec = Codec.of(LogRecord.class).forVersion(PREVIOUS_LEVEL);
+    var first = new Change.Initialize(Incarnation.create(cluster.getRandom()), PREVIOUS_LEVEL);
+    ByteBuf log = Unpooled.buffer();
+    for (ByteBuf body :
+        List.of(
+            Unpooled.copyInt(LOG_FORMAT_VERSION),
+            codec.encode(new LogRecord.Vote(1, "")),
+            codec.encode(new LogRecord.Entry(new LogId(1, 1), List.of(first))))) {
+      CRC32C checksum = new CRC32C();
+      checksum.update(body.nioBuffer());
+      log.writeInt(body.readableBytes()).writeInt((int) checksum.getValue()).writeBytes(body);
+    }
+    try {
+      for (ServerHost controller : cluster.getServers(Role.CONTROLLER)) {
+        controller.getDisk().createDirectories(ServerHost.DATA_DIRECTORY);
+        controller
+            .getDisk()
+            .replaceFile(ServerHost.DATA_DIRECTORY.resolve("raft.log"), log.nioBuffer());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Requires the previous level and formats if every finalization was refused, and the new level if
+   * one has succeeded. Then finalizes the upgrade. Call it after the faults are healed.
+   */
+  void finishUpgrade() {
+    timer.cancel();
+    cluster.waitUntil(
+        "the finalizations end",
+        TIMEOUT,
+        () -> requests.stream().allMatch(CompletableFuture::isDone));
+    if (requests.stream().allMatch(UpgradeDriver::isRefused)) {
+      assertThat(cluster.getMetadata().getFeatureLevel())
+          .as("the level without a finalization")
+          .isEqualTo(PREVIOUS_LEVEL);
+      assertThat(StoredFormats.listFormatsOfSchema(cluster, SchemaVersions.CURRENT))
+          .as("the formats without a finalization")
+          .isEmpty();
+    } else if (requests.stream().anyMatch(request -> request.state() == Future.State.SUCCESS)) {
+      assertThat(cluster.getMetadata().getFeatureLevel())
+          .as("the level after a finalization")
+          .isEqualTo(SchemaVersions.CURRENT);
+    }
+    assertThat(cluster.waitForResult("the finalization", TIMEOUT, admin.finalizeUpgradeAsync()))
+        .isEqualTo(SchemaVersions.CURRENT);
+  }
+
+  private void scheduleFinalization() {
+    timer =
+        cluster.schedule(
+            sampler.drawNanos(200, 3000),
+            () -> {
+              requests.add(admin.finalizeUpgradeAsync());
+              scheduleFinalization();
+            });
+  }
+
+  private static boolean isRefused(Future<Integer> request) {
+    return request.state() == Future.State.FAILED
+        && request.exceptionNow() instanceof OrderbusException failure
+        && failure.getCode() == OrderbusException.Code.PRECONDITION_FAILED;
+  }
+}
