@@ -26,6 +26,10 @@
       <groupId>software.amazon.awssdk</groupId>
       <artifactId>apache5-client</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-codec-http</artifactId>
+    </dependency>
     <!-- The SDK loads this for a web identity, and for a profile with a role. -->
     <dependency>
       <groupId>software.amazon.awssdk</groupId>

@@ -28,7 +28,7 @@ variant misses the target between its stalls.
 that is inside the VM, and an allocation for the collector, so the event loop would stall exactly under overload. That is
 reasoning, not a measurement.
 
-**The yield was kept,** in the broker's transfers and in the rig's object store. It cannot starve anything. The compiler's share of the
+**The yield was kept,** in the broker's transfers and in the rig's object store. I thought that it could not starve anything, but [it did](upload-cost.md#writes-without-the-sdks-pipeline), and it was removed later. The compiler's share of the
 tail ends once a process is warm.
 
 Against Aeron Cluster at `5d29aa0`, alternating, for 15 s each: orderbus had a p99 of (8.91), 5.51 and 4.70 ms, with 99, 15 and 10 s of steal

@@ -33,10 +33,49 @@ copy, not the number of calls. It was added in `a5969c6` and removed in `b888ab3
 
 **What remains,** from a profile of *Both* that includes its warm-up, in s/GB: the SDK's work for each request 0.87, the socket's
 `write` 0.37, CRC32C 0.21, the copy to the heap 0.18, the Java side of the writes 0.10, and `sched_yield` 0.05. The SDK's share is 3.6 ms for each
-request, probably because a few requests a second compile little of it. A PUT that bypasses the SDK's pipeline is the next step, and was not built.
+request, probably because a few requests a second compile little of it. A PUT that bypasses the SDK's pipeline [came later](#writes-without-the-sdks-pipeline).
 
 Not changed, and not in this benchmark: the event loop copies each entry once into the object's chunks, and `ArchivedObject.encode`
 verifies each entry's CRC32C on the upload's thread, without a copy. That is the last check before the trim, so it stays.
+
+## Writes without the SDK's pipeline
+
+**Problem.** In 0.3.0, uploads took 1.7 to 2.0 cores at the peak. One SHA-256 pass (1.8 GB/s) and the socket's copy need 0.35 for 300 MB/s. Prototypes had saved 0.56 cores with
+fewer confirmations, and 0.75 with unsigned uploads from direct buffers. Signing had to stay.
+
+**Method.** `UploadBenchmark` puts 300 objects at 72 a second, after 1,500 for the warm-up, to another process over loopback. A full object has 4 MiB in entries of 4 KiB, which
+`ArchivedObject.encode` verifies. A small one has one entry. The figures are CPU time without the compilers, for two runs in alternation. The load average was 20 to 40 on 32 cores.
+Each row changes one thing against the row that it names.
+
+| | Variant | Full, ms | Full, s/GB | Small, ms |
+|---|---|---|---|---|
+| 1 | 0.3.0 | 16.1, 16.4 | 3.84, 3.90 | 5.2, 5.0 |
+| 2 | 1 without the yield | 14.7, 15.4 | 3.50, 3.68 | 4.9, 4.8 |
+| 3 | 2 without `Expect: 100-continue` | 14.1, 13.6 | 3.36, 3.24 | 5.1, 5.1 |
+| 4 | 3 on the JDK's `HttpClient`, from direct buffers | 12.6, 12.0 | 3.01, 2.85 | 5.4, 5.1 |
+| 5 | 3 on Netty, from direct buffers | 10.7, 10.9 | 2.56, 2.60 | 4.3, 4.8 |
+| 6 | 5 with the SDK's signer, but not its pipeline | 8.1, 7.7 | 1.92, 1.84 | 1.7, 1.8 |
+| 7 | 6 with the hash computed outside the signer | 7.5, 7.6 | 1.80, 1.80 | 1.7, 1.8 |
+| | **Kept:** 6 with timeouts, errors and the SDK's endpoint rules | 8.5, 9.5 | 2.02, 2.27 | 2.1, 2.0 |
+| 8 | 3 over https | 13.8, 13.4 | 3.29, 3.19 | 5.1, 5.1 |
+| 9 | 6 over https, with the JDK's TLS | 16.6 | 3.96 | 1.9 |
+| | **Kept,** over https with BoringSSL | 6.3 | 1.51 | 2.3 |
+
+The SDK's `URLConnection` client took 17.5 ms against Apache's 16.1, in an earlier series with a shorter warm-up. Its Netty client needs Netty 4.1, and its CRT client adds 24 MB of native code, so neither was run.
+The variants are a patch in the commit "Record the variants of the upload benchmark", which the next commit removes.
+
+- **A request costs as much as 2 MiB of content.** I expected the bytes to dominate. But the pipeline runs a few times a second, so it is compiled late and always finds cold caches.
+  So copies and deletions bypass it too. Listings and downloads keep it, for its XML and its streams.
+- **The precomputed hash was dropped.** It saves 0.3 ms, and needs the signer's internal classes, because its public store of checksums still reads the payload. `MessageDigest` also copies a direct buffer to the heap.
+- **`Expect: 100-continue` was still sent,** although the HTTP client's option was off: the S3 client has a second option. It cost a round trip for each upload.
+- **The endpoint comes from an aborted request.** `S3Utilities.getUrl` gives no signing region or service, which differ for an access point. `WriteSignerTest` compares URL and scope with the SDK's.
+- **A proxy or a client certificate** of the JVM sends the same signed request through the SDK's Apache client.
+
+**The yield is gone.** It [was meant](background-threads.md) to let a woken loop run. On this kernel, a thread that yields every 50 µs gets 2.3% of a core beside a busy one, against 50% without.
+So the hot owner's uploads got 5% of a core while C2 ran, and 29% without the yield. They fell behind the tail cache, and the loop read 50 to 130 MB/s back from the targets for 18 s.
+The transfers' nice value and affinity now do the yield's job.
+
+**What remains** of a full object's 8 ms, estimated from a profile: SHA-256 2.5, the socket 1.7, the verification of the entries 1.3, and 2 for each request, which is mostly the signature and thread wake-ups.
 
 ## The rig's store
 

@@ -21,9 +21,9 @@ import java.util.regex.Pattern;
  * journal/background-threads.md.
  */
 final class ThreadScheduling {
-  /** The compilers, the carriers of the object transfers, and long disk reads. */
+  /** The compilers, the threads of the object transfers, and long disk reads. */
   private static final Pattern BACKGROUND_NAMES =
-      Pattern.compile("C[12] Compiler.*|ForkJoinPool-.*|scrub|read-background");
+      Pattern.compile("C[12] Compiler.*|ForkJoinPool-.*|s3-write|scrub|read-background");
 
   /** Background threads that keep their priority, because they take part in pauses. */
   private static final String COLLECTOR_NAME_PREFIX = "ZWorker";

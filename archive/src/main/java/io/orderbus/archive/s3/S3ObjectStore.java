@@ -1,8 +1,6 @@
 package io.orderbus.archive.s3;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufInputStream;
-import io.netty.buffer.Unpooled;
 import io.orderbus.archive.ArchivedObject;
 import io.orderbus.archive.BucketMarkers;
 import io.orderbus.archive.ObjectStore;
@@ -10,47 +8,35 @@ import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.archive.s3.RequestPool.Payload;
 import io.orderbus.transport.EventLoop;
 import java.io.EOFException;
-import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Base64;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.awscore.AwsRequestOverrideConfiguration;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
 import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.checksums.ResponseChecksumValidation;
-import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.http.SdkHttpClient;
 import software.amazon.awssdk.http.SdkHttpResponse;
 import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
-import software.amazon.awssdk.services.s3.model.CopyObjectRequest;
-import software.amazon.awssdk.services.s3.model.CopyObjectResponse;
-import software.amazon.awssdk.services.s3.model.CopyObjectResult;
-import software.amazon.awssdk.services.s3.model.DeleteObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.GetObjectResponse;
 import software.amazon.awssdk.services.s3.model.InvalidObjectStateException;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
 import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.MetadataDirective;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.ObjectStorageClass;
-import software.amazon.awssdk.services.s3.model.PutObjectRequest;
-import software.amazon.awssdk.services.s3.model.PutObjectResponse;
 import software.amazon.awssdk.services.s3.model.S3Exception;
-import software.amazon.awssdk.services.s3.model.ServerSideEncryption;
 import software.amazon.awssdk.utils.DateUtils;
 
 /**
@@ -73,21 +59,17 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   /** Buffers hide progress, so a transfer extends its timeout by its duration at this rate. */
   private static final long MIN_TRANSFER_BYTES_PER_MILLISECOND = 2_000;
 
-  /** A transfer that makes progress ends after this many timeouts, to leave a bad connection. */
-  private static final int MAX_TRANSFER_TIMEOUT_COUNT = 50;
-
-  /** The empty object that shows whether the server applies SSE-KMS. */
-  private static final String ENCRYPTION_PROBE_KEY = ".encryption-probe";
-
   private static final int MAX_PAGE_KEY_COUNT = 1000;
-  private static final int STATUS_NO_CONTENT = 204;
+
   static final int STATUS_RANGE_NOT_SATISFIABLE = 416;
 
   private final DownloadPool downloads = new DownloadPool();
   private final String bucket;
   private final String location;
-  private final @Nullable String kmsKeyId;
+  private final SdkHttpClient httpClient;
   private final S3Client client;
+  private final WriteSender sender;
+  private final ObjectWriter writer;
   private final Executor callbackExecutor;
   private final RequestPool uploads;
   private final RequestPool copies;
@@ -95,14 +77,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   private final ListingRunner listings;
   private final RequestPool deletions;
 
-  /** Whether the response to the latest upload confirmed SSE-KMS. */
-  private volatile boolean confirmsEncryption;
-
   /** Whether the latest listing was from SeaweedFS. A broker lists before its first copy. */
   private volatile boolean isSeaweedFs;
-
-  /** Whether the response to the latest upload or copy named a version. */
-  private volatile boolean isVersioned;
 
   public S3ObjectStore(S3Config config, EventLoop loop) {
     this(config, loop::execute);
@@ -112,7 +88,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   public S3ObjectStore(S3Config config, Executor callbackExecutor) {
     this.bucket = config.bucket();
     this.location = config.formatLocation();
-    this.kmsKeyId = config.kmsKeyId();
+
     this.callbackExecutor = callbackExecutor;
     this.uploads =
         new RequestPool("s3-upload-", UPLOAD_THREAD_COUNT, Payload.OBJECTS, callbackExecutor);
@@ -121,7 +97,16 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     this.listings = new ListingRunner(BASE_REQUEST_TIMEOUT, callbackExecutor);
     this.deletions =
         new RequestPool("s3-delete-", DELETION_THREAD_COUNT, Payload.KEYS, callbackExecutor);
-    this.client = createClient(config);
+    AwsCredentialsProvider credentials =
+        config.accessKey() == null
+            ? new CredentialsChain()
+            : StaticCredentialsProvider.create(
+                AwsBasicCredentials.create(config.accessKey(), config.secretKey()));
+    this.httpClient = createHttpClient();
+    this.client = createClient(config, credentials, httpClient);
+    this.sender =
+        new WriteSender(new WriteSigner(client, bucket, credentials), httpClient, CONNECT_TIMEOUT);
+    this.writer = new ObjectWriter(sender, config);
   }
 
   @Override
@@ -135,7 +120,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
       Supplier<ByteBuf> encoder,
       Runnable onStored,
       Consumer<RuntimeException> onFailure) {
-    uploads.submitRequest(() -> putObject(key, encoder.get()), _ -> onStored.run(), onFailure);
+    uploads.submitRequest(
+        () -> writer.putObject(key, encoder.get()), _ -> onStored.run(), onFailure);
   }
 
   @Override
@@ -183,7 +169,7 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
   @Override
   public void deleteIntermediateVersions(
       String key, long maxMillis, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
-    if (!isVersioned) {
+    if (!writer.isVersioned()) {
       callbackExecutor.execute(onDeleted);
       return;
     }
@@ -195,7 +181,8 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
 
   @Override
   public void delete(String key, Runnable onDeleted, Consumer<RuntimeException> onFailure) {
-    deletions.submitRequest(() -> deleteObject(key), _ -> onDeleted.run(), onFailure);
+    deletions.submitRequest(
+        () -> writer.deleteObject(key, BASE_REQUEST_TIMEOUT), _ -> onDeleted.run(), onFailure);
   }
 
   /** Aborts all requests. Call it after the event loop has stopped using this store. */
@@ -206,128 +193,29 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     reads.close();
     listings.close();
     deletions.close();
+    sender.close();
     client.close();
+    httpClient.close();
     if (reads.awaitTermination()) {
       downloads.releaseAllBuffers();
     }
   }
 
-  private int deleteObject(String key) {
-    int status =
-        client
-            .deleteObject(
-                DeleteObjectRequest.builder()
-                    .bucket(bucket)
-                    .key(key)
-                    .overrideConfiguration(createTimeout(BASE_REQUEST_TIMEOUT))
-                    .build())
-            .sdkHttpResponse()
-            .statusCode();
-    if (status != STATUS_NO_CONTENT) {
-      throw new IllegalStateException(
-          "the response to DeleteObject has status=%d instead of 204, so it is not from an S3 server"
-              .formatted(status));
-    }
-    return status;
-  }
-
-  private String putObject(String key, ByteBuf content) {
-    try {
-      probeEncryption();
-      return sendPut(key, content);
-    } finally {
-      content.release();
-    }
-  }
-
-  /** A server that ignores SSE-KMS shows that only after it has stored the content. */
-  private void probeEncryption() {
-    if (kmsKeyId != null && !confirmsEncryption) {
-      sendPut(ENCRYPTION_PROBE_KEY, Unpooled.EMPTY_BUFFER);
-    }
-  }
-
   private String copyObject(String sourceKey, String key) {
-    probeEncryption();
     boolean isSmall =
         BucketMarkers.isMarker(sourceKey) || StreamDescriptor.parseStreamId(sourceKey).isPresent();
-    long maxBytes = isSmall ? 0 : ArchivedObject.MAX_OBJECT_BYTES;
+    Duration timeout = computeTransferTimeout(isSmall ? 0 : ArchivedObject.MAX_OBJECT_BYTES);
     try {
       String versionId =
           isSeaweedFs
               ? CopySource.fetchVersionId(client, bucket, sourceKey, BASE_REQUEST_TIMEOUT)
               : null;
-      CopyObjectResponse response =
-          client.copyObject(
-              CopyObjectRequest.builder()
-                  .sourceBucket(bucket)
-                  .sourceKey(sourceKey)
-                  .sourceVersionId(versionId)
-                  .destinationBucket(bucket)
-                  .destinationKey(key)
-                  // S3 refuses a copy onto its source that changes nothing.
-                  .metadataDirective(MetadataDirective.REPLACE)
-                  .serverSideEncryption(kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS)
-                  .ssekmsKeyId(kmsKeyId)
-                  .overrideConfiguration(createTimeout(computeTransferTimeout(maxBytes)))
-                  .build());
-      isVersioned = response.versionId() != null;
-      CopyObjectResult result = response.copyObjectResult();
-      return requireField("CopyObject", "ETag", result == null ? null : result.eTag());
+      return writer.copyObject(sourceKey, versionId, key, timeout);
     } catch (NoSuchKeyException _) {
       throw new NoSuchObjectException(sourceKey);
     } catch (InvalidObjectStateException _) {
       throw new ArchiveTierException(sourceKey);
     }
-  }
-
-  private String sendPut(String key, ByteBuf content) {
-    int length = content.readableBytes();
-    PutObjectRequest request =
-        PutObjectRequest.builder()
-            .bucket(bucket)
-            .key(key)
-            .checksumCRC32C(computeChecksum(content))
-            .serverSideEncryption(kmsKeyId == null ? null : ServerSideEncryption.AWS_KMS)
-            .ssekmsKeyId(kmsKeyId)
-            .overrideConfiguration(createTransferLimit(length))
-            .build();
-    PutObjectResponse response =
-        TransferTimeout.runRequest(
-            computeTransferTimeout(length),
-            transfer ->
-                client.putObject(
-                    request,
-                    RequestBody.fromContentProvider(
-                        () ->
-                            new YieldingInputStream(
-                                transfer.trackProgress(
-                                    new ByteBufInputStream(content.duplicate()))),
-                        length,
-                        "application/octet-stream")));
-    String entityTag = requireField("PutObject", "ETag", response.eTag());
-    boolean isEncrypted = response.serverSideEncryption() == ServerSideEncryption.AWS_KMS;
-    confirmsEncryption = isEncrypted;
-    isVersioned = response.versionId() != null;
-    if (kmsKeyId != null && !isEncrypted) {
-      throw new IllegalStateException(
-          "object_store.kms_key_id is set, but the server did not confirm SSE-KMS for key=" + key);
-    }
-    return entityTag;
-  }
-
-  /**
-   * Returns the value of the checksum header, which a bucket with Object Lock requires. The SDK
-   * would send its own checksum as a trailer, or copy the content to compute it.
-   */
-  private static String computeChecksum(ByteBuf content) {
-    CRC32C checksum = new CRC32C();
-    for (ByteBuffer chunk : content.nioBuffers()) {
-      checksum.update(chunk);
-    }
-    return Base64.getEncoder()
-        .encodeToString(
-            ByteBuffer.allocate(Integer.BYTES).putInt((int) checksum.getValue()).array());
   }
 
   private <T> T getObject(Summary object, ByteBuf content, Function<ByteBuf, T> decoder) {
@@ -342,13 +230,11 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
                       .bucket(bucket)
                       .key(object.key())
                       .range(maxBytes == 0 ? null : "bytes=0-" + (maxBytes - 1))
-                      .overrideConfiguration(createTransferLimit(maxBytes))
                       .build(),
                   (response, body) -> {
                     requireField("GetObject", "ETag", response.eTag());
                     int receivedBytes =
-                        DownloadPool.readBody(
-                            new YieldingInputStream(transfer.trackProgress(body)), content);
+                        DownloadPool.readBody(transfer.trackProgress(body), content);
                     if (receivedBytes < maxBytes && !isWholeBody(response, receivedBytes)) {
                       throw new EOFException(
                           "the response for key=%s ended after %d of %d bytes"
@@ -445,46 +331,35 @@ public final class S3ObjectStore implements ObjectStore, AutoCloseable {
     return value;
   }
 
-  private static Duration computeTransferTimeout(long transferBytes) {
+  static Duration computeTransferTimeout(long transferBytes) {
     return BASE_REQUEST_TIMEOUT.plusMillis(transferBytes / MIN_TRANSFER_BYTES_PER_MILLISECOND);
   }
 
-  private static AwsRequestOverrideConfiguration createTransferLimit(long transferBytes) {
-    return createTimeout(
-        computeTransferTimeout(transferBytes).multipliedBy(MAX_TRANSFER_TIMEOUT_COUNT));
+  private static SdkHttpClient createHttpClient() {
+    return Apache5HttpClient.builder()
+        .maxConnections(
+            UPLOAD_THREAD_COUNT
+                + COPY_THREAD_COUNT
+                + READ_THREAD_COUNT
+                + ListingRunner.MAX_CONNECTION_COUNT
+                + DELETION_THREAD_COUNT)
+        .connectionTimeout(CONNECT_TIMEOUT)
+        .socketTimeout(SOCKET_TIMEOUT)
+        .connectionMaxIdleTime(IDLE_TIMEOUT)
+        .expectContinueEnabled(false)
+        .build();
   }
 
-  private static AwsRequestOverrideConfiguration createTimeout(Duration timeout) {
-    return AwsRequestOverrideConfiguration.builder().apiCallTimeout(timeout).build();
-  }
-
-  private static S3Client createClient(S3Config config) {
+  static S3Client createClient(
+      S3Config config, AwsCredentialsProvider credentials, SdkHttpClient httpClient) {
     S3ClientBuilder builder =
         S3Client.builder()
             .defaultsMode(DefaultsMode.STANDARD)
             .region(Region.of(config.region()))
-            .credentialsProvider(
-                config.accessKey() == null
-                    ? new CredentialsChain()
-                    : StaticCredentialsProvider.create(
-                        AwsBasicCredentials.create(config.accessKey(), config.secretKey())))
-            .httpClientBuilder(
-                Apache5HttpClient.builder()
-                    .maxConnections(
-                        UPLOAD_THREAD_COUNT
-                            + COPY_THREAD_COUNT
-                            + READ_THREAD_COUNT
-                            + ListingRunner.MAX_CONNECTION_COUNT
-                            + DELETION_THREAD_COUNT)
-                    .connectionTimeout(CONNECT_TIMEOUT)
-                    .socketTimeout(SOCKET_TIMEOUT)
-                    .connectionMaxIdleTime(IDLE_TIMEOUT)
-                    .expectContinueEnabled(false))
+            .credentialsProvider(credentials)
+            .httpClient(httpClient)
             .overrideConfiguration(options -> options.retryStrategy(AwsRetryStrategy.doNotRetry()))
-            // Several S3-compatible servers reject checksum trailers, so putObject sets a header.
-            .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
-            .serviceConfiguration(options -> options.chunkedEncodingEnabled(false));
+            .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED);
     if (config.endpoint() != null) {
       builder.endpointOverride(config.endpoint()).forcePathStyle(true);
     }

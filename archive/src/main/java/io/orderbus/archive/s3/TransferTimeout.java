@@ -10,14 +10,17 @@ import java.util.function.Function;
 import software.amazon.awssdk.core.exception.ApiCallTimeoutException;
 
 /**
- * Aborts a request whose body has made no progress for its timeout. The SDK can limit only the
- * total time of an upload. The request must run on a virtual thread, whose interruption closes its
- * socket.
+ * Aborts a request whose body has made no progress for its timeout. The request must run on a
+ * virtual thread, whose interruption closes its socket.
  */
 final class TransferTimeout {
+  /** A transfer that makes progress ends after this many timeouts, to leave a bad connection. */
+  private static final int MAX_TIMEOUT_COUNT = 50;
+
   private final Thread thread = Thread.currentThread();
   private final Duration timeout;
-  private volatile long progressNanos = System.nanoTime();
+  private final long startNanos = System.nanoTime();
+  private volatile long progressNanos = startNanos;
   private CompletableFuture<Boolean> timer = new CompletableFuture<>();
   private boolean isEnded;
   private boolean isExpired;
@@ -41,12 +44,19 @@ final class TransferTimeout {
     }
   }
 
+  void recordProgress() {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - startNanos < (MAX_TIMEOUT_COUNT - 1) * timeout.toNanos()) {
+      progressNanos = nowNanos;
+    }
+  }
+
   InputStream trackProgress(InputStream body) {
     return new FilterInputStream(body) {
       @Override
       public int read(byte[] bytes, int offset, int length) throws IOException {
         int byteCount = super.read(bytes, offset, length);
-        progressNanos = System.nanoTime();
+        recordProgress();
         return byteCount;
       }
     };

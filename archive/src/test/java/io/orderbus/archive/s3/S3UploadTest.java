@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import io.orderbus.archive.ObjectStore.Summary;
@@ -36,6 +37,7 @@ class S3UploadTest {
     CONFIRM_CHECKSUM,
     ENCRYPT,
     BAD_DIGEST,
+    EARLY_REFUSAL,
     NONE
   }
 
@@ -118,6 +120,51 @@ class S3UploadTest {
         .withMessageContaining("wrong checksum");
   }
 
+  /** The upload exceeds the sockets' buffers, so the response precedes its end. */
+  @Test
+  void reportsARefusalThatPrecedesTheEndOfTheBody() {
+    response = Response.EARLY_REFUSAL;
+    ByteBuf large = Unpooled.directBuffer(32 << 20).writerIndex(32 << 20);
+
+    assertThat(putObject(large))
+        .failsWithin(TIMEOUT)
+        .withThrowableOfType(ExecutionException.class)
+        .withMessageContaining("Status Code: 403");
+
+    response = Response.CONFIRM_CHECKSUM;
+    assertThat(putObject()).succeedsWithin(TIMEOUT);
+    assertThat(large.refCnt()).isZero();
+  }
+
+  @Test
+  void sendsHeapAndDirectChunksInOrder() {
+    ByteBuf direct = Unpooled.directBuffer().writeBytes(content, 100, content.length - 100);
+
+    assertThat(putObject(Unpooled.wrappedBuffer(Unpooled.wrappedBuffer(content, 0, 100), direct)))
+        .succeedsWithin(TIMEOUT);
+
+    assertThat(bodies).singleElement().isEqualTo(content);
+    assertThat(direct.refCnt()).isZero();
+  }
+
+  /** The endpoint's port is closed, and the server is the proxy. */
+  @Test
+  void uploadsThroughTheProxyOfTheJvm() {
+    store.close();
+    System.setProperty("http.proxyHost", "127.0.0.1");
+    System.setProperty("http.proxyPort", Integer.toString(server.getAddress().getPort()));
+    System.setProperty("http.nonProxyHosts", "none");
+    try {
+      store = createStore(URI.create("http://127.0.0.1:1"), null);
+    } finally {
+      List.of("http.proxyHost", "http.proxyPort", "http.nonProxyHosts")
+          .forEach(System::clearProperty);
+    }
+
+    assertThat(putObject()).succeedsWithin(TIMEOUT);
+    assertThat(bodies).singleElement().isEqualTo(content);
+  }
+
   @Test
   void abortsAnUploadWithoutResponse() {
     response = Response.NONE;
@@ -129,23 +176,32 @@ class S3UploadTest {
   }
 
   private S3ObjectStore createStore(String kmsKeyId) {
-    URI endpoint = URI.create("http://127.0.0.1:" + server.getAddress().getPort());
+    return createStore(URI.create("http://127.0.0.1:" + server.getAddress().getPort()), kmsKeyId);
+  }
+
+  private static S3ObjectStore createStore(URI endpoint, String kmsKeyId) {
     Executor directExecutor = Runnable::run;
     return new S3ObjectStore(
         new S3Config("bucket", "us-east-1", endpoint, "a", "b", kmsKeyId), directExecutor);
   }
 
   private CompletableFuture<Boolean> putObject() {
+    return putObject(Unpooled.wrappedBuffer(content));
+  }
+
+  private CompletableFuture<Boolean> putObject(ByteBuf object) {
     var result = new CompletableFuture<Boolean>();
-    store.put(
-        "key",
-        () -> Unpooled.wrappedBuffer(content),
-        () -> result.complete(true),
-        result::completeExceptionally);
+    store.put("key", () -> object, () -> result.complete(true), result::completeExceptionally);
     return result;
   }
 
   private void handleRequest(HttpExchange exchange) throws IOException {
+    if (response == Response.EARLY_REFUSAL) {
+      exchange.sendResponseHeaders(403, 1);
+      exchange.getResponseBody().write(' ');
+      exchange.getResponseBody().flush();
+      return;
+    }
     Headers headers = exchange.getRequestHeaders();
     encryptionHeaders.add(
         headers.getFirst(ENCRYPTION_HEADER)
