@@ -129,6 +129,7 @@ final class BrokerStream implements ServedStream {
       role.close();
     }
     metadata = newMetadata;
+    context.log().setOffloadedIndex(metadata.offloadedIndex());
     clients.setGapRecorded(metadata.findAttribute(Gap.class).isPresent());
     context.reader().expireFetches();
     BrokerContext broker = context.broker();

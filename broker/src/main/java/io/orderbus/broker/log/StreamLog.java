@@ -52,6 +52,7 @@ public final class StreamLog {
   private long checkpointOffset;
   private long committedBytes;
   private long uncommittedBytes;
+  private long offloadedIndex;
   private boolean owned;
 
   public StreamLog(int streamId, TailCache cache, ByteBufAllocator allocator, Listener listener) {
@@ -231,6 +232,11 @@ public final class StreamLog {
     this.owned = owned;
   }
 
+  /** Sets the watermark, above which the cache prefers to keep an owner's entries. */
+  public void setOffloadedIndex(long index) {
+    offloadedIndex = index;
+  }
+
   public void discardUncommitted() {
     while (getLastIndex() > commitIndex) {
       int length = entries.getLength(getLastIndex());
@@ -258,7 +264,7 @@ public final class StreamLog {
     producers = new ProducerTable(body);
     timestampResets = body.timestampResets();
     discardUncommitted();
-    evict(Long.MAX_VALUE);
+    evict(Long.MAX_VALUE, commitIndex);
     entries.restartAt(checkpoint.getIndex() + 1);
     setCommitted(checkpoint);
     listener.handleCommit(true);
@@ -267,18 +273,30 @@ public final class StreamLog {
   /** Releases all entries. */
   public void close() {
     discardUncommitted();
-    evict(Long.MAX_VALUE);
+    evict(Long.MAX_VALUE, commitIndex);
+  }
+
+  boolean isFirstEntryAwaitingOffload() {
+    return owned && entries.getFirstIndex() > offloadedIndex;
   }
 
   long getCommittedBytes() {
     return committedBytes;
   }
 
-  /** Evicts the oldest committed entries, until more than {@code byteCount} are freed. */
+  /**
+   * Evicts the oldest committed entries, until more than {@code byteCount} are freed. A call that
+   * starts with offloaded entries ends with them, although their chunk may hold later ones.
+   */
   void evict(long byteCount) {
+    boolean startsOffloaded = entries.getFirstIndex() <= offloadedIndex;
+    evict(byteCount, startsOffloaded ? Math.min(offloadedIndex, commitIndex) : commitIndex);
+  }
+
+  private void evict(long byteCount, long lastIndex) {
     long startBytes = entries.getMemoryBytes();
     while (startBytes - entries.getMemoryBytes() <= byteCount
-        && entries.getFirstIndex() <= commitIndex) {
+        && entries.getFirstIndex() <= lastIndex) {
       entries.removeFirst();
     }
     updateFootprint(0);

@@ -3,9 +3,17 @@ package io.orderbus.broker.log;
 import java.util.LinkedHashSet;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** The memory budget that the logs of all of a broker's streams share. */
 public final class TailCache {
+  /**
+   * A slow stream takes longer to fill an object than the others take to fill the cache. So it
+   * keeps its unoffloaded entries up to this fraction of the capacity, which is two objects by
+   * default.
+   */
+  private static final int UNOFFLOADED_RESERVE_DIVISOR = 32;
+
   private final long capacityBytes;
 
   /** The logs that hold committed entries. */
@@ -58,17 +66,29 @@ public final class TailCache {
   void evictExcess() {
     while (committedBytes > capacityBytes) {
       long reservedBytes = capacityBytes / 2 / logs.size();
-      StreamLog oldest = null;
-      for (StreamLog log : logs) {
-        if (log.getCommittedBytes() > reservedBytes
-            && (oldest == null
-                || log.getFirstCachedTimestampMicros() < oldest.getFirstCachedTimestampMicros())) {
-          oldest = log;
-        }
+      StreamLog oldest = findOldestLog(reservedBytes, capacityBytes / UNOFFLOADED_RESERVE_DIVISOR);
+      if (oldest == null) {
+        oldest = findOldestLog(reservedBytes, 0);
       }
       // A step is large enough to make the search for the oldest log rare, and small enough not to
       // delay an acknowledgement.
       Objects.requireNonNull(oldest).evict(capacityBytes / 2048);
     }
+  }
+
+  /**
+   * Skips the logs within {@code reservedBytes}, or {@code unoffloadedBytes} if offload needs them.
+   */
+  private @Nullable StreamLog findOldestLog(long reservedBytes, long unoffloadedBytes) {
+    StreamLog oldest = null;
+    for (StreamLog log : logs) {
+      if (log.getCommittedBytes() > reservedBytes
+          && (log.getCommittedBytes() > unoffloadedBytes || !log.isFirstEntryAwaitingOffload())
+          && (oldest == null
+              || log.getFirstCachedTimestampMicros() < oldest.getFirstCachedTimestampMicros())) {
+        oldest = log;
+      }
+    }
+    return oldest;
   }
 }
