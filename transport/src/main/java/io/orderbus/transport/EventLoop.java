@@ -39,6 +39,12 @@ public interface EventLoop {
    */
   void defer(Runnable task);
 
+  /**
+   * Returns whether this iteration or the previous one has reached the {@linkplain ReadLimits read
+   * limit} of an accepted connection. Requests then wait in that socket for this loop's time.
+   */
+  boolean hasUnreadRequests();
+
   /** Runs {@code task} once, after {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable task);
 

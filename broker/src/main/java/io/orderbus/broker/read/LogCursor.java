@@ -36,12 +36,6 @@ public final class LogCursor implements Cancellable {
   /** The same for a call of {@link #resume}. */
   private static final int MAX_RESUME_BYTES = 1 << 20;
 
-  /**
-   * A byte that the loop sends or receives costs as much as this many copies. So offload stays
-   * within the tail cache on a busy loop, where reading the targets would add load.
-   */
-  private static final int COPIES_PER_TRANSFER = 8;
-
   /** Bounds the burst that follows a pause or a fetch. */
   private static final int MAX_BUDGET_RECORDS = 8192;
 
@@ -192,9 +186,11 @@ public final class LogCursor implements Cancellable {
     stepQueued = false;
     long retryBytes = droppedBytes;
     droppedBytes = 0;
+    // So offload stays within the tail cache on a busy loop, where reading the targets adds load.
     boolean onlyCopies = workClass == WorkClass.OFFLOAD && !isBehindTailCache();
     return retryBytes
-        + visitEntries(STEP_BYTES, Long.MAX_VALUE) / (onlyCopies ? COPIES_PER_TRANSFER : 1);
+        + visitEntries(STEP_BYTES, Long.MAX_VALUE)
+            / (onlyCopies ? BackgroundScheduler.COPIES_PER_TRANSFER : 1);
   }
 
   /**

@@ -30,6 +30,9 @@ public final class BackgroundScheduler {
    */
   public static final long OPERATION_BYTES = 1 << 20;
 
+  /** A byte that the loop sends or receives costs as much as this many copies in memory. */
+  public static final int COPIES_PER_TRANSFER = 8;
+
   private static final long MIN_CHARGE_BYTES = 8 << 10;
 
   /**
@@ -275,7 +278,16 @@ public final class BackgroundScheduler {
         runRequested || refillTimer != null ? Math.min(elapsedNanos, MAX_CREDITED_WAIT_NANOS) : 0;
     double limitBytes =
         Math.max(tokenBytes, BURST_BYTES + rate.getMinBytesPerSecond() * waitNanos / 1e9);
-    tokenBytes = Math.min(tokenBytes + rate.getBytesPerSecond() * elapsedNanos / 1e9, limitBytes);
+    tokenBytes = Math.min(tokenBytes + getRefillBytesPerSecond() * elapsedNanos / 1e9, limitBytes);
+  }
+
+  /**
+   * While appends wait for the loop, the rate only suffices to offload them from the tail cache.
+   */
+  private double getRefillBytesPerSecond() {
+    return eventLoop.hasUnreadRequests()
+        ? rate.getMinBytesPerSecond() / COPIES_PER_TRANSFER
+        : rate.getBytesPerSecond();
   }
 
   private void takeTokens(long byteCount) {

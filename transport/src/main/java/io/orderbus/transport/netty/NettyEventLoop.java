@@ -52,6 +52,8 @@ final class NettyEventLoop implements EventLoop {
   private final IoLoop ioLoop;
   private final NettyEventLoop socketLoop;
   private boolean working;
+  private boolean readLimitReached;
+  private boolean previousReadLimitReached;
   private long workStartNanos;
   private long outputBytes;
   private volatile boolean stopped;
@@ -129,6 +131,11 @@ final class NettyEventLoop implements EventLoop {
   public void defer(Runnable task) {
     checkThread();
     deferredTasks.add(task);
+  }
+
+  @Override
+  public boolean hasUnreadRequests() {
+    return readLimitReached || previousReadLimitReached;
   }
 
   @Override
@@ -230,6 +237,10 @@ final class NettyEventLoop implements EventLoop {
     pacer.recordInput(byteCount);
   }
 
+  void recordUnreadRequests() {
+    readLimitReached = true;
+  }
+
   void recordOutput(long byteCount) {
     outputBytes += byteCount;
   }
@@ -303,6 +314,8 @@ final class NettyEventLoop implements EventLoop {
     }
     runAll(deferredTasks);
     runAll(flushTasks);
+    previousReadLimitReached = readLimitReached;
+    readLimitReached = false;
     if (working) {
       working = false;
       long pauseNanos = pacer.finishIteration(workStartNanos, System.nanoTime());

@@ -30,6 +30,9 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
 
   private final AtomicInteger pendingBytes = new AtomicInteger();
 
+  /** The input since the socket last became readable. Confined to the socket's thread. */
+  private int iterationBytes;
+
   SocketHandler(NettyEventLoop eventLoop, Listener listener) {
     this.eventLoop = eventLoop;
     this.listener = listener;
@@ -56,6 +59,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     ByteBuf input = (ByteBuf) bytes;
+    iterationBytes += input.readableBytes();
     try {
       if (eventLoop.isLoopThread()) {
         eventLoop.runTask(() -> listener.handleInput(input));
@@ -68,6 +72,15 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     } finally {
       input.release();
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    // With TLS, a read at the limit yields less: records have headers, and the last is incomplete.
+    if (context.channel().parent() != null && iterationBytes >= maxPendingBytes / 8 * 7) {
+      eventLoop.recordUnreadRequests();
+    }
+    iterationBytes = 0;
   }
 
   @Override

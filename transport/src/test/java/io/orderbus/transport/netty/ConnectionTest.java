@@ -11,6 +11,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.netty.RecordingHandler.Closed;
 import io.orderbus.transport.netty.RecordingHandler.Writable;
@@ -21,6 +22,8 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -276,6 +279,26 @@ class ConnectionTest extends LoopbackTestBase {
       precedingCount++;
     }
     assertThat(precedingCount * 1_000).isLessThanOrEqualTo(SocketBuffers.CAPACITY_BYTES);
+  }
+
+  @Test
+  void reportsUnreadRequestsOnlyWhileItsLoopIsBehind() throws Exception {
+    Connection connection = openConnection(server.listen(LONG_TIMEOUT, serverHandler));
+    Message message = createAppend(64 << 10);
+    AtomicBoolean wasBehind = new AtomicBoolean();
+    Cancellable slowTask =
+        server.eventLoop.scheduleRepeating(
+            1,
+            () -> {
+              wasBehind.compareAndSet(false, server.eventLoop.hasUnreadRequests());
+              LockSupport.parkNanos(Duration.ofMillis(5).toNanos());
+            });
+
+    client.runOnLoop(() -> IntStream.range(0, 512).forEach(index -> connection.send(message)));
+
+    await().untilTrue(wasBehind);
+    server.runOnLoop(slowTask::cancel);
+    await().until(() -> !server.runtime.invokeAndWait(server.eventLoop::hasUnreadRequests));
   }
 
   @Test

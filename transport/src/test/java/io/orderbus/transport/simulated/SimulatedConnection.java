@@ -373,6 +373,9 @@ final class SimulatedConnection implements Connection {
     }
     if (!unreadInput.isEmpty()) {
       eventLoop.execute(this::readInput);
+      if (!outbound) {
+        eventLoop.recordUnreadRequests();
+      }
     }
   }
 

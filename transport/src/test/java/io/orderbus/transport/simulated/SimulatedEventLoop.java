@@ -27,6 +27,7 @@ public final class SimulatedEventLoop implements EventLoop {
   private long busyEndNanos;
   private long cpuNanos;
   private long iterationCount;
+  private long unreadRequestsIteration = Long.MIN_VALUE;
   private boolean running;
   private boolean paused;
   private boolean stopped;
@@ -79,6 +80,10 @@ public final class SimulatedEventLoop implements EventLoop {
 
   long getIterationCount() {
     return iterationCount;
+  }
+
+  void recordUnreadRequests() {
+    unreadRequestsIteration = iterationCount;
   }
 
   void chargeMessage(int byteCount) {
@@ -144,6 +149,11 @@ public final class SimulatedEventLoop implements EventLoop {
   @Override
   public void defer(Runnable task) {
     addTask(deferredTasks, task);
+  }
+
+  @Override
+  public boolean hasUnreadRequests() {
+    return unreadRequestsIteration >= iterationCount - 1;
   }
 
   @Override
