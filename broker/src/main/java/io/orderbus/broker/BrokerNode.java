@@ -134,7 +134,11 @@ public final class BrokerNode implements Node {
             archive,
             unreadableHistory,
             cache,
-            new BackgroundScheduler(eventLoop, targets::getSyncDelayNanos, cache::getOrderedBytes),
+            new BackgroundScheduler(
+                eventLoop,
+                config.tuning().getStepBytes(),
+                targets::getSyncDelayNanos,
+                cache::getOrderedBytes),
             clock,
             new LoopMonitor(node, eventLoop),
             new BrokerCounters(),

@@ -30,10 +30,7 @@ public final class LogCursor implements Cancellable {
     }
   }
 
-  /** How much a background step reads before it lets the event loop do other work. */
-  private static final int STEP_BYTES = 128 << 10;
-
-  /** The same for a call of {@link #resume}. */
+  /** How much a call of {@link #resume} reads before it lets the event loop do other work. */
   private static final int MAX_RESUME_BYTES = 1 << 20;
 
   /** Bounds the burst that follows a pause or a fetch. */
@@ -56,6 +53,7 @@ public final class LogCursor implements Cancellable {
   private final ReadAhead readAhead;
   private final WorkClass workClass;
   private final BiConsumer<WorkClass, BackgroundScheduler.Task> scheduler;
+  private final int stepBytes;
   private final Visitor visitor;
   private final Runnable onExpired;
   private final Consumer<UnreadableRange> onUnreadable;
@@ -88,6 +86,7 @@ public final class LogCursor implements Cancellable {
       ReadAhead readAhead,
       WorkClass workClass,
       BiConsumer<WorkClass, BackgroundScheduler.Task> scheduler,
+      int stepBytes,
       LogPosition position,
       Visitor visitor,
       Runnable onExpired,
@@ -97,6 +96,7 @@ public final class LogCursor implements Cancellable {
     this.readAhead = readAhead;
     this.workClass = workClass;
     this.scheduler = scheduler;
+    this.stepBytes = stepBytes;
     this.position = position;
     this.visitor = visitor;
     this.onExpired = onExpired;
@@ -189,7 +189,7 @@ public final class LogCursor implements Cancellable {
     // So offload stays within the tail cache on a busy loop, where reading the targets adds load.
     boolean onlyCopies = workClass == WorkClass.OFFLOAD && !isBehindTailCache();
     return retryBytes
-        + visitEntries(STEP_BYTES, Long.MAX_VALUE)
+        + visitEntries(stepBytes, Long.MAX_VALUE)
             / (onlyCopies ? BackgroundScheduler.COPIES_PER_TRANSFER : 1);
   }
 
@@ -242,7 +242,7 @@ public final class LogCursor implements Cancellable {
     readAhead.setWorkClass(getCurrentWorkClass());
     ByteBuf entries = readAhead.takeEntries(position);
     if (entries == null) {
-      entries = reader.copyCachedObjectEntries(position, STEP_BYTES);
+      entries = reader.copyCachedObjectEntries(position, stepBytes);
     }
     if (entries != null) {
       holdEntries(entries);

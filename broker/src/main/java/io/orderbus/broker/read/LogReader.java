@@ -127,6 +127,7 @@ public final class LogReader {
         readAhead,
         workClass,
         scheduler::submitTask,
+        scheduler.getStepBytes(),
         position,
         visitor,
         onExpired,

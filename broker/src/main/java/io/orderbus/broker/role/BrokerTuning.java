@@ -1,5 +1,6 @@
 package io.orderbus.broker.role;
 
+import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.Limits;
 import java.time.Duration;
 
@@ -58,6 +59,11 @@ public record BrokerTuning(
         auditInterval,
         Limits.MAX_PRODUCERS_PER_STREAM,
         /* readsTrimmedEntries= */ true);
+  }
+
+  /** Returns the size of a step of background work. */
+  public int getStepBytes() {
+    return Math.max(BackgroundScheduler.MIN_CHARGE_BYTES, fetchBytes / 2);
   }
 
   public BrokerTuning withMaxProducerCount(int rowCount) {

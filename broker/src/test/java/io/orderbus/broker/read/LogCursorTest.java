@@ -72,6 +72,7 @@ class LogCursorTest {
         new ReadAhead(null, null, null),
         WorkClass.CATCH_UP,
         (_, task) -> backgroundSteps.add(task::runStep),
+        128 << 10,
         LogPosition.atOffset(0),
         entry -> {
           assertThat(entry.getBaseOffset()).isEqualTo(visitedOffset);

@@ -33,19 +33,16 @@ public final class BackgroundScheduler {
   /** A byte that the loop sends or receives costs as much as this many copies in memory. */
   public static final int COPIES_PER_TRANSFER = 8;
 
-  private static final long MIN_CHARGE_BYTES = 8 << 10;
+  /** The least that a step is charged. */
+  public static final int MIN_CHARGE_BYTES = 8 << 10;
 
-  /**
-   * What one iteration may run beyond the minimum rate. So the surplus falls at once on a busy
-   * loop.
-   */
-  private static final long BURST_BYTES = 128 << 10;
+  private static final int DEFAULT_BURST_BYTES = 128 << 10;
 
   /**
    * The part of an iteration that earns the minimum rate. So an iteration runs a bounded amount,
    * and the share of background work falls to nothing as the appends fill the loop.
    */
-  private static final long MAX_CREDITED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+  private static final long MAX_CREDITED_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
 
   /** Also bounds how long the charges for work outside of tasks can delay a task. */
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -85,11 +82,12 @@ public final class BackgroundScheduler {
   }
 
   private final EventLoop eventLoop;
+  private final int burstBytes;
   private final BackgroundRate rate = new BackgroundRate();
   private final Map<WorkClass, WorkQueue> queues = new EnumMap<>(WorkClass.class);
 
   /** Negative after a charge that exceeded it. */
-  private double tokenBytes = BURST_BYTES;
+  private double tokenBytes;
 
   private long refillNanos;
   private long virtualTime;
@@ -99,16 +97,29 @@ public final class BackgroundScheduler {
   private long sampleAppendedBytes;
   private long chargedBytesSinceSample;
 
+  /** Starts a scheduler with the default burst. */
+  public BackgroundScheduler(
+      EventLoop eventLoop, LongSupplier appendDelayNanos, LongSupplier appendedBytes) {
+    this(eventLoop, DEFAULT_BURST_BYTES, appendDelayNanos, appendedBytes);
+  }
+
   /**
    * Starts a scheduler.
    *
+   * @param burstBytes what one iteration may run beyond the minimum rate. So the surplus falls at
+   *     once on a busy loop.
    * @param appendDelayNanos gives the current delay of the node's append path, or 0
    * @param appendedBytes gives the total size of the appends that later need this node's background
    *     work
    */
   public BackgroundScheduler(
-      EventLoop eventLoop, LongSupplier appendDelayNanos, LongSupplier appendedBytes) {
+      EventLoop eventLoop,
+      int burstBytes,
+      LongSupplier appendDelayNanos,
+      LongSupplier appendedBytes) {
     this.eventLoop = eventLoop;
+    this.burstBytes = burstBytes;
+    this.tokenBytes = burstBytes;
     this.refillNanos = eventLoop.getTimeNanos();
     this.sampleNanos = refillNanos;
     for (WorkClass workClass : WorkClass.values()) {
@@ -131,6 +142,11 @@ public final class BackgroundScheduler {
 
   public void cancelTask(WorkClass workClass, Task task) {
     getQueue(workClass).tasks.remove(task);
+  }
+
+  /** Returns how much a step should handle before it lets the event loop do other work. */
+  public int getStepBytes() {
+    return burstBytes;
   }
 
   /** Charges work that cannot wait, so that other work makes way for it. */
@@ -213,7 +229,7 @@ public final class BackgroundScheduler {
   }
 
   private void wakeUpFor(WorkQueue queue) {
-    if (queue.hasRunnableTask() && (refillTimer == null || queue.workClass.unpacedBytes > 0)) {
+    if (queue.hasRunnableTask() && (refillTimer == null || queue.workClass.unpacedStepCount > 0)) {
       if (!runRequested) {
         refillTokens();
       }
@@ -232,7 +248,8 @@ public final class BackgroundScheduler {
   private void runTasks() {
     for (WorkQueue queue : queues.values()) {
       long byteCount = 0;
-      while (byteCount < queue.workClass.unpacedBytes && queue.hasRunnableTask()) {
+      while (byteCount < (long) queue.workClass.unpacedStepCount * burstBytes
+          && queue.hasRunnableTask()) {
         byteCount += queue.runTask();
       }
     }
@@ -277,7 +294,7 @@ public final class BackgroundScheduler {
     long waitNanos =
         runRequested || refillTimer != null ? Math.min(elapsedNanos, MAX_CREDITED_WAIT_NANOS) : 0;
     double limitBytes =
-        Math.max(tokenBytes, BURST_BYTES + rate.getMinBytesPerSecond() * waitNanos / 1e9);
+        Math.max(tokenBytes, burstBytes + rate.getMinBytesPerSecond() * waitNanos / 1e9);
     tokenBytes = Math.min(tokenBytes + getRefillBytesPerSecond() * elapsedNanos / 1e9, limitBytes);
   }
 

@@ -3,9 +3,9 @@ package io.orderbus.node.background;
 /** The kinds of background work, and what each may use. */
 public enum WorkClass {
   /** A search or replay of the log that a producer or a query waits for. */
-  SEARCH(1 << 20, 0, 12),
+  SEARCH(8, 0, 12),
   /** A reader that is behind, within the tail cache. */
-  TAIL_READ(128 << 10, 0, 0),
+  TAIL_READ(1, 0, 0),
   /** The roll of a stream that can commit. */
   ROLL(0, 16, 0),
   /** The start of a stream's use of the object store. */
@@ -23,8 +23,8 @@ public enum WorkClass {
   COMPACTION(0, 4, 0),
   SCRUB(0, 1, 0);
 
-  /** For work that waits for no tokens: what each iteration of the event loop runs of it. */
-  final int unpacedBytes;
+  /** For work that waits for no tokens: how many full steps each iteration of the loop runs. */
+  final int unpacedStepCount;
 
   /** For other work: its share of the rate, relative to those of the classes that also wait. */
   final int weight;
@@ -32,8 +32,8 @@ public enum WorkClass {
   /** Bounds its memory. A buffer holds a range that is read ahead, or an object. */
   final int maxBufferCount;
 
-  WorkClass(int unpacedBytes, int weight, int maxBufferCount) {
-    this.unpacedBytes = unpacedBytes;
+  WorkClass(int unpacedStepCount, int weight, int maxBufferCount) {
+    this.unpacedStepCount = unpacedStepCount;
     this.weight = weight;
     this.maxBufferCount = maxBufferCount;
   }
