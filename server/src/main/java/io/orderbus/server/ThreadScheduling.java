@@ -21,17 +21,25 @@ import java.util.regex.Pattern;
  * journal/background-threads.md.
  */
 final class ThreadScheduling {
-  /** The compilers, the threads of the object transfers, and long disk reads. */
-  private static final Pattern BACKGROUND_NAMES =
-      Pattern.compile("C[12] Compiler.*|ForkJoinPool-.*|s3-write|scrub|read-background");
+  private static final Pattern COMPILER_NAMES = Pattern.compile("C[12] Compiler.*");
+
+  /** The threads of the object transfers, and of long disk reads. */
+  private static final Pattern TRANSFER_NAMES =
+      Pattern.compile("ForkJoinPool-.*|s3-write|scrub|read-background");
 
   /** Background threads that keep their priority, because they take part in pauses. */
   private static final String COLLECTOR_NAME_PREFIX = "ZWorker";
 
   private static final String WAL_WRITER_NAME = "wal-writer";
 
-  /** A safepoint or a lock can make the loop wait for such a thread, so it must not starve. */
-  private static final int BACKGROUND_NICE_VALUE = 10;
+  /** For the compilers, which a safepoint rarely waits for, and for the warm-up. */
+  private static final int COMPILER_NICE_VALUE = 10;
+
+  /**
+   * The loop stops at each safepoint until every thread in Java code has reached it. At nice 10,
+   * that took 46 ms beside a starting JVM; see journal/recovery-load.md.
+   */
+  private static final int TRANSFER_NICE_VALUE = 5;
 
   /** With fewer, the background threads need the first core too. */
   private static final int MIN_CORE_COUNT = 3;
@@ -82,10 +90,10 @@ final class ThreadScheduling {
    * cores.
    */
   void prepareWarmUpThread() {
-    scheduler.setPriority(scheduler.getCurrentThreadId(), BACKGROUND_NICE_VALUE, 0);
+    scheduler.setPriority(scheduler.getCurrentThreadId(), COMPILER_NICE_VALUE, 0);
     listThreadIds().stream()
-        .filter(threadId -> BACKGROUND_NAMES.matcher(readName(threadId)).matches())
-        .forEach(id -> scheduler.setPriority(Integer.parseInt(id), BACKGROUND_NICE_VALUE, 0));
+        .filter(threadId -> COMPILER_NAMES.matcher(readName(threadId)).matches())
+        .forEach(id -> scheduler.setPriority(Integer.parseInt(id), COMPILER_NICE_VALUE, 0));
   }
 
   void updateThreads(boolean pinsAppendPath) {
@@ -104,9 +112,10 @@ final class ThreadScheduling {
   private void updateThread(String threadId) {
     int id = Integer.parseInt(threadId);
     String name = readName(threadId);
-    boolean isBackground = BACKGROUND_NAMES.matcher(name).matches();
+    boolean isCompiler = COMPILER_NAMES.matcher(name).matches();
+    boolean isBackground = isCompiler || TRANSFER_NAMES.matcher(name).matches();
     if (isBackground) {
-      scheduler.setPriority(id, BACKGROUND_NICE_VALUE, 0);
+      scheduler.setPriority(id, isCompiler ? COMPILER_NICE_VALUE : TRANSFER_NICE_VALUE, 0);
     } else {
       scheduler.setPriority(
           id, MIN_NICE_VALUE, name.startsWith(COLLECTOR_NAME_PREFIX) ? 0 : SHORT_SLICE_NANOS);

@@ -13,6 +13,8 @@ import java.util.concurrent.Executors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 @EnabledOnOs(OS.LINUX)
 class ThreadSchedulingTest {
@@ -34,14 +36,16 @@ class ThreadSchedulingTest {
     }
   }
 
-  @Test
-  void lowersPriorityOfBackgroundThreadAndTakesOneCore() throws Exception {
+  @ParameterizedTest
+  @CsvSource({"scrub, 5", "C2 CompilerThread0, 10"})
+  void lowersPriorityOfBackgroundThreadAndTakesOneCore(String threadName, int niceValue)
+      throws Exception {
     int coreCount = readScheduling().coreCount();
 
-    assertThat(getSchedulingAfterUpdate("scrub", false))
+    assertThat(getSchedulingAfterUpdate(threadName, false))
         .isEqualTo(
             new Scheduling(
-                Math.max(10, readScheduling().niceValue()),
+                Math.max(niceValue, readScheduling().niceValue()),
                 coreCount > 2 ? coreCount - 1 : coreCount));
   }
 
