@@ -35,12 +35,37 @@ earned it more. An outage of 10 s, one seed; a factor of 1.95 leaves the hot own
 | 25 ms | 6.5, 21, 250 | 3% | Shrinks |
 | 2 ms, with offload from the cache unpaced | 6.0, 11, 15 | None | Grows while the load lasts |
 
-The choice is **4 ms**, between the two. An iteration then runs at most 128 KiB plus 4 ms of the minimum rate, so the drain's share falls to nothing as the appends fill the loop.
-In `SaturatedOwnerTest`, the longest acknowledgement during a drain fell from 277 to 35 ms. The cost is that a backlog on a saturated owner waits on the targets until the load falls or the stream moves.
+The first choice was 4 ms, between the two ("Bound the background work of a long iteration"). In `SaturatedOwnerTest`, the longest acknowledgement during a drain fell from 277 to 35 ms.
+
+**That did not survive the brokers' read limit.** With at most 256 KiB of appends from each connection, a saturated loop has short iterations, and the drain kept a fixed share of each: 302 ms, and refusals after a failover
+in `PeakFailureTest`. The length of an iteration was only an inference. The loop knows when it leaves appends unread, so it now says that, and the rate then falls to an eighth of the minimum: **18 ms**.
+A smaller read limit for the link of the background reads gained nothing (28 ms against 30 in `PeakFailureTest`).
+
+The credit is now **2 ms**: with 4, acknowledgements still took 23 ms two seconds after a failover. The cost is that a backlog on a saturated owner waits on the targets until the load falls or the stream moves.
 It needs no rule for full targets: they refuse appends, and that frees the loop.
 
 **The bound alone made things worse** on a loop with iterations of 15 ms, as on a stolen core. Offload fell behind the tail cache, and read 50 MB back from the targets in 3 s. A step
 within the cache only copies, so it is now charged an eighth of its bytes, and reads nothing back. An unpaced class would need 2 MiB in each iteration for that case, which every normal iteration would feel.
+
+## The tail cache
+
+With eviction by age, the busy streams' offload stays within the cache. But a slow stream needs up to 5 s to fill an object, longer than the cache lasts. With 48 streams on each broker (`UnoffloadedTailTest`), offload read
+7 MB back in 6 s, an eighth of all bytes. An owner now keeps its unoffloaded entries, up to a 32nd of the cache. That still left 2 MB: an eviction frees whole chunks, and passed the watermark. It now stops there, and nothing is read back.
+
+## Safepoints beside a starting server
+
+In a quiet run, a broker's return rejected 72,000 orders in the 2 s in which its JVM started on its neighbours' shared cores. A start runs at nice 0, and an unprivileged process cannot raise its priority again afterwards.
+So the running server must tolerate it. Its transfers ran Java code at nice 10, and a safepoint waits for them. Two busy Java threads shared two cores with three busy processes, for 60 safepoints in each row:
+
+| Nice value, and slice | Safepoint p50, p90, max, ms |
+|---|---|
+| 10 | 46, 63, 96 |
+| 10, 200 µs | 46, 58, 68 |
+| **5** | 6.5, 12, 22 |
+| 5, 200 µs | 10, 22, 27 |
+| 0 | 5.5, 6.7, 9.9 |
+
+Transfers and background reads now have nice 5. That also ranks them above the compilers and a neighbour's warm-up, which have 10.
 
 ## Read priorities
 
@@ -61,7 +86,7 @@ reached the end, where that test needs it to pause.
 ## Downloads
 
 Objects were downloaded into a pool on the heap, and download threads allocated from it. That suggests two causes for the blocked loops: heap growth with frequent collections, and the pool's lock,
-which the loop needs to release an object. **Neither is confirmed.** Both are removed. The pool is off the heap, a broker's warm-up makes it resident, and only the loop allocates and releases.
+which the loop needs to release an object. **Neither is confirmed**, and the safepoints above are a third. Both are removed. The pool is off the heap, a broker's warm-up makes it resident, and only the loop allocates and releases.
 
 The loop's own pool was not used: its reserve pins a buffer every 2 MiB, so no object of 4 MiB fits. The cost is 256 MiB more resident memory for a broker that warms up.
 
