@@ -119,6 +119,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Operator mistakes and the status in the random simulation](simulated-operator-mistakes.md)
 - [Fault tests on real processes](real-process-faults.md)
 - [The history, its checker and the load generator](history-checker.md)
+- [Test groups side by side](test-groups.md)
 - [The independent check](independent-check.md)
 
 ## Reviews and trials by models
