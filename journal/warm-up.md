@@ -121,7 +121,8 @@ At the peak, a restarted server's warm-up also ran at a higher priority than its
 | The same without a warm-up | 4.8 s | 5.6 s | 8.9 s |
 | Now, with the warm-up | 4.4 s | 4.9 s | 8.3 s |
 
-Of the remaining time, 2 to 3 s is the JVM's start and class loading. A class data archive was not tried. The postponed warm-up runs beside real traffic, and acknowledgements took up to 119 ms when all nine began.
+Of the remaining time, 2 to 3 s is the JVM's start and class loading. A class data archive was not tried. In that run the postponed warm-ups ran beside real traffic, and acknowledgements took up to 119 ms when all nine began.
+So a node whose loop is over 40% busy now omits it. Waiting for a quiet period instead could start it seconds before the next open.
 
 **Not chosen.** Joining at once whenever no leader answers would also cover a first start. But that cluster would then test its paths and place its streams while fifteen warm-ups starve it.
 

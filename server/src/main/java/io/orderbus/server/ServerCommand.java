@@ -27,6 +27,7 @@ import io.orderbus.transport.netty.NettyRuntime;
 import io.orderbus.transport.tls.FileWatcher;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -147,7 +148,10 @@ abstract class ServerCommand implements Callable<Void> {
     CompletableFuture<?> warmedUp =
         warmUpEnabled
             ? warmUp.runAfterJoining(
-                () -> runtime.invokeAndWait(node::findReadinessProblem).isEmpty())
+                () -> runtime.invokeAndWait(node::findReadinessProblem).isEmpty(),
+                () ->
+                    runtime.invokeAndWait(
+                        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime))
             : CompletableFuture.completedFuture(null);
     // A controller has no traffic to prepare for, so only its first failover needs the warm-up.
     CompletableFuture<?> prepared =

@@ -7,6 +7,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,6 +31,9 @@ public final class WarmUpSchedule {
 
   private static final Logger LOG = LoggerFactory.getLogger(WarmUpSchedule.class);
   private static final long READINESS_POLL_NANOS = Duration.ofMillis(100).toNanos();
+
+  /** A loop with little input is paced to about a quarter of a core. */
+  private static final double MAX_LOOP_SHARE = 0.4;
 
   private final Timing timing;
   private final Function<CompletableFuture<?>, CompletableFuture<?>> warmUp;
@@ -68,24 +72,39 @@ public final class WarmUpSchedule {
     }
   }
 
-  /** Runs the warm-up later, unless it has run. Returns its end. */
-  public CompletableFuture<?> runAfterJoining(BooleanSupplier isNodeReady) {
+  /**
+   * Runs the warm-up later, unless it has run or the node is then under load. Returns its end.
+   *
+   * @param loopCpuNanos gives the total CPU time of the node's event loop
+   */
+  public CompletableFuture<?> runAfterJoining(
+      BooleanSupplier isNodeReady, LongSupplier loopCpuNanos) {
     return warmedUp
         ? firstAttempt
-        : firstAttempt
-            .thenRunAsync(
-                () -> waitForRecovery(isNodeReady),
-                Thread.ofPlatform().name("warm-up-delay").daemon()::start)
-            .thenCompose(_ -> warmUp.apply(new CompletableFuture<>()));
+        : firstAttempt.thenRunAsync(
+            () -> {
+              waitUntilReady(isNodeReady);
+              runUnlessLoaded(loopCpuNanos);
+            },
+            Thread.ofPlatform().name("warm-up-delay").daemon()::start);
   }
 
-  private void waitForRecovery(BooleanSupplier isNodeReady) {
+  private void waitUntilReady(BooleanSupplier isNodeReady) {
     long deadlineNanos = System.nanoTime() + timing.readinessTimeout.toNanos();
     while (!isNodeReady.getAsBoolean() && System.nanoTime() - deadlineNanos < 0) {
       LockSupport.parkNanos(READINESS_POLL_NANOS);
     }
-    new CompletableFuture<>()
-        .completeOnTimeout(null, timing.postponement.toNanos(), NANOSECONDS)
-        .join();
+  }
+
+  private void runUnlessLoaded(LongSupplier loopCpuNanos) {
+    long startCpuNanos = loopCpuNanos.getAsLong();
+    long delayNanos = timing.postponement.toNanos();
+    new CompletableFuture<>().completeOnTimeout(null, delayNanos, NANOSECONDS).join();
+    if (loopCpuNanos.getAsLong() - startCpuNanos > MAX_LOOP_SHARE * delayNanos) {
+      LOG.info(
+          "omitting the warm-up, because the node's traffic needs its cores and compiles its code");
+    } else {
+      warmUp.apply(new CompletableFuture<>()).join();
+    }
   }
 }

@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -15,12 +16,14 @@ import org.junit.jupiter.api.Timeout;
 class WarmUpScheduleTest {
   private static final Duration UNREACHED_TIMEOUT = Duration.ofHours(1);
   private static final WarmUpSchedule.Timing TIMING =
-      new WarmUpSchedule.Timing(UNREACHED_TIMEOUT, Duration.ZERO, UNREACHED_TIMEOUT);
+      new WarmUpSchedule.Timing(UNREACHED_TIMEOUT, Duration.ofMillis(1), UNREACHED_TIMEOUT);
 
   private final CompletableFuture<?> report = new CompletableFuture<>();
   private final CompletableFuture<?> outage = new CompletableFuture<>();
   private final AtomicInteger readinessCheckCount = new AtomicInteger();
+  private final AtomicLong loopCpuNanos = new AtomicLong();
   private final List<String> events = new CopyOnWriteArrayList<>();
+  private long cpuNanosPerSample;
 
   @Test
   void warmsUpOnceBeforeJoiningAHealthyCluster() {
@@ -38,6 +41,16 @@ class WarmUpScheduleTest {
     runSchedule(new WarmUpSchedule(TIMING, this::completeWarmUp));
 
     assertThat(events).containsExactly("join", "ready", "warm-up");
+  }
+
+  @Test
+  void omitsThePostponedWarmUpUnderLoad() {
+    outage.complete(null);
+    cpuNanosPerSample = TIMING.postponement().toNanos();
+
+    runSchedule(new WarmUpSchedule(TIMING, this::completeWarmUp));
+
+    assertThat(events).containsExactly("join", "ready");
   }
 
   @Test
@@ -69,7 +82,9 @@ class WarmUpScheduleTest {
     schedule.runBeforeJoining(report, outage);
     events.add("join");
     schedule
-        .runAfterJoining(() -> readinessCheckCount.incrementAndGet() > 2 && events.add("ready"))
+        .runAfterJoining(
+            () -> readinessCheckCount.incrementAndGet() > 2 && events.add("ready"),
+            () -> loopCpuNanos.addAndGet(cpuNanosPerSample))
         .join();
   }
 
