@@ -27,8 +27,12 @@ a new owner, and runs the sweeps of whole prefixes in the background, 16 at a ti
 | 100 million markers in `-generations/`, and before the objects and the watermark markers of three streams | `verify` took 2.8 s and `restore` 2.7 s. No listing passed them. |
 | Also 700 million before the descriptors, a scan of 38 s | Both took 78 s. The search for ids without a descriptor ran on into `streams/`, and scanned them again. With the first digit of an id in its prefix, both take 41 s. |
 
-**Cost.** One more virtual thread for each listing, and one trivial listing at a time while any is slow. A slow listing is raced by a 4 s request at doubling intervals.
+**Cost.** One more virtual thread for each listing, and one trivial listing at a time while any is slow. A slow listing has two requests: the first, and a repetition that is replaced at doubling intervals.
 What an earlier owner had not deleted waits for the background sweep.
+
+**A dropped connection during a slow scan.** At first each repetition had 4 s. A second model tester found that a scan of over 4 s could then never replace a first request whose connection was dropped:
+the probes succeeded, so the listing waited for the socket timeout of 6 h. That holds a sweep, or `verify` and `restore`. A repetition now runs until the next one starts, so one outlasts any scan.
+The price is that the server scans twice meanwhile. A device that drops every connection which is idle for less than the scan still defeats it. TCP keepalive was not tried.
 
 **Remains.** A server that answers a long scan with an error, and not late, fails that listing each time. Only its sweep waits for it.
 

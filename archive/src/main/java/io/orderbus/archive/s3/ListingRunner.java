@@ -4,6 +4,7 @@ import io.orderbus.archive.ObjectStore.Page;
 import io.orderbus.archive.s3.RequestPool.Payload;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -84,11 +85,18 @@ final class ListingRunner implements AutoCloseable {
   private Optional<Page> tryRequest(Supplier<Page> request) {
     Future<Page> attempt = sendRequest(request);
     try {
-      return awaitPage(attempt, timeoutNanos);
-    } catch (RuntimeException _) {
-      return Optional.empty();
+      return awaitSuccess(attempt, timeoutNanos);
     } finally {
       attempt.cancel(/* mayInterruptIfRunning= */ true);
+    }
+  }
+
+  /** Like {@link #awaitPage}, but also returns empty if {@code attempt} has failed. */
+  private static Optional<Page> awaitSuccess(Future<Page> attempt, long durationNanos) {
+    try {
+      return awaitPage(attempt, durationNanos);
+    } catch (RuntimeException _) {
+      return Optional.empty();
     }
   }
 
@@ -151,14 +159,22 @@ final class ListingRunner implements AutoCloseable {
       }
     }
 
+    /**
+     * A connection that a NAT device has dropped looks like a slow scan, so a repetition races
+     * {@code attempt}. It is replaced at doubling intervals, so that one outlasts any scan.
+     */
     private void finishSlowAttempt(Future<Page> attempt) {
+      Future<Page> repetition = new CompletableFuture<>();
       try {
         Optional<Page> page = Optional.empty();
         for (long round = 1; page.isEmpty(); round++) {
-          // A connection that a NAT device has dropped looks the same, so new attempts race it.
-          page =
-              (Long.bitCount(round) == 1 ? tryRequest(request) : Optional.<Page>empty())
-                  .or(() -> awaitWithProbe(attempt, MAX_SILENT_TIMEOUT_COUNT * timeoutNanos));
+          page = awaitSuccess(repetition, /* durationNanos= */ 0);
+          if (page.isEmpty() && Long.bitCount(round) == 1) {
+            repetition.cancel(/* mayInterruptIfRunning= */ true);
+            repetition = sendRequest(request);
+            page = awaitSuccess(repetition, timeoutNanos);
+          }
+          page = page.or(() -> awaitWithProbe(attempt, MAX_SILENT_TIMEOUT_COUNT * timeoutNanos));
         }
         Page result = page.get();
         runCallback(() -> onPage.accept(result));
@@ -166,6 +182,7 @@ final class ListingRunner implements AutoCloseable {
         reportFailure(e);
       } finally {
         attempt.cancel(/* mayInterruptIfRunning= */ true);
+        repetition.cancel(/* mayInterruptIfRunning= */ true);
         slowPermits.release();
       }
     }

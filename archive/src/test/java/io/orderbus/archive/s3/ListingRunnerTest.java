@@ -62,6 +62,16 @@ class ListingRunnerTest {
         .succeedsWithin(RESULT_TIMEOUT);
   }
 
+  /** Each repetition needs more than the timeout, and the server answers every probe. */
+  @Test
+  void repeatsASlowRequestWhoseConnectionIsDropped() {
+    AtomicBoolean isRepetition = new AtomicBoolean();
+    Supplier<Page> request =
+        () -> isRepetition.getAndSet(true) ? scanFor(Duration.ofSeconds(5)) : awaitScanEnd();
+
+    assertThat(submitListing(request, () -> PAGE)).succeedsWithin(RESULT_TIMEOUT);
+  }
+
   private CompletableFuture<Page> submitListing(Supplier<Page> request, Supplier<Page> probe) {
     CompletableFuture<Page> page = new CompletableFuture<>();
     runner.submitListing(request, probe, page::complete, page::completeExceptionally);
@@ -71,6 +81,15 @@ class ListingRunnerTest {
   private Page awaitScanEnd() {
     try {
       scanEnd.await();
+      return PAGE;
+    } catch (InterruptedException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  private static Page scanFor(Duration duration) {
+    try {
+      Thread.sleep(duration);
       return PAGE;
     } catch (InterruptedException e) {
       throw new IllegalStateException(e);
