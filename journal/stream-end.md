@@ -36,6 +36,9 @@ So `MarkerRepair` turns the targets' watermark into a marker once, before the me
 At first each watermark waited for that second. A cluster that was killed right after an offload had then not stored it, which the first tests missed: their WAL files were so small that each trim wrote the manifest.
 Now one watermark a second is written at once. Only those of a busy cluster's last second can be missing.
 
+A model tester suspected that `MarkerRepair` misses the only target with the last watermark if that starts late, since it asks only running targets. It does, but that target has a newer metadata version too,
+so its start is a further accepted loss, which repeats the repair. `OlderMetadataGapTest.waitsForALostObjectWhoseWatermarkOnlyALateTargetHas` keeps that so.
+
 A separate file was rejected by reasoning: nothing would order it before the reuse of a WAL file.
 
 ## Two cases without a fix

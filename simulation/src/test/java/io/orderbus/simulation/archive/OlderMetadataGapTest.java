@@ -293,6 +293,33 @@ class OlderMetadataGapTest {
         .anyMatch(problem -> problem.description().contains(" to %d.".formatted(endOffset - 1)));
   }
 
+  /** Of the other targets, one has missed the last watermark, and one has lost its disk. */
+  @Test
+  void waitsForALostObjectWhoseWatermarkOnlyALateTargetHas() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    Producer producer = venue.openProducer("gateway");
+    venue.appendObjects(producer, 1);
+    venue.cluster.getServer("target-a1").kill();
+    venue.appendObjects(producer, 1);
+    venue.cluster.runFor(ofSeconds(7));
+    venue.cluster.getServers().forEach(ServerHost::kill);
+    venue.cluster.getServer("target-b1").replaceMachine();
+    venue.cluster.getServer("target-b1").start();
+    removeObjects(key -> key.end().offset() == 30);
+    venue.getObjects().keySet().removeIf(key -> key.startsWith(".watermarks/"));
+    ServerHost lateTarget = venue.cluster.getServer("target-c1");
+
+    venue.startOnBackup(backup);
+    lateTarget.kill();
+    venue.cluster.runFor(ofSeconds(20));
+    lateTarget.start();
+    venue.cluster.runFor(ofSeconds(20));
+
+    assertThat(venue.getMetadata().getOrigins()).isEmpty();
+    assertThat(venue.waitForResult(venue.client.getAdmin().getClusterStatusAsync()).problems())
+        .anyMatch(problem -> problem.description().contains("records from offset 20 to 29"));
+  }
+
   @Test
   void endsBeforeALostLastObjectOnceItsMarkersAreDeleted() throws IOException {
     Runnable backup = backUpAndReplaceSegment();
