@@ -48,3 +48,26 @@ The broker takes a part that the wrong bucket lacks for a lost one. No fix was t
 
 The new faults have gaps. Clients in a throttled zone need not progress, no fault starts at a duplicate process,
 and the end of a bandwidth limit resets the busy connections, which would hide a stall that only a reconnect ends.
+
+## After 6385c03d: the archive, the offline tools and the schema
+
+Another model, which wrote none of these changes, read each removed or changed line of those tests up to 80a8b255, and the changes of `docs/guarantees.md`. It ran no old form of a test.
+It found no test that is weaker for behavior that the product still has. It did not review the tests of overload, rolls, caches and scheduling.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `LostContinuationTest` | Two expected failures pass. The case that resumes no longer loses offloaded records, and no case requires two origins before the objects are put back. | Stricter. The old case expected those offsets to be reused, which was the bug. Its setup remains in two cases: the stream must wait, and resume once the objects are back or the markers are deleted. Both now compare the records, and the first requires the old report of `verify`. |
+| `AlternatingEndpointTest` | The expected failure that required the original bucket to win is deleted. | Accepted. It never passed, and [no design can pass it](stream-end.md#two-cases-without-a-fix). The case that requires all objects in one of the two servers is unchanged. |
+| `ExpiryRuleTest` | An expected failure passes. | Stricter, with the same body. |
+| `WatermarkMarkersTest`, `SelectiveUploadFailureTest` | New types and signatures | As strict. |
+| `VersionListingTest` | The keys are in a stream's directory, and one comparison ignores the new `listingMillis`. | Stricter. The old prefix `venue/` has its own case. |
+| `WatermarkMarkerTest`, `ArchiveCluster` | The fault also applies to copies, since a marker is now one. | As strict: the old fault would no longer trigger. |
+| `OlderMetadataGapTest`, `AcceptedLossTest`, `S3UploadTest`, `InMemoryObjectStore`, `RandomRun` | Additions. The store's clock no longer starts at 0, which means an unknown time. | As strict. A run without an upgrade has no new draw. |
+| `SchemaTest` | Decodes and encodes the released samples, where it compared new samples with a golden file. | As strict for clients and stored types: each remaining line is one of 6385c03d. The 11 enums moved to the schema files. The 56 messages between servers have no fixed bytes until version 4 is released, since servers refuse version 3. |
+| `FormatVersionTest` | The new code generated the files of version 3. | Stricter, since any addition without `@Since` fails. The reviewer generated four of them with the code of 6385c03d. The controller log, the checkpoint and the manifest are equal, and the wire format is a subset without the servers' messages. |
+| `DataFixtureTest` | The start of the cluster moved. | As strict. The old fixtures have the same bytes. |
+| `DelayedCommandTest`, `NodeOperationsTest`, `WireVersionTest`, `HandshakeTest` | The cases of wire version 2 are deleted, or use version 3. | They follow a **withdrawn feature**: clients of 0.2.0 are refused, as the changelog says. |
+
+`docs/guarantees.md` excludes two more faults of the object store. Both were open known issues, and the reviewer agrees with both proofs. No other promise changed.
+One new sentence promised too much: that `accept-older-metadata` reports lost objects and markers "while one target has its disk". That target must have stored the watermark, which it does not
+while it is down, or before an upgrade is finalized. The sentence now says so.
