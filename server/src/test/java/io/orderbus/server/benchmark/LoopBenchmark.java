@@ -7,12 +7,14 @@ import io.orderbus.transport.netty.SteppedLoop.Usage;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.ToDoubleFunction;
+import java.util.function.ToLongFunction;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,8 +29,12 @@ import picocli.CommandLine.Option;
 final class LoopBenchmark implements Callable<Integer> {
   private static final int WINDOW_ROUND_COUNT = 50;
 
-  /** What each row has used in one window. */
-  private record Window(long recordCount, Map<String, Usage> usages) {}
+  /** What each iteration of each row has used in one window. */
+  private record Window(long recordCount, Map<String, List<Usage>> usages) {
+    double divideByRecords(String row, ToLongFunction<Usage> figure) {
+      return (double) figure.applyAsLong(sumUsages(usages.get(row))) / (double) recordCount;
+    }
+  }
 
   @Option(names = "--period-micros", description = "The time between two iterations of a loop.")
   private long periodMicros = 1000;
@@ -79,22 +85,22 @@ final class LoopBenchmark implements Callable<Integer> {
       SteppedCluster cluster, PeakLoad load, Duration period, double rateFactor)
       throws InterruptedException {
     long startRecordCount = load.getReadRecordCount();
-    Usage application = Usage.ZERO;
+    List<Usage> application = new ArrayList<>();
     for (int round = 0; round < WINDOW_ROUND_COUNT; round++) {
       Usage start = Usage.ofCurrentThread();
       load.runRound(period, rateFactor);
-      application = application.add(Usage.ofCurrentThread().subtract(start));
+      application.add(Usage.ofCurrentThread().subtract(start));
       cluster.runRound();
     }
-    Map<Identity, Usage> loops = cluster.takeUsages();
-    Map<String, Usage> rows = new LinkedHashMap<>();
+    Map<Identity, List<Usage>> loops = cluster.takeUsages();
+    Map<String, List<Usage>> rows = new LinkedHashMap<>();
     for (Role role : List.of(Role.BROKER, Role.STORAGE, Role.CLIENT)) {
-      List<Usage> usages =
+      List<List<Usage>> usages =
           loops.keySet().stream().filter(member -> member.role() == role).map(loops::get).toList();
-      rows.put(role.formatName() + " loops", usages.stream().reduce(Usage.ZERO, Usage::add));
+      rows.put(role.formatName() + " loops", usages.stream().flatMap(List::stream).toList());
       rows.put(
           "  busiest " + role.formatName(),
-          usages.stream().max(Comparator.comparingLong(Usage::cpuNanos)).orElseThrow());
+          Collections.max(usages, Comparator.comparingLong(loop -> sumUsages(loop).cpuNanos())));
     }
     rows.put("application", application);
     return new Window(load.getReadRecordCount() - startRecordCount, rows);
@@ -103,22 +109,36 @@ final class LoopBenchmark implements Callable<Integer> {
   private void printMedians(List<Window> windows) {
     double windowNanos = 1000.0 * (double) periodMicros * WINDOW_ROUND_COUNT;
     System.out.printf(
-        "records_per_second=%.0f%n%-18s %10s %13s %6s%n",
+        "records_per_second=%.0f%n%-18s %10s %13s %6s %17s %8s%n",
         computeMedian(windows, window -> 1e9 * (double) window.recordCount / windowNanos),
         "",
         "ns/record",
         "bytes/record",
-        "cores");
+        "cores",
+        "iteration p50, us",
+        "p99, us");
     for (String row : windows.getFirst().usages.keySet()) {
+      long[] iterationMicros =
+          windows.stream()
+              .flatMap(window -> window.usages.get(row).stream())
+              .mapToLong(usage -> usage.cpuNanos() / 1000)
+              .sorted()
+              .toArray();
       System.out.printf(
-          "%-18s %10.0f %13.1f %6.2f%n",
+          "%-18s %10.0f %13.1f %6.2f %17d %8d%n",
           row,
+          computeMedian(windows, window -> window.divideByRecords(row, Usage::cpuNanos)),
+          computeMedian(windows, window -> window.divideByRecords(row, Usage::allocatedBytes)),
           computeMedian(
-              windows, w -> (double) w.usages.get(row).cpuNanos() / (double) w.recordCount),
-          computeMedian(
-              windows, w -> (double) w.usages.get(row).allocatedBytes() / (double) w.recordCount),
-          computeMedian(windows, w -> (double) w.usages.get(row).cpuNanos() / windowNanos));
+              windows,
+              window -> (double) sumUsages(window.usages.get(row)).cpuNanos() / windowNanos),
+          iterationMicros[iterationMicros.length / 2],
+          iterationMicros[iterationMicros.length * 99 / 100]);
     }
+  }
+
+  private static Usage sumUsages(List<Usage> usages) {
+    return usages.stream().reduce(Usage.ZERO, Usage::add);
   }
 
   private static double computeMedian(List<Window> windows, ToDoubleFunction<Window> figure) {

@@ -61,7 +61,7 @@ final class SteppedCluster {
   private final Map<Identity, String> zones = new LinkedHashMap<>();
   private final Map<Identity, Address> addresses = new LinkedHashMap<>();
   private final Map<Identity, SteppedLoop> loops = new LinkedHashMap<>();
-  private final Map<Identity, Usage> usages = new HashMap<>();
+  private final Map<Identity, List<Usage>> usages = new HashMap<>();
   private final Map<String, List<OrderbusClient>> clientsByZone = new HashMap<>();
   private final Duration period;
 
@@ -98,7 +98,9 @@ final class SteppedCluster {
   void runRound() throws InterruptedException {
     clock.advance(period.toNanos(), TimeUnit.NANOSECONDS);
     for (Map.Entry<Identity, SteppedLoop> loop : loops.entrySet()) {
-      usages.merge(loop.getKey(), loop.getValue().runIteration(), Usage::add);
+      usages
+          .computeIfAbsent(loop.getKey(), _ -> new ArrayList<>())
+          .add(loop.getValue().runIteration());
     }
   }
 
@@ -110,9 +112,9 @@ final class SteppedCluster {
     return futures.stream().map(CompletableFuture::join).toList();
   }
 
-  /** Returns what each loop has used since the previous call. */
-  Map<Identity, Usage> takeUsages() {
-    Map<Identity, Usage> taken = Map.copyOf(usages);
+  /** Returns what each iteration of each loop has used since the previous call. */
+  Map<Identity, List<Usage>> takeUsages() {
+    Map<Identity, List<Usage>> taken = Map.copyOf(usages);
     usages.clear();
     return taken;
   }
