@@ -2,11 +2,10 @@ package io.orderbus.client.internal;
 
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.orderbus.client.internal.write.WriteFormat;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.log.ProducerEpochMap;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.SuspendReason;
@@ -50,8 +49,7 @@ final class SessionTable {
   }
 
   private final IntObjectMap<ProducerMachine> producersById = new IntObjectHashMap<>();
-  private final IntObjectMap<LongObjectMap<EpochHandler>> handlersByStreamAndEpoch =
-      new IntObjectHashMap<>();
+  private final ProducerEpochMap<EpochHandler> epochHandlers = new ProducerEpochMap<>();
   private final IntObjectMap<ReaderMachine> readersBySubscriptionId = new IntObjectHashMap<>();
   private final ClientMessage.Acks.Handler ackHandler = this::handleAck;
 
@@ -113,13 +111,11 @@ final class SessionTable {
   }
 
   void addEpoch(int streamId, long producerEpoch, EpochHandler handler) {
-    handlersByStreamAndEpoch
-        .computeIfAbsent(streamId, unused -> new LongObjectHashMap<>())
-        .put(producerEpoch, handler);
+    epochHandlers.put(streamId, producerEpoch, handler);
   }
 
   void removeEpoch(int streamId, long producerEpoch) {
-    handlersByStreamAndEpoch.get(streamId).remove(producerEpoch);
+    epochHandlers.remove(streamId, producerEpoch);
   }
 
   void addSubscription(int subscriptionId, ReaderMachine reader) {
@@ -172,16 +168,16 @@ final class SessionTable {
       Optional.ofNullable(readersBySubscriptionId.get(unreadable.subscriptionId()))
           .ifPresent(reader -> reader.handleUnreadable(broker, unreadable.range()));
     } else if (message instanceof ClientMessage.ProducerExpired expired) {
-      Optional.ofNullable(findEpoch(expired.streamId(), expired.producerEpoch()))
+      Optional.ofNullable(epochHandlers.get(expired.streamId(), expired.producerEpoch()))
           .ifPresent(handler -> handler.handleExpired(expired.ackedSequence()));
     } else if (message instanceof ClientMessage.ProducerReady ready) {
-      Optional.ofNullable(findEpoch(ready.streamId(), ready.producerEpoch()))
+      Optional.ofNullable(epochHandlers.get(ready.streamId(), ready.producerEpoch()))
           .ifPresent(handler -> handler.handleReady(broker));
     } else if (message instanceof ClientMessage.ProducerSuspended suspended) {
-      Optional.ofNullable(findEpoch(suspended.streamId(), suspended.producerEpoch()))
+      Optional.ofNullable(epochHandlers.get(suspended.streamId(), suspended.producerEpoch()))
           .ifPresent(handler -> handler.handleSuspended(broker, suspended.reason()));
     } else if (message instanceof ClientMessage.ProducerEnded ended) {
-      Optional.ofNullable(findEpoch(ended.streamId(), ended.producerEpoch()))
+      Optional.ofNullable(epochHandlers.get(ended.streamId(), ended.producerEpoch()))
           .ifPresent(handler -> handler.handleEnded(ended));
     } else {
       throw MalformedDataException.createUnexpected(message);
@@ -190,14 +186,9 @@ final class SessionTable {
 
   private void handleAck(
       int streamId, long producerEpoch, long baseSequence, int recordCount, long baseOffset) {
-    EpochHandler handler = findEpoch(streamId, producerEpoch);
+    EpochHandler handler = epochHandlers.get(streamId, producerEpoch);
     if (handler != null) {
       handler.handleAck(baseSequence, recordCount, baseOffset);
     }
-  }
-
-  private @Nullable EpochHandler findEpoch(int streamId, long producerEpoch) {
-    LongObjectMap<EpochHandler> handlers = handlersByStreamAndEpoch.get(streamId);
-    return handlers == null ? null : handlers.get(producerEpoch);
   }
 }

@@ -4,6 +4,8 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Objects;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,12 @@ public final class ChunkQueue {
   private static final int MAX_UNUSED_BYTES = MAX_SHARED_CHUNK_BYTES / 8;
 
   private final ByteBufAllocator allocator;
-  private final Deque<ByteBuf> chunks = new ArrayDeque<>();
+
+  /** The chunks after the first. A steady flow has none, and so saves two cache misses. */
+  private final Deque<ByteBuf> laterChunks = new ArrayDeque<>(0);
+
+  private @Nullable ByteBuf firstChunk;
+  private boolean hasLaterChunks;
   private @Nullable ByteBuf spareChunk;
   private int nextChunkBytes = MIN_CHUNK_BYTES;
 
@@ -29,19 +36,19 @@ public final class ChunkQueue {
   }
 
   public boolean isEmpty() {
-    return chunks.isEmpty();
+    return firstChunk == null;
   }
 
   /** Returns the chunk to which the caller must append an item of at most {@code length} bytes. */
   public ByteBuf reserve(int length) {
-    ByteBuf last = chunks.peekLast();
+    ByteBuf last = hasLaterChunks ? laterChunks.getLast() : firstChunk;
     if (last != null) {
       if (last.writableBytes() >= length && last.capacity() <= MAX_SHARED_CHUNK_BYTES) {
         return last;
       }
       nextChunkBytes = Math.min(2 * nextChunkBytes, MAX_SHARED_CHUNK_BYTES);
       if (last.writableBytes() > MAX_UNUSED_BYTES) {
-        shrinkLastChunk();
+        shrinkLastChunk(last);
       }
     }
     int capacity = Math.max(length, nextChunkBytes);
@@ -51,34 +58,54 @@ public final class ChunkQueue {
     } else {
       chunk = allocator.buffer(capacity, capacity);
     }
-    chunks.addLast(chunk);
+    if (firstChunk == null) {
+      firstChunk = chunk;
+    } else {
+      laterChunks.addLast(chunk);
+      hasLaterChunks = true;
+    }
     return chunk;
   }
 
   /** Returns the first chunk, whose reader index is at the first item. */
   public ByteBuf getFirstChunk() {
-    return chunks.getFirst();
+    return Objects.requireNonNull(firstChunk, "the queue is empty");
   }
 
   /** Returns the chunks in order. Their readable bytes are the items. */
   public Iterable<ByteBuf> getChunks() {
-    return chunks;
+    return () -> Stream.concat(Stream.ofNullable(firstChunk), laterChunks.stream()).iterator();
   }
 
   /** Removes {@code length} bytes of whole items from the first chunk. */
   public void removeBytes(int length) {
-    ByteBuf chunk = chunks.getFirst().skipBytes(length);
+    ByteBuf chunk = getFirstChunk().skipBytes(length);
     if (chunk.isReadable()) {
       return;
     }
-    recycleChunk(chunks.removeFirst());
+    recycleChunk(removeFirstChunk());
   }
 
-  private void shrinkLastChunk() {
-    int length = chunks.getLast().readableBytes();
-    ByteBuf copy = allocator.buffer(length, length).writeBytes(chunks.getLast());
-    recycleChunk(chunks.removeLast());
-    chunks.addLast(copy);
+  private ByteBuf removeFirstChunk() {
+    ByteBuf chunk = getFirstChunk();
+    firstChunk = null;
+    if (hasLaterChunks) {
+      firstChunk = laterChunks.removeFirst();
+      hasLaterChunks = !laterChunks.isEmpty();
+    }
+    return chunk;
+  }
+
+  private void shrinkLastChunk(ByteBuf last) {
+    int length = last.readableBytes();
+    ByteBuf copy = allocator.buffer(length, length).writeBytes(last);
+    recycleChunk(last);
+    if (hasLaterChunks) {
+      laterChunks.removeLast();
+      laterChunks.addLast(copy);
+    } else {
+      firstChunk = copy;
+    }
   }
 
   private void recycleChunk(ByteBuf chunk) {
@@ -92,8 +119,8 @@ public final class ChunkQueue {
 
   /** Removes all items, and releases all memory. The queue stays usable. */
   public void clear() {
-    while (!chunks.isEmpty()) {
-      chunks.removeFirst().release();
+    while (!isEmpty()) {
+      removeFirstChunk().release();
     }
     releaseSpareChunk();
     nextChunkBytes = MIN_CHUNK_BYTES;
