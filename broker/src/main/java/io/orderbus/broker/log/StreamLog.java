@@ -48,6 +48,7 @@ public final class StreamLog {
   private long commitIndex;
   private long commitOffset;
   private long commitTimestampMicros;
+  private long appendedEndOffset;
   private long checkpointIndex;
   private long checkpointOffset;
   private long committedBytes;
@@ -101,9 +102,7 @@ public final class StreamLog {
 
   /** Returns the offset after the last record, committed or not. */
   public long getEndOffset() {
-    return getLastIndex() == commitIndex
-        ? commitOffset
-        : entries.get(getLastIndex()).getEndOffset();
+    return getLastIndex() == commitIndex ? commitOffset : appendedEndOffset;
   }
 
   public long getFirstCachedIndex() {
@@ -198,6 +197,7 @@ public final class StreamLog {
                   streamId));
     }
     entries.addLast(entry);
+    appendedEndOffset = entry.getEndOffset();
     updateFootprint(entry.getLength());
   }
 
@@ -235,6 +235,10 @@ public final class StreamLog {
   /** Sets the watermark, above which the cache prefers to keep an owner's entries. */
   public void setOffloadedIndex(long index) {
     offloadedIndex = index;
+  }
+
+  public boolean isOwned() {
+    return owned;
   }
 
   public void discardUncommitted() {

@@ -16,29 +16,33 @@ final class ArrivalTimes {
   private static final int EXACT_SLOT_COUNT = 32;
   private static final int AGE_DIVISOR = 8;
 
-  private final long[] lastSequences = new long[SLOT_COUNT];
-  private final long[] timesNanos = new long[SLOT_COUNT];
+  /** The last sequence and the time of each slot, which so share a cache line. */
+  private final long[] slots = new long[2 * SLOT_COUNT];
+
   private int oldestIndex;
   private int usedSlotCount;
   private long firstSequence;
 
   /** Records the arrival of a batch. A retransmitted batch keeps its first arrival time. */
   void addBatch(long baseSequence, long lastSequence, long nowNanos) {
+    if (usedSlotCount == 0) {
+      oldestIndex = 0; // The first slots are probably still in the cache.
+    }
     int newestIndex = (oldestIndex + usedSlotCount - 1) & (SLOT_COUNT - 1);
     if (usedSlotCount == 0) {
       firstSequence = baseSequence;
-    } else if (lastSequence <= lastSequences[newestIndex]) {
+    } else if (lastSequence <= slots[2 * newestIndex]) {
       return;
     } else if (usedSlotCount >= EXACT_SLOT_COUNT
         && (usedSlotCount == SLOT_COUNT
-            || nowNanos - timesNanos[newestIndex]
-                <= (nowNanos - timesNanos[oldestIndex]) / AGE_DIVISOR)) {
-      lastSequences[newestIndex] = lastSequence;
+            || nowNanos - slots[2 * newestIndex + 1]
+                <= (nowNanos - slots[2 * oldestIndex + 1]) / AGE_DIVISOR)) {
+      slots[2 * newestIndex] = lastSequence;
       return;
     }
     int index = (newestIndex + 1) & (SLOT_COUNT - 1);
-    lastSequences[index] = lastSequence;
-    timesNanos[index] = nowNanos;
+    slots[2 * index] = lastSequence;
+    slots[2 * index + 1] = nowNanos;
     usedSlotCount++;
   }
 
@@ -50,9 +54,9 @@ final class ArrivalTimes {
   long removeBatch(long lastSequence, long nowNanos) {
     long latencyNanos = UNKNOWN_LATENCY;
     if (usedSlotCount > 0 && lastSequence >= firstSequence) {
-      latencyNanos = nowNanos - timesNanos[oldestIndex];
+      latencyNanos = nowNanos - slots[2 * oldestIndex + 1];
     }
-    while (usedSlotCount > 0 && lastSequences[oldestIndex] <= lastSequence) {
+    while (usedSlotCount > 0 && slots[2 * oldestIndex] <= lastSequence) {
       oldestIndex = (oldestIndex + 1) & (SLOT_COUNT - 1);
       usedSlotCount--;
     }

@@ -3,12 +3,11 @@ package io.orderbus.broker.session;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
-import io.netty.util.collection.LongObjectHashMap;
-import io.netty.util.collection.LongObjectMap;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.ProducerEpochMap;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.ClientMessage.Acks;
 import io.orderbus.protocol.message.ClientMessage.Append;
@@ -29,7 +28,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
-import org.jspecify.annotations.Nullable;
 
 /** The producer sessions and subscriptions of one client connection. */
 public final class ClientConnection {
@@ -45,15 +43,12 @@ public final class ClientConnection {
   private final FairShareReporter fairShares;
   private final BatchReader batchReader = new BatchReader();
 
-  /** By stream id, then by producer epoch: a lookup per batch must not allocate a key. */
-  private final IntObjectMap<LongObjectMap<ProducerSession>> sessions = new IntObjectHashMap<>();
-
+  private final ProducerEpochMap<ProducerSession> sessions = new ProducerEpochMap<>();
   private final IntObjectMap<Subscription> subscriptions = new IntObjectHashMap<>();
   private final DeferredRequests<SessionKey, AttachProducer> deferredSessions =
       new DeferredRequests<>(AttachProducer::streamId);
   private final DeferredRequests<Integer, Subscribe> deferredSubscriptions =
       new DeferredRequests<>(Subscribe::streamId);
-  private int sessionCount;
   private long ackTimeNanos;
   private boolean hasAckTime;
 
@@ -76,7 +71,7 @@ public final class ClientConnection {
       case AttachProducer attach -> attachProducer(attach);
       case DetachProducer detach -> detachProducer(detach.streamId(), detach.producerEpoch());
       case ProducerHeartbeat(int streamId, long producerEpoch) -> {
-        ProducerSession session = findSession(streamId, producerEpoch);
+        ProducerSession session = sessions.get(streamId, producerEpoch);
         if (session != null) {
           session.forwardHeartbeat();
         }
@@ -118,8 +113,7 @@ public final class ClientConnection {
   /** Ends each session and subscription whose first message fails {@code filter}. */
   public void retainSessions(Predicate<Message> filter) {
     acks.flush();
-    for (ProducerSession session :
-        sessions.values().stream().flatMap(byEpoch -> byEpoch.values().stream()).toList()) {
+    for (ProducerSession session : sessions.listValues()) {
       if (!filter.test(session.getRequest())) {
         removeSession(session);
       }
@@ -133,11 +127,11 @@ public final class ClientConnection {
 
   /** Ends all sessions and subscriptions, after the connection has closed. */
   public void handleClose() {
-    // A removal from Netty's map scans the run of occupied slots after it. For consecutive epochs,
-    // ascending order would take quadratic time.
-    for (LongObjectMap<ProducerSession> byEpoch : sessions.values()) {
-      List.copyOf(byEpoch.values()).reversed().forEach(ProducerSession::close);
-    }
+    // A removal from a stream's map scans the run of occupied slots after it. For consecutive
+    // epochs, only descending order avoids quadratic time.
+    sessions.listValues().stream()
+        .sorted(Comparator.comparingLong(ProducerSession::getProducerEpoch).reversed())
+        .forEach(ProducerSession::close);
     subscriptions.values().forEach(Subscription::close);
     acks.close();
     progress.close();
@@ -187,23 +181,18 @@ public final class ClientConnection {
     BatchReader batch = batchReader.reset(batches);
     while (batch.nextBatch()) {
       batch.verifyBatch();
-      ProducerSession session = findSession(batch.getStreamId(), batch.getProducerEpoch());
+      ProducerSession session = sessions.get(batch.getStreamId(), batch.getProducerEpoch());
       if (session != null) {
         session.append(batch, arrivalNanos);
       }
     }
   }
 
-  private @Nullable ProducerSession findSession(int streamId, long producerEpoch) {
-    LongObjectMap<ProducerSession> byEpoch = sessions.get(streamId);
-    return byEpoch == null ? null : byEpoch.get(producerEpoch);
-  }
-
   private void attachProducer(AttachProducer attach) {
     detachProducer(attach.streamId(), attach.producerEpoch());
     checkLimit(
         "producer sessions",
-        sessionCount + deferredSessions.getCount(),
+        sessions.size() + deferredSessions.getCount(),
         Limits.MAX_PRODUCER_SESSIONS);
     ServedStream stream = streams.apply(attach.streamId()).orElse(null);
     if (stream == null) {
@@ -215,10 +204,7 @@ public final class ClientConnection {
       return;
     }
     ProducerSession session = new ProducerSession(this, stream, attach);
-    sessions
-        .computeIfAbsent(attach.streamId(), _ -> new LongObjectHashMap<>())
-        .put(attach.producerEpoch(), session);
-    sessionCount++;
+    sessions.put(attach.streamId(), attach.producerEpoch(), session);
     progress.start();
     fairShares.start(stream.getContext().broker().counters().getFairShareMeter());
     session.update();
@@ -227,14 +213,9 @@ public final class ClientConnection {
 
   private void detachProducer(int streamId, long producerEpoch) {
     deferredSessions.removeRequest(new SessionKey(streamId, producerEpoch));
-    LongObjectMap<ProducerSession> byEpoch = sessions.get(streamId);
-    ProducerSession session = byEpoch == null ? null : byEpoch.remove(producerEpoch);
-    if (byEpoch != null && session != null) {
+    ProducerSession session = sessions.remove(streamId, producerEpoch);
+    if (session != null) {
       session.close();
-      sessionCount--;
-      if (byEpoch.isEmpty()) {
-        sessions.remove(streamId);
-      }
     }
   }
 

@@ -8,7 +8,6 @@ import io.orderbus.broker.read.LogReader;
 import io.orderbus.broker.read.OffsetSearch;
 import io.orderbus.broker.read.ProducerSearch;
 import io.orderbus.broker.role.BrokerCounters;
-import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.CloseReason;
 import io.orderbus.protocol.log.CommittedBatch;
@@ -121,8 +120,7 @@ final class ProducerSession {
   /** Acknowledges a committed batch of this epoch, if it is the next one. */
   void acknowledge(BatchReader batch, long baseOffset) {
     if (batch.getBaseSequence() == ackedSequence + 1) {
-      StreamContext context = stream.getContext();
-      if (!arrivals.isEmpty() && !context.getMetadata().isOwnedBy(context.broker().self())) {
+      if (!arrivals.isEmpty() && !log.isOwned()) {
         counters.recordConfirmedBytes(batch.getLength());
       }
       acknowledgeNextBatch(batch.getRecordCount(), baseOffset);

@@ -176,7 +176,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   void addSession(ProducerSession session) {
     List<ProducerSession> sessions = new ArrayList<>(getSessions(session.getProducerEpoch()));
     sessions.add(session);
-    sessionsByEpoch.put(session.getProducerEpoch(), sessions);
+    sessionsByEpoch.put(session.getProducerEpoch(), List.copyOf(sessions));
   }
 
   void removeSession(ProducerSession session) {
@@ -185,7 +185,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     if (sessions.isEmpty()) {
       sessionsByEpoch.remove(session.getProducerEpoch());
     } else {
-      sessionsByEpoch.put(session.getProducerEpoch(), sessions);
+      sessionsByEpoch.put(session.getProducerEpoch(), List.copyOf(sessions));
     }
   }
 

@@ -20,10 +20,8 @@ import io.orderbus.transport.tls.Credentials;
 import io.orderbus.transport.tls.IdentityUri;
 import java.io.IOException;
 import java.security.cert.CertificateException;
-import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -51,7 +49,7 @@ final class TlsSession {
   private final boolean outbound;
   private final SslHandler handler;
   private final long recheckDelayNanos;
-  private List<X509Certificate> checkedAuthorities;
+  private Credentials checkedCredentials;
   private long lastUnchangedNanos;
 
   // Expiry is measured by the monotonic clock from this time on, so a jump of the wall clock
@@ -68,7 +66,7 @@ final class TlsSession {
     this.store = store;
     this.outbound = outbound;
     Credentials credentials = store.getCredentials();
-    checkedAuthorities = credentials.getAuthorities();
+    checkedCredentials = credentials;
     lastUnchangedNanos = eventLoop.getTimeNanos();
     recheckDelayNanos = eventLoop.getRandom().nextLong(MAX_RECHECK_DELAY_NANOS);
     startNanos = eventLoop.getTimeNanos();
@@ -193,11 +191,12 @@ final class TlsSession {
 
   /** Returns false some time after the peer's authority has left the trusted ones. */
   private boolean recheckAuthorities(Credentials credentials, long nowNanos) {
-    if (credentials.getAuthorities().containsAll(checkedAuthorities)) {
-      checkedAuthorities = credentials.getAuthorities();
+    if (credentials.equals(checkedCredentials)
+        || credentials.getAuthorities().containsAll(checkedCredentials.getAuthorities())) {
+      checkedCredentials = credentials;
       lastUnchangedNanos = nowNanos;
     } else if (nowNanos - lastUnchangedNanos > recheckDelayNanos) {
-      checkedAuthorities = credentials.getAuthorities();
+      checkedCredentials = credentials;
       peerExpiry = credentials.getPeerExpiry(handler.engine().getSession());
       return credentials.trustsPeer(handler.engine().getSession());
     }

@@ -24,6 +24,7 @@ final class MemberWriter {
   private final Member member;
   private final Target target;
   private final Entry header;
+  private final long headerIndex;
   private final TickClock clock;
   private final SyncTimeouts timeouts;
 
@@ -51,11 +52,12 @@ final class MemberWriter {
     this.segment = segment;
     this.member = member;
     this.header = header;
+    this.headerIndex = header.getIndex();
     this.target = stream.broker().targets().getTarget(member.targetId());
     this.clock = stream.broker().clock();
     this.timeouts = SyncTimeouts.of(stream.broker().config());
     this.connectionCount = target.getConnectionCount();
-    this.nextIndex = header.getIndex();
+    this.nextIndex = headerIndex;
     this.syncedIndex = nextIndex - 1;
     this.lagIndex = nextIndex;
     this.progressNanos = clock.getTimeNanos();
@@ -102,7 +104,7 @@ final class MemberWriter {
         && nextIndex <= Math.min(log.getLastIndex(), maxIndex)
         && target.getLink().isWritable()
         && !isWindowFull()) {
-      Entry entry = nextIndex == header.getIndex() ? header : log.findEntry(nextIndex);
+      Entry entry = nextIndex == headerIndex ? header : log.findEntry(nextIndex);
       if (entry == null) {
         fail("it lags by more than the tail cache");
         return;
@@ -114,9 +116,9 @@ final class MemberWriter {
                   log.getStreamId(),
                   segment.segmentId(),
                   member.bootId(),
-                  header.getIndex(),
+                  headerIndex,
                   log.getCommitIndex(),
-                  Math.max(log.getCheckpointIndex(), header.getIndex()),
+                  Math.max(log.getCheckpointIndex(), headerIndex),
                   soleSegment,
                   entry));
       nextIndex++;
