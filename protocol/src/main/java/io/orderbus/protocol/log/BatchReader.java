@@ -18,9 +18,19 @@ public final class BatchReader {
   private @Nullable ByteBuffer checksumView;
   private int start;
   private int end;
+  private int recordsEnd;
   private int recordIndex;
   private int recordLength;
   private long recordTag;
+
+  // The header is read once, because each read of a ByteBuf slice is a checked virtual call.
+  private int expectedChecksum;
+  private int version;
+  private int flags;
+  private int recordCount;
+  private int streamId;
+  private long producerEpoch;
+  private long baseSequence;
 
   /** Positions this reader before the first batch in the readable bytes of {@code batches}. */
   public BatchReader reset(ByteBuf batches) {
@@ -41,13 +51,23 @@ public final class BatchReader {
     if (remaining == 0) {
       return false;
     }
-    int length = remaining < BatchFormat.HEADER_BYTES ? 0 : buffer.getInt(start);
+    long lengthAndChecksum = remaining < BatchFormat.HEADER_BYTES ? 0 : buffer.getLong(start);
+    int length = (int) (lengthAndChecksum >> Integer.SIZE);
     if (length < BatchFormat.HEADER_BYTES || length > Math.min(remaining, Limits.MAX_BATCH_BYTES)) {
       throw new MalformedDataException(
           "batch length=%d is invalid with %d bytes remaining and a limit of %d"
               .formatted(length, remaining, Limits.MAX_BATCH_BYTES));
     }
     end = start + length;
+    expectedChecksum = (int) lengthAndChecksum;
+    long versionToStreamId = buffer.getLong(start + BatchFormat.VERSION);
+    version = (int) (versionToStreamId >>> 56);
+    flags = (int) (versionToStreamId >>> 48) & 0xFF;
+    recordCount = (int) (versionToStreamId >>> 32) & 0xFFFF;
+    streamId = (int) versionToStreamId;
+    producerEpoch = buffer.getLong(start + BatchFormat.PRODUCER_EPOCH);
+    baseSequence = buffer.getLong(start + BatchFormat.BASE_SEQUENCE);
+    recordsEnd = end - (hasCursor() ? BatchFormat.CURSOR_BYTES : 0);
     rewindRecords();
     return true;
   }
@@ -63,25 +83,24 @@ public final class BatchReader {
     }
     checksum.reset();
     checksum.update(checksumView.limit(end).position(start + BatchFormat.VERSION));
-    if ((int) checksum.getValue() != buffer.getInt(start + BatchFormat.CHECKSUM)) {
+    if ((int) checksum.getValue() != expectedChecksum) {
       throw createError("checksum mismatch");
     }
-    int version = buffer.getUnsignedByte(start + BatchFormat.VERSION);
     if ((version != BatchFormat.UNTAGGED_VERSION && !hasTags())
-        || getFlags() > BatchFormat.CURSOR_FLAG) {
-      throw createError("unsupported version=%d or flags=%d".formatted(version, getFlags()));
+        || flags > BatchFormat.CURSOR_FLAG) {
+      throw createError("unsupported version=%d or flags=%d".formatted(version, flags));
     }
-    int recordCount = 0;
+    int foundCount = 0;
     boolean hasTaggedRecord = false;
     while (nextRecord()) {
-      recordCount++;
+      foundCount++;
       hasTaggedRecord |= recordTag != BatchFormat.NO_TAG;
     }
     if (hasTaggedRecord != hasTags()) {
       throw createError("version=%d, but no record has a tag".formatted(version));
     }
-    if (recordCount == 0 || recordCount != getRecordCount()) {
-      throw createError("recordCount=%d with %d records".formatted(getRecordCount(), recordCount));
+    if (foundCount == 0 || foundCount != recordCount) {
+      throw createError("recordCount=%d with %d records".formatted(recordCount, foundCount));
     }
     rewindRecords();
   }
@@ -93,7 +112,7 @@ public final class BatchReader {
    */
   public boolean nextRecord() {
     int header = recordIndex + recordLength;
-    int remaining = end - (hasCursor() ? BatchFormat.CURSOR_BYTES : 0) - header;
+    int remaining = recordsEnd - header;
     if (remaining == 0) {
       return false;
     }
@@ -135,7 +154,7 @@ public final class BatchReader {
 
   /** Returns whether any record of the current batch has a tag. */
   public boolean hasTags() {
-    return buffer.getByte(start + BatchFormat.VERSION) == BatchFormat.TAGGED_VERSION;
+    return version == BatchFormat.TAGGED_VERSION;
   }
 
   /** Appends the current batch to {@code output}. */
@@ -148,19 +167,19 @@ public final class BatchReader {
   }
 
   public int getStreamId() {
-    return buffer.getInt(start + BatchFormat.STREAM_ID);
+    return streamId;
   }
 
   public long getProducerEpoch() {
-    return buffer.getLong(start + BatchFormat.PRODUCER_EPOCH);
+    return producerEpoch;
   }
 
   public long getBaseSequence() {
-    return buffer.getLong(start + BatchFormat.BASE_SEQUENCE);
+    return baseSequence;
   }
 
   public int getRecordCount() {
-    return buffer.getUnsignedShort(start + BatchFormat.RECORD_COUNT);
+    return recordCount;
   }
 
   /** Returns the sequence of the current batch's last record. */
@@ -169,16 +188,12 @@ public final class BatchReader {
   }
 
   public boolean hasCursor() {
-    return (getFlags() & BatchFormat.CURSOR_FLAG) != 0;
+    return (flags & BatchFormat.CURSOR_FLAG) != 0;
   }
 
   /** Returns the cursor of a batch that {@link #hasCursor has one}. */
   public long getCursor() {
-    return buffer.getLong(end - BatchFormat.CURSOR_BYTES);
-  }
-
-  private int getFlags() {
-    return buffer.getUnsignedByte(start + BatchFormat.FLAGS);
+    return buffer.getLong(recordsEnd);
   }
 
   private void rewindRecords() {
