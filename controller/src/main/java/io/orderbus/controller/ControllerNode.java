@@ -4,10 +4,12 @@ import io.orderbus.controller.consensus.Consensus;
 import io.orderbus.controller.consensus.ConsensusMessage;
 import io.orderbus.controller.consensus.LogStore;
 import io.orderbus.controller.consensus.MicroRaftConsensus;
-import io.orderbus.controller.ownership.CompactReport;
 import io.orderbus.controller.ownership.FailureDetector;
+import io.orderbus.controller.ownership.HealthDecoder;
+import io.orderbus.controller.ownership.HealthDelta;
 import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.controller.ownership.OwnershipPlanner;
+import io.orderbus.controller.ownership.TargetLists;
 import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.Change.UpdateStream;
 import io.orderbus.controller.state.ClusterState;
@@ -73,7 +75,7 @@ public final class ControllerNode implements Node {
   private final NodeConfig config;
   private final IncarnationCheckingNetwork network;
   private final ClusterState state = new ClusterState();
-  private final MetadataPublisher publisher = new MetadataPublisher(state.getMetadata());
+  private final MetadataPublisher publisher;
   private final NodeProblems problems = new NodeProblems();
   private final DeferredTask reconcileTask;
   private final DeferredTask reportTask;
@@ -95,7 +97,8 @@ public final class ControllerNode implements Node {
   private final RecordedVersions recordedVersions = new RecordedVersions(state);
   private final ConsensusMonitor monitor;
   private final Map<Connection, List<String>> reachableTargetIds = new HashMap<>();
-
+  private final TargetLists targetLists = new TargetLists();
+  private final Map<Connection, HealthDecoder> healthDecoders = new HashMap<>();
   private final Map<Connection, NodeInfo> runsByConnection = new HashMap<>();
   private BiConsumer<String, ControllerMessage> reportListener = (_, _) -> {};
   private boolean healthUpdateDue;
@@ -115,6 +118,13 @@ public final class ControllerNode implements Node {
     long tickIntervalNanos = config.getHeartbeatIntervalNanos();
     reconcileTask = new DeferredTask(eventLoop, this::reconcileState);
     reportTask = new DeferredTask(eventLoop, this::broadcastHealth);
+    publisher =
+        new MetadataPublisher(
+            config.zone(),
+            state.getMetadata(),
+            eventLoop,
+            disk.startThread("metadata-encoder", eventLoop),
+            rollbackDetector::hasUnknownVersion);
     clock = new ClusterClock(eventLoop);
     var countRequest = new CountRun(eventLoop.getRandom().nextLong());
     peerRuns = new PeerRuns(config, eventLoop, countRequest.runId());
@@ -260,6 +270,7 @@ public final class ControllerNode implements Node {
   private void handleTick() {
     detector.handleTick(network.getTimeoutFactor());
     proposer.handleTick();
+    publisher.handleTick();
     adminRequests.retryRequests();
     if (adminRequests.isWaitingForTargets()) {
       recordedVersions
@@ -276,7 +287,7 @@ public final class ControllerNode implements Node {
   }
 
   private void broadcastHealth() {
-    peers.broadcastMessage(new PeerMessage.Health(CompactReport.of(detector.createReport())));
+    peers.broadcastHealth(detector.createReport());
     requestHealthUpdate();
   }
 
@@ -289,7 +300,7 @@ public final class ControllerNode implements Node {
   /** Acts on whatever has changed: the state, the leader, the reports or the proposals. */
   private void reconcileState() {
     SchemaVersions.checkFeatureLevel(state.getMetadata().getFeatureLevel());
-    publisher.publishChanges(rollbackDetector::hasUnknownVersion);
+    publisher.requestPublication();
     List<HealthReport> reports =
         duplicates.removeDuplicates(detector.getReports(), detector.getRunningTimeNanos());
     recordedVersions.updateReports(reports);
@@ -341,7 +352,7 @@ public final class ControllerNode implements Node {
         consensus.handleNodeRunCount(count);
       }
       case ReportReachability(List<String> targetIds) ->
-          reachableTargetIds.put(connection, targetIds);
+          reachableTargetIds.put(connection, targetLists.internList(targetIds));
       case NodeReport _, StreamReport _ -> {
         if (!isDuplicate(connection)) {
           reportListener.accept(connection.getPeer().nodeId(), (ControllerMessage) message);
@@ -372,10 +383,12 @@ public final class ControllerNode implements Node {
     }
     switch (message) {
       case ControllerPayload payload -> {
-        if (peerRuns.acceptMessage(connection)) {
-          handlePeerMessage(
-              connection,
-              PeerMessage.CODEC.forVersion(connection.getWireVersion()).decode(payload.payload()));
+        PeerMessage decoded =
+            PeerMessage.CODEC.forVersion(connection.getWireVersion()).decode(payload.payload());
+        if (decoded instanceof PeerMessage.Health(HealthDelta delta)) {
+          handlePeerHealth(connection, delta);
+        } else if (peerRuns.acceptMessage(connection)) {
+          handlePeerMessage(connection, decoded);
         }
       }
       case CountRun request -> peerRuns.handleCountRequest(connection, request);
@@ -389,13 +402,26 @@ public final class ControllerNode implements Node {
     }
   }
 
+  /** Decodes a delta even before its sender is verified, since the later ones continue it. */
+  private void handlePeerHealth(Connection connection, HealthDelta delta) {
+    HealthReport report =
+        healthDecoders
+            .computeIfAbsent(connection, _ -> new HealthDecoder(targetLists))
+            .decodeReport(delta);
+    if (peerRuns.acceptMessage(connection)
+        && detector.handlePeerReport(connection.getPeer().nodeId(), report)) {
+      requestHealthUpdate();
+    }
+  }
+
   private void handlePeerMessage(Connection connection, PeerMessage message) {
     String peerId = connection.getPeer().nodeId();
     switch (message) {
       case PeerMessage.Raft(ConsensusMessage raftMessage) ->
           consensus.handleMessage(peerId, raftMessage);
       case PeerMessage.Proposal(Change change) -> proposer.queueChange(change);
-      case PeerMessage.RunIdentified _ -> throw MalformedDataException.createUnexpected(message);
+      case PeerMessage.RunIdentified _, PeerMessage.Health _ ->
+          throw MalformedDataException.createUnexpected(message);
       case PeerMessage.Echo echo -> slowLeaderCheck.handleEcho(peerId, echo);
       case PeerMessage.Status status -> gracefulStop.handleStatus(peerId, status);
       case PeerMessage.Report report -> {
@@ -403,11 +429,6 @@ public final class ControllerNode implements Node {
         ControllerReport controller = report.controller();
         zoneRegistrar.putController(peerId, controller.zone(), controller.address());
         inspector.handlePeerReport(connection, report);
-      }
-      case PeerMessage.Health(CompactReport report) -> {
-        if (detector.handlePeerReport(peerId, report.expandReport())) {
-          requestHealthUpdate();
-        }
       }
     }
   }
@@ -429,7 +450,7 @@ public final class ControllerNode implements Node {
 
     @Override
     public void handleWritable(Connection connection) {
-      reconcileTask.request();
+      publisher.requestPublication();
     }
 
     @Override
@@ -441,6 +462,7 @@ public final class ControllerNode implements Node {
       peerRuns.handleClose(connection);
       runsByConnection.remove(connection);
       reachableTargetIds.remove(connection);
+      healthDecoders.remove(connection);
       reportTask.request();
     }
   }

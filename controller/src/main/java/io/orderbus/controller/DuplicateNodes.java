@@ -63,6 +63,10 @@ final class DuplicateNodes implements NodeProblems.Source {
   /** Finds the duplicates in {@code reports}, and returns the reports without them. */
   List<HealthReport> removeDuplicates(List<HealthReport> reports, long runningTimeNanos) {
     nowNanos = runningTimeNanos;
+    if (confirmedRuns.isEmpty() && reports.stream().allMatch(this::hasOnlyRegisteredRuns)) {
+      detectionNanosByRun = Map.of();
+      return reports;
+    }
     Map<String, Set<NodeInfo>> runsById = new LinkedHashMap<>();
     for (HealthReport report : reports) {
       for (Observation observation : report.observations()) {
@@ -106,6 +110,17 @@ final class DuplicateNodes implements NodeProblems.Source {
                 "Stop that process, and give it its own node_id. If it replaces a stopped node of the same role, restart it."));
       }
     }
+  }
+
+  private boolean hasOnlyRegisteredRuns(HealthReport report) {
+    for (Observation observation : report.observations()) {
+      NodeInfo run = observation.heartbeat().node();
+      NodeMetadata registered = metadata.findNode(run.nodeId()).orElse(null);
+      if (registered == null || !registered.info().equals(run)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private boolean conflictsWithRegistration(NodeInfo run, Set<NodeInfo> runsWithId) {

@@ -1,67 +1,220 @@
 package io.orderbus.controller;
 
+import io.orderbus.node.disk.IoThread;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.transport.Connection;
+import io.orderbus.transport.DeferredTask;
+import io.orderbus.transport.EventLoop;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.Set;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** Pushes metadata changes to nodes. A congested connection gets them later, merged into one. */
+/**
+ * Pushes metadata changes to nodes. A congested connection gets them later, merged into one. So
+ * does a connection for which the iteration has no budget left.
+ *
+ * <p>Every controller sends a small update, so that the fastest one wins. A large one is left to
+ * the controller of the node's zone, unless the node's heartbeats show that it stays behind.
+ */
 final class MetadataPublisher {
+  /** An iteration sends to no further connection after this many bytes. */
+  static final int MAX_BYTES_PER_ITERATION = 2 << 20;
+
+  /** Encoding a stream takes about as long as sending this many bytes. */
+  private static final int BYTES_PER_ENCODED_STREAM = 2 << 10;
+
+  /** A larger update, such as the whole metadata, is encoded on another thread. */
+  static final int MAX_STREAMS_ENCODED_ON_LOOP = 1024;
+
+  /** An update is large if its streams times the subscribers exceed this. */
+  private static final int MAX_DUPLICATED_STREAMS = 4096;
+
+  /** How long the other zones' controllers wait before they send a large update. */
+  private static final int BACKUP_DELAY_TICKS = 4;
+
   private record UpdateKey(long baseVersion, int wireVersion) {}
 
-  private final ClusterMetadata metadata;
-  private final Map<Connection, Long> knownVersions = new LinkedHashMap<>();
-  private final Map<Connection, Heartbeat> heartbeats = new HashMap<>();
+  private static final class Subscriber {
+    Heartbeat heartbeat;
+    long knownVersion;
 
-  MetadataPublisher(ClusterMetadata metadata) {
+    Subscriber(Heartbeat heartbeat) {
+      this.heartbeat = heartbeat;
+    }
+  }
+
+  private final String zone;
+  private final ClusterMetadata metadata;
+  private final EventLoop eventLoop;
+  private final IoThread encodingThread;
+  private final Predicate<Heartbeat> hasUnknownVersion;
+  private final DeferredTask publishTask;
+
+  /** The connection that was served last is at the end. */
+  private final SequencedMap<Connection, Subscriber> subscribers = new LinkedHashMap<>();
+
+  /** Holds the encoded updates until every writable connection has been served. */
+  private final Map<UpdateKey, MetadataChanged> messages = new HashMap<>();
+
+  /** The metadata versions at the last ticks, oldest first. */
+  private final Queue<Long> recentVersions = new ArrayDeque<>(List.of(0L));
+
+  private boolean encoding;
+  private boolean waitingForNextIteration;
+  private long spentBytes;
+
+  /**
+   * Creates a publisher.
+   *
+   * @param hasUnknownVersion selects the nodes that get no update, since it would merge two
+   *     histories
+   */
+  MetadataPublisher(
+      String zone,
+      ClusterMetadata metadata,
+      EventLoop eventLoop,
+      IoThread encodingThread,
+      Predicate<Heartbeat> hasUnknownVersion) {
+    this.zone = zone;
     this.metadata = metadata;
+    this.eventLoop = eventLoop;
+    this.encodingThread = encodingThread;
+    this.hasUnknownVersion = hasUnknownVersion;
+    this.publishTask = new DeferredTask(eventLoop, this::publishChanges);
   }
 
   /** Subscribes {@code connection}, whose node has at least the version in {@code heartbeat}. */
   void handleHeartbeat(Connection connection, Heartbeat heartbeat) {
-    heartbeats.put(connection, heartbeat);
-    knownVersions.merge(connection, heartbeat.metadataVersion(), Math::max);
+    Subscriber subscriber = subscribers.computeIfAbsent(connection, _ -> new Subscriber(heartbeat));
+    subscriber.heartbeat = heartbeat;
+    subscriber.knownVersion = Math.max(subscriber.knownVersion, heartbeat.metadataVersion());
+  }
+
+  void handleTick() {
+    recentVersions.add(metadata.getVersion());
+    if (recentVersions.size() > BACKUP_DELAY_TICKS + 1) {
+      recentVersions.remove();
+    }
   }
 
   void handleClose(Connection connection) {
-    knownVersions.remove(connection);
-    heartbeats.remove(connection);
+    subscribers.remove(connection);
   }
 
   /** Sends {@code message} to each subscribed node whose connection is not congested. */
   void broadcastMessage(ControllerMessage message) {
-    knownVersions.keySet().stream()
+    subscribers.keySet().stream()
         .filter(Connection::isWritable)
         .forEach(connection -> connection.send(message));
   }
 
-  /** Omits each node that {@code hasUnknownVersion}, since it would merge two histories. */
-  void publishChanges(Predicate<Heartbeat> hasUnknownVersion) {
-    Map<UpdateKey, MetadataChanged> messages = new HashMap<>();
-    knownVersions.replaceAll(
-        (connection, knownVersion) -> {
-          if (knownVersion >= metadata.getVersion()
-              || !connection.isWritable()
-              || hasUnknownVersion.test(Objects.requireNonNull(heartbeats.get(connection)))) {
-            return knownVersion;
-          }
-          connection.send(
-              messages.computeIfAbsent(
-                  new UpdateKey(knownVersion, connection.getWireVersion()), this::createMessage));
-          return metadata.getVersion();
-        });
+  /** Publishes at the end of this iteration. */
+  void requestPublication() {
+    publishTask.request();
+  }
+
+  private void publishChanges() {
+    if (waitingForNextIteration) {
+      return;
+    }
+    spentBytes = 0;
+    Set<UpdateKey> postponedKeys = new HashSet<>();
+    for (Connection connection : List.copyOf(subscribers.keySet())) {
+      Subscriber subscriber = Objects.requireNonNull(subscribers.get(connection));
+      if (subscriber.knownVersion >= metadata.getVersion()
+          || !connection.isWritable()
+          || isLeftToLocalController(subscriber)
+          || hasUnknownVersion.test(subscriber.heartbeat)) {
+        continue;
+      }
+      if (spentBytes >= MAX_BYTES_PER_ITERATION) {
+        continueInNextIteration();
+        return;
+      }
+      UpdateKey key = selectUpdate(connection, subscriber);
+      MetadataChanged message = postponedKeys.contains(key) ? null : findMessage(key);
+      if (message == null) {
+        postponedKeys.add(key);
+        continue;
+      }
+      connection.send(message);
+      spentBytes += message.encodedUpdate().readableBytes();
+      subscriber.knownVersion = message.version();
+      subscribers.putLast(connection, subscriber);
+    }
+    if (messages.values().stream().anyMatch(message -> message.version() < metadata.getVersion())) {
+      continueInNextIteration();
+    }
+    messages.clear();
+  }
+
+  private boolean isLeftToLocalController(Subscriber subscriber) {
+    return !subscriber.heartbeat.node().zone().equals(zone)
+        && subscriber.knownVersion >= recentVersions.element()
+        && metadata.hasMoreChangedStreams(
+            subscriber.knownVersion, MAX_DUPLICATED_STREAMS / subscribers.size());
   }
 
   /** A node that is too old for the metadata gets only the feature level, and then exits. */
-  private MetadataChanged createMessage(UpdateKey key) {
-    boolean isTooOld = key.wireVersion < metadata.getFeatureLevel();
-    return MetadataChanged.of(
-        metadata.createUpdate(isTooOld ? metadata.getVersion() : key.baseVersion), key.wireVersion);
+  private UpdateKey selectUpdate(Connection connection, Subscriber subscriber) {
+    boolean isTooOld = connection.getWireVersion() < metadata.getFeatureLevel();
+    return new UpdateKey(
+        isTooOld ? metadata.getVersion() : subscriber.knownVersion, connection.getWireVersion());
+  }
+
+  /** Returns null until the other thread has encoded the update. */
+  private @Nullable MetadataChanged findMessage(UpdateKey key) {
+    MetadataChanged message = messages.get(key);
+    if (message != null) {
+      return message;
+    }
+    if (!metadata.hasMoreChangedStreams(key.baseVersion, MAX_STREAMS_ENCODED_ON_LOOP)) {
+      MetadataUpdate update = metadata.createUpdate(key.baseVersion);
+      spentBytes += (long) BYTES_PER_ENCODED_STREAM * update.streams().size();
+      message = MetadataChanged.of(update, key.wireVersion);
+      messages.put(key, message);
+    } else if (!encoding) {
+      encodeOnThread(key);
+    }
+    return message;
+  }
+
+  private void encodeOnThread(UpdateKey key) {
+    encoding = true;
+    MetadataUpdate update = metadata.createUpdate(key.baseVersion);
+    encodingThread.submit(
+        () -> MetadataChanged.of(update, key.wireVersion),
+        message -> {
+          encoding = false;
+          messages.put(key, message);
+          publishTask.request();
+        },
+        failure -> {
+          throw new UncheckedIOException(failure);
+        });
+  }
+
+  /** Lets the loop write its output and handle Raft's messages first. */
+  private void continueInNextIteration() {
+    waitingForNextIteration = true;
+    eventLoop.execute(
+        () -> {
+          waitingForNextIteration = false;
+          publishTask.request();
+        });
   }
 }

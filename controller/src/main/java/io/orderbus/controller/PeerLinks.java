@@ -2,6 +2,9 @@ package io.orderbus.controller;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.orderbus.controller.ownership.HealthDelta;
+import io.orderbus.controller.ownership.HealthEncoder;
+import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.node.ClusterClock;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.Address;
@@ -19,9 +22,11 @@ import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
@@ -40,6 +45,11 @@ final class PeerLinks {
   private final PeerRuns peerRuns;
   private final ObjLongConsumer<String> onRunCounted;
   private final Map<String, Link> linksById = new TreeMap<>();
+  private final HealthEncoder healthEncoder = new HealthEncoder();
+
+  /** The peers whose current connection has carried the last health report. */
+  private final Set<String> informedPeerIds = new HashSet<>();
+
   private final ByteBuf payload = Unpooled.buffer();
 
   PeerLinks(
@@ -115,6 +125,20 @@ final class PeerLinks {
     linksById.keySet().forEach(peerId -> sendMessage(peerId, message));
   }
 
+  /** Sends each peer how {@code report} differs from the last one that it was sent. */
+  void broadcastHealth(HealthReport report) {
+    HealthDelta delta = healthEncoder.encodeReport(report);
+    for (String peerId : linksById.keySet()) {
+      if (getLink(peerId).isWritable()) {
+        boolean needsAll = informedPeerIds.add(peerId);
+        sendMessage(
+            peerId, new PeerMessage.Health(needsAll ? healthEncoder.encodeInitialDelta() : delta));
+      } else {
+        informedPeerIds.remove(peerId);
+      }
+    }
+  }
+
   /** Asks all three controllers, including this one, for the time. */
   void broadcastClockRequest(ReadClock request) {
     clock.handleReading(localId, clock.createReading(request));
@@ -140,6 +164,7 @@ final class PeerLinks {
     @Override
     public void handleConnect() {
       LOG.info("Connected to controller {}", peerId);
+      informedPeerIds.remove(peerId);
       getLink(peerId).send(countRequest);
     }
 

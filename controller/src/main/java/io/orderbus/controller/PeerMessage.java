@@ -1,7 +1,7 @@
 package io.orderbus.controller;
 
 import io.orderbus.controller.consensus.ConsensusMessage;
-import io.orderbus.controller.ownership.CompactReport;
+import io.orderbus.controller.ownership.HealthDelta;
 import io.orderbus.controller.state.Change;
 import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.codec.TypeId;
@@ -17,7 +17,7 @@ public sealed interface PeerMessage {
 
   /** Sent on every tick, and at once when a node connects or disconnects. */
   @TypeId(2)
-  record Health(CompactReport report) implements PeerMessage {}
+  record Health(HealthDelta delta) implements PeerMessage {}
 
   /** Follower to leader: a change that a broker asked for. It is not forwarded again. */
   @TypeId(3)

@@ -8,9 +8,7 @@ import io.orderbus.controller.state.VersionHistory;
 import io.orderbus.protocol.message.StreamChange;
 import io.orderbus.protocol.metadata.Incarnation;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -23,7 +21,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Followers also keep proposals until they are applied, so that a new leader has them at once.
  *
- * <p>Every entry goes to every node, and every plan visits every stream. So watermarks, whose rate
+ * <p>Every entry goes to every node, and every plan visits every node. So watermarks, whose rate
  * grows with the cluster, cause at most one entry per tick, and no plan.
  */
 final class Proposer {
@@ -31,9 +29,6 @@ final class Proposer {
 
   /** Keeps one batch of entries within a wire frame. */
   private static final int MAX_CHANGES_PER_ENTRY = 512;
-
-  /** Further proposals are dropped, and their senders repeat them. */
-  private static final int MAX_PENDING_CHANGES = 4 * ClusterState.MAX_STREAMS;
 
   private final ClusterState state;
   private final Consensus consensus;
@@ -43,15 +38,12 @@ final class Proposer {
   private final PeerLinks peers;
   private final RandomGenerator random;
   private final Runnable onWorkAvailable;
-  private final Set<Change> pendingChanges = new LinkedHashSet<>();
+  private final PendingChanges pendingChanges;
   private final List<Change> plannedChanges = new ArrayList<>();
   private boolean entryInFlight;
   private boolean planDue = true;
   private boolean versionSkipDue = true;
   private boolean watermarksDue = true;
-
-  /** The metadata version in which all pending changes were effective. */
-  private long checkedVersion;
 
   Proposer(
       ClusterState state,
@@ -63,6 +55,7 @@ final class Proposer {
       RandomGenerator random,
       Runnable onWorkAvailable) {
     this.state = state;
+    this.pendingChanges = new PendingChanges(state);
     this.consensus = consensus;
     this.planner = planner;
     this.zoneRegistrar = zoneRegistrar;
@@ -108,7 +101,11 @@ final class Proposer {
     if (!state.isEffective(change)) {
       return false;
     }
-    if (pendingChanges.size() < MAX_PENDING_CHANGES && pendingChanges.add(change)) {
+    // The next tick or the end of the entry in flight reconciles the others.
+    if (pendingChanges.addChange(change)
+        && consensus.isLeader()
+        && !entryInFlight
+        && (watermarksDue || !isWatermark(change))) {
       onWorkAvailable.run();
     }
     return true;
@@ -118,18 +115,12 @@ final class Proposer {
    * Appends the next entry, if this controller is a current leader and there is anything to change.
    */
   void replicateChanges() {
-    if (checkedVersion != state.getMetadata().getVersion()) {
-      checkedVersion = state.getMetadata().getVersion();
-      pendingChanges.removeIf(change -> !state.isEffective(change));
-    }
     if (!consensus.isLeader()
         || rollbackDetector.isBehindNodes()
         || !rollbackDetector.isConfirmed()) {
       // Its request repeats it until its timeout. A much later leadership must not apply it.
-      pendingChanges.removeIf(
-          change ->
-              change instanceof Change.ApplyCommandInOrder
-                  || change instanceof Change.RaiseFeatureLevel);
+      pendingChanges.removeCommands();
+      pendingChanges.removeAppliedChanges(MAX_CHANGES_PER_ENTRY);
       planner.clearOutages();
       planner.observeLeader();
       planDue = true;
@@ -192,9 +183,9 @@ final class Proposer {
       pendingChanges.removeIf(state::changesStream);
       plannedChanges.removeIf(state::changesStream);
     }
-    List<Change> changes = new ArrayList<>();
     int reservedCount = Math.min(plannedChanges.size(), MAX_CHANGES_PER_ENTRY / 2);
-    pendingChanges.stream().limit(MAX_CHANGES_PER_ENTRY - reservedCount).forEach(changes::add);
+    List<Change> changes =
+        pendingChanges.listEffectiveChanges(MAX_CHANGES_PER_ENTRY - reservedCount);
     int plannedCount = Math.min(plannedChanges.size(), MAX_CHANGES_PER_ENTRY - changes.size());
     changes.addAll(plannedChanges.subList(0, plannedCount));
     plannedChanges.subList(0, plannedCount).clear();
@@ -215,7 +206,7 @@ final class Proposer {
     entryInFlight = false;
     if (applied) {
       versionSkipDue = false;
-      changes.forEach(pendingChanges::remove);
+      changes.forEach(pendingChanges::removeChange);
       onWorkAvailable.run();
     } else {
       // The next tick retries. Raft refuses at once during a leadership transfer.

@@ -12,7 +12,7 @@ class BalancingDelayTest {
   @Test
   void keepsPauseAfterFailoverUnderNewLeader() {
     cluster.startNodes(2);
-    for (int index = 0; index < 24; index++) {
+    for (int index = 0; index < 96; index++) {
       cluster.createStream(cluster.getNode("broker-a1"), "stream-" + index);
     }
     cluster.runMillis(70_000);

@@ -50,10 +50,23 @@ final class FakeNode implements ControllerClient.Listener {
   /** While set, the broker reaches its targets but commits nothing. */
   boolean failing;
 
+  /** The most takeovers that the broker completes in 50 ms. */
+  int takeoversPerInterval = Integer.MAX_VALUE;
+
+  /** The broker never completes the takeover of these. */
+  final Set<Integer> stuckStreamIds = new HashSet<>();
+
+  private int takeoverCount;
+
   FakeNode(NodeConfig config, Role role, EventLoop eventLoop, Network network) {
     info = config.createNodeInfo(role, role == Role.BROKER ? 0 : 1, eventLoop.getRandom());
     client = new ControllerClient(config, eventLoop, network, metadata, this);
-    eventLoop.scheduleRepeating(2 * config.getHeartbeatIntervalNanos(), this::proposeSegments);
+    eventLoop.scheduleRepeating(
+        2 * config.getHeartbeatIntervalNanos(),
+        () -> {
+          takeoverCount = 0;
+          proposeSegments();
+        });
     if (role == Role.BROKER) {
       eventLoop.scheduleRepeating(LoadReport.INTERVAL_NANOS, this::reportLoad);
     }
@@ -115,7 +128,10 @@ final class FakeNode implements ControllerClient.Listener {
 
   private void proposeSegments() {
     for (StreamMetadata stream : getOwnedStreams()) {
-      if (!stream.isTakeoverComplete() && canCommit()) {
+      if (!stream.isTakeoverComplete()
+          && canCommit()
+          && !stuckStreamIds.contains(stream.streamId())
+          && takeoverCount++ < takeoversPerInterval) {
         Segment segment = new Segment(Segment.createId(stream.epoch(), 1), 1, 0, selectEnsemble());
         client.broadcast(
             new ProposeChange(

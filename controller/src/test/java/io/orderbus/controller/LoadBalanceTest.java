@@ -13,6 +13,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.IntToLongFunction;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -163,6 +164,21 @@ class LoadBalanceTest {
     setRates(createSkewedRates());
 
     verifyNoMoveFor(70_000);
+  }
+
+  /** The brokers of a healed zone return one after the other. */
+  @Test
+  void movesNoStreamWhileOnlySomeBrokersOfZoneHaveReturned() {
+    IntStream.rangeClosed(1, GROUP_COUNT).forEach(group -> cluster.killProcess("broker-a" + group));
+    for (int index = 0; index < 300; index++) {
+      cluster.createStream(cluster.getNode("broker-b1"), "more-" + index);
+    }
+    cluster.runMillis(40_000);
+
+    cluster.startNode("broker-a1");
+    cluster.runMillis(100);
+
+    verifyNoMoveFor(10_000);
   }
 
   /** Behind a throttled uplink, a heartbeat from before the congestion can arrive seconds late. */

@@ -2,8 +2,13 @@ package io.orderbus.controller.ownership;
 
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 
 /**
  * Decides from the other brokers' reports whether appends can reach a broker. Its own heartbeats
@@ -16,6 +21,12 @@ import java.util.List;
 final class BrokerReachability {
   private static final int MIN_REPORTER_COUNT = 2;
 
+  /** The brokers that report one broker. */
+  private static final class Reports {
+    final Set<String> zones = new HashSet<>();
+    int count;
+  }
+
   private BrokerReachability() {}
 
   static List<NodeHealth> findUnreachableBrokers(Collection<NodeHealth> nodes) {
@@ -24,25 +35,28 @@ final class BrokerReachability {
             .filter(node -> node.info().role() == Role.BROKER)
             .filter(node -> node.status() != NodeStatus.DOWN && node.heartbeat().isPresent())
             .toList();
-    if (brokers.stream().allMatch(broker -> getReportedIds(broker).isEmpty())) {
-      return List.of();
+    Map<String, Reports> reportsByBrokerId = new HashMap<>();
+    Set<String> zones = new HashSet<>();
+    for (NodeHealth reporter : brokers) {
+      zones.add(reporter.info().zone());
+      for (String brokerId : getReportedIds(reporter)) {
+        Reports reports = reportsByBrokerId.computeIfAbsent(brokerId, _ -> new Reports());
+        reports.count++;
+        reports.zones.add(reporter.info().zone());
+      }
     }
-    return brokers.stream().filter(broker -> isUnreachable(broker, brokers)).toList();
-  }
-
-  private static boolean isUnreachable(NodeHealth broker, List<NodeHealth> brokers) {
-    List<NodeHealth> reporters =
-        brokers.stream().filter(peer -> getReportedIds(peer).contains(broker.getNodeId())).toList();
-    return reporters.size() >= Math.clamp(brokers.size() - 1, 1, MIN_REPORTER_COUNT)
-        && countOtherZones(reporters, broker) == countOtherZones(brokers, broker);
-  }
-
-  private static long countOtherZones(List<NodeHealth> peers, NodeHealth broker) {
-    return peers.stream()
-        .map(peer -> peer.info().zone())
-        .filter(zone -> !zone.equals(broker.info().zone()))
-        .distinct()
-        .count();
+    int minCount = Math.clamp(brokers.size() - 1, 1, MIN_REPORTER_COUNT);
+    List<NodeHealth> unreachable = new ArrayList<>();
+    for (NodeHealth broker : brokers) {
+      Reports reports = reportsByBrokerId.get(broker.getNodeId());
+      if (reports != null && reports.count >= minCount) {
+        reports.zones.add(broker.info().zone());
+        if (reports.zones.equals(zones)) {
+          unreachable.add(broker);
+        }
+      }
+    }
+    return unreachable;
   }
 
   private static List<String> getReportedIds(NodeHealth broker) {

@@ -3,6 +3,7 @@ package io.orderbus.controller.ownership;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.transport.Backoff;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,6 +27,9 @@ final class BrokerStability {
   private static final long MAX_HOLD_DOWN_NANOS = Duration.ofMinutes(16).toNanos();
   private static final long STARTUP_PERIOD_NANOS = Duration.ofSeconds(10).toNanos();
 
+  /** 2 s after a first failure. It doubles with the hold-down, so a flapping broker is avoided. */
+  private static final int RECOVERY_PERIODS_PER_HOLD_DOWN = 15;
+
   /** A failure after a shorter healthy period belongs to the previous failure. */
   private static final long MIN_RECURRENCE_INTERVAL_NANOS = Duration.ofSeconds(1).toNanos();
 
@@ -39,6 +43,7 @@ final class BrokerStability {
 
   private final Map<String, History> historiesById = new TreeMap<>();
   private final Set<Long> bootIdsBeforeStartup = new TreeSet<>();
+  private final Set<Long> bootIdsSinceStartup = new HashSet<>();
   private final List<BrokerComparison> comparisons;
   private final Set<String> zonesWithFailedPath = new TreeSet<>();
   private long nowNanos;
@@ -61,9 +66,13 @@ final class BrokerStability {
     if (healthyBootIds.isEmpty() && health.getReportCount() == NodeConfig.CONTROLLER_COUNT) {
       startupTimeNanos = nowNanos;
       bootIdsBeforeStartup.clear();
+      bootIdsSinceStartup.clear();
       historiesById.values().forEach(history -> bootIdsBeforeStartup.add(history.bootId()));
     } else if (healthyBootIds.values().stream().anyMatch(bootIdsBeforeStartup::contains)) {
       startupTimeNanos = -STARTUP_PERIOD_NANOS;
+    }
+    if (isStarting()) {
+      bootIdsSinceStartup.addAll(healthyBootIds.values());
     }
     historiesById.replaceAll(
         (brokerId, history) ->
@@ -111,14 +120,29 @@ final class BrokerStability {
     return zonesWithFailedPath.contains(broker.info().zone());
   }
 
+  /** Returns whether {@code broker} has been healthy for its hold-down. */
   boolean isStable(NodeHealth broker) {
+    return isHealthyForHoldDownPart(broker, 1);
+  }
+
+  /** Returns whether {@code broker} may take streams that its group has no other capacity for. */
+  boolean hasRecovered(NodeHealth broker) {
+    return isHealthyForHoldDownPart(broker, RECOVERY_PERIODS_PER_HOLD_DOWN);
+  }
+
+  /** Returns whether the cluster is starting, and the run {@code bootId} ended before that. */
+  boolean precedesStartup(long bootId) {
+    return isStarting() && !bootIdsSinceStartup.contains(bootId);
+  }
+
+  private boolean isHealthyForHoldDownPart(NodeHealth broker, int partCount) {
     History history = historiesById.get(broker.getNodeId());
     return history != null
         && !broker.getPathStatus().failedTest()
         && comparisons.stream().noneMatch(comparison -> comparison.isSuspect(broker))
         && history.healthy()
         && history.bootId() == broker.info().bootId()
-        && nowNanos - history.sinceNanos() >= history.holdDown().getDelayNanos();
+        && nowNanos - history.sinceNanos() >= history.holdDown().getDelayNanos() / partCount;
   }
 
   boolean isStarting() {

@@ -14,20 +14,24 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.BitSet;
-import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.TreeMap;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The verdicts that follow from the controllers' current reports. They depend on no order of
  * events, so a delayed heartbeat has no lasting effect.
  */
-public final class ClusterHealth {
+final class ClusterHealth {
   private static final int SUSPICIONS_FOR_DOWN = 2;
 
   /** What the reports say about one run of a node. */
@@ -37,13 +41,23 @@ public final class ClusterHealth {
     boolean draining;
   }
 
+  /** The targets that some brokers reach. Normally all brokers share one. */
+  private record Reach(Set<String> targetIds, long zoneCount) {}
+
   private final List<HealthReport> reports;
-  private final Map<List<String>, Long> zoneCountsByTargetIds = new HashMap<>();
+
+  /** Equal lists are normally identical, since {@link TargetLists} interns them. */
+  private final IdentityHashMap<List<String>, Reach> reachesByTargetIds = new IdentityHashMap<>();
+
   private final ClusterMetadata metadata;
   private final Map<NodeInfo, Evidence> evidenceByRun = new LinkedHashMap<>();
-  private final Map<String, NodeHealth> nodesById = new TreeMap<>();
+  private final Map<String, NodeHealth> nodesById = new HashMap<>();
+  private final List<NodeHealth> nodes;
+  private final List<NodeHealth> upBrokers;
+  private final List<NodeHealth> healthyBrokers;
+  private final Set<NodeHealth> healthyBrokerSet;
 
-  public ClusterHealth(ClusterMetadata metadata, List<HealthReport> reports) {
+  ClusterHealth(ClusterMetadata metadata, List<HealthReport> reports) {
     this.reports = reports;
     this.metadata = metadata;
     for (int index = 0; index < reports.size(); index++) {
@@ -51,26 +65,37 @@ public final class ClusterHealth {
         addEvidence(index, observation);
       }
     }
+    Set<String> nodeIds = new LinkedHashSet<>();
     for (NodeMetadata node : metadata.getNodes()) {
+      nodeIds.add(node.info().nodeId());
       nodesById.put(node.info().nodeId(), evaluateRun(node.info(), node.status()));
     }
     // Boot ids have no order. So the registered run stays while it is alive, and any other live run
     // replaces it once it is not.
-    for (NodeInfo run : List.copyOf(evidenceByRun.keySet())) {
-      NodeHealth candidate = evaluateRun(run, NodeStatus.DOWN);
-      if (isAlive(candidate)
-          && findNode(run.nodeId()).filter(ClusterHealth::isAlive).isEmpty()
-          && ZoneAdmission.findRefusal(metadata, run).isEmpty()) {
-        nodesById.put(run.nodeId(), candidate);
+    for (NodeInfo run : evidenceByRun.keySet()) {
+      if (findNode(run.nodeId()).filter(ClusterHealth::isAlive).isEmpty()) {
+        NodeHealth candidate = evaluateRun(run, NodeStatus.DOWN);
+        if (isAlive(candidate) && ZoneAdmission.findRefusal(metadata, run).isEmpty()) {
+          nodeIds.add(run.nodeId());
+          nodesById.put(run.nodeId(), candidate);
+        }
       }
     }
-    BrokerReachability.findUnreachableBrokers(getNodes())
+    BrokerReachability.findUnreachableBrokers(nodesById.values())
         .forEach(broker -> nodesById.put(broker.getNodeId(), broker.asUnreachable()));
+    nodes = nodeIds.stream().sorted().map(nodeId -> findNode(nodeId).orElseThrow()).toList();
+    upBrokers =
+        nodes.stream()
+            .filter(node -> node.info().role() == Role.BROKER && node.status() == NodeStatus.UP)
+            .toList();
+    healthyBrokers =
+        upBrokers.stream().filter(broker -> getReach(broker).zoneCount >= Segment.QUORUM).toList();
+    healthyBrokerSet = new LinkedHashSet<>(healthyBrokers);
   }
 
   /** Returns every node that is registered or should be, ordered by node id. */
-  public Collection<NodeHealth> getNodes() {
-    return nodesById.values();
+  List<NodeHealth> getNodes() {
+    return nodes;
   }
 
   /** Returns the number of controllers that contributed a report. */
@@ -82,38 +107,63 @@ public final class ClusterHealth {
     return Optional.ofNullable(nodesById.get(nodeId));
   }
 
+  /** Returns the run of {@code nodeId} with {@code bootId}, if it is UP. */
+  Optional<NodeHealth> findUpRun(String nodeId, long bootId) {
+    return findNode(nodeId)
+        .filter(node -> node.status() == NodeStatus.UP && node.info().bootId() == bootId);
+  }
+
   List<NodeHealth> getUpBrokers() {
-    return getNodes().stream()
-        .filter(node -> node.info().role() == Role.BROKER && node.status() == NodeStatus.UP)
-        .toList();
+    return upBrokers;
   }
 
   /** Returns the brokers that could commit to a new segment. */
   List<NodeHealth> getHealthyBrokers() {
-    return getUpBrokers().stream()
-        .filter(broker -> countReachableZones(broker) >= Segment.QUORUM)
-        .toList();
+    return healthyBrokers;
   }
 
-  long countReachableZones(NodeHealth broker) {
-    return zoneCountsByTargetIds.computeIfAbsent(getReachableTargetIds(broker), this::countZones);
-  }
-
-  private long countZones(List<String> targetIds) {
-    return targetIds.stream()
-        .flatMap(targetId -> findNode(targetId).stream())
-        .filter(target -> target.status() != NodeStatus.DOWN)
-        .map(target -> target.info().zone())
-        .distinct()
-        .count();
+  boolean reachesAsManyZones(NodeHealth broker, NodeHealth other) {
+    return getReach(broker).zoneCount >= getReach(other).zoneCount;
   }
 
   /** Returns whether {@code broker} reaches enough of the stream's open ensemble for a takeover. */
   boolean canFence(NodeHealth broker, StreamMetadata stream) {
-    List<Member> ensemble = stream.findOpenSegment().map(Segment::ensemble).orElse(List.of());
-    List<String> reachableIds = getReachableTargetIds(broker);
+    return canFence(
+        getReach(broker), stream.findOpenSegment().map(Segment::ensemble).orElse(List.of()));
+  }
+
+  /** Returns the healthy brokers that reach enough of {@code ensemble}, ordered by node id. */
+  Set<NodeHealth> findFencingBrokers(List<Member> ensemble) {
+    IdentityHashMap<Reach, Boolean> resultsByReach = new IdentityHashMap<>();
+    Predicate<Reach> canFence =
+        reach -> resultsByReach.computeIfAbsent(reach, _ -> canFence(reach, ensemble));
+    return reachesByTargetIds.values().stream().allMatch(canFence)
+        ? healthyBrokerSet
+        : healthyBrokers.stream()
+            .filter(broker -> canFence.test(getReach(broker)))
+            .collect(Collectors.toCollection(LinkedHashSet::new));
+  }
+
+  private Reach getReach(NodeHealth broker) {
+    return reachesByTargetIds.computeIfAbsent(
+        broker.heartbeat().map(Heartbeat::reachableTargetIds).orElse(List.of()),
+        targetIds -> new Reach(new HashSet<>(targetIds), countZones(targetIds)));
+  }
+
+  private long countZones(List<String> targetIds) {
+    Set<String> zones = new HashSet<>();
+    for (String targetId : targetIds) {
+      NodeHealth target = nodesById.get(targetId);
+      if (target != null && target.status() != NodeStatus.DOWN) {
+        zones.add(target.info().zone());
+      }
+    }
+    return zones.size();
+  }
+
+  private boolean canFence(Reach reach, List<Member> ensemble) {
     List<FenceEvidence> evidence =
-        ensemble.stream().map(member -> predictEvidence(member, reachableIds)).toList();
+        ensemble.stream().map(member -> predictEvidence(member, reach.targetIds)).toList();
     // Without a silent member, no broker can do better. The owner then reports or assesses the
     // loss.
     return FenceEvidence.isSufficient(evidence) || !evidence.contains(FenceEvidence.SILENT);
@@ -126,7 +176,7 @@ public final class ClusterHealth {
         .isPresent();
   }
 
-  private FenceEvidence predictEvidence(Member member, List<String> reachableTargetIds) {
+  private FenceEvidence predictEvidence(Member member, Set<String> reachableTargetIds) {
     if (!reachableTargetIds.contains(member.targetId())) {
       return metadata.isLost(member.targetId()) ? FenceEvidence.DAMAGED : FenceEvidence.SILENT;
     }
@@ -135,10 +185,6 @@ public final class ClusterHealth {
             .isPresent()
         ? FenceEvidence.AUTHORITATIVE
         : FenceEvidence.RESTARTED;
-  }
-
-  private static List<String> getReachableTargetIds(NodeHealth broker) {
-    return broker.heartbeat().map(Heartbeat::reachableTargetIds).orElse(List.of());
   }
 
   private static boolean isAlive(NodeHealth node) {

@@ -1,61 +1,107 @@
 package io.orderbus.controller.ownership;
 
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Placement;
 import io.orderbus.protocol.metadata.Role;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * The load of every broker and target. A stream's owner determines its followers and its ensemble,
  * through {@link Placement}, so the choice of an owner adds the stream's weight to up to six nodes.
+ * The model serves successive plans, until a node changes.
  */
 final class LoadModel {
   /** An owner sends each entry to three targets. A follower or target sends it about once. */
   private static final int OWNER_FACTOR = 3;
 
-  /** The load of one node, and the part of it that comes from streams that it owns. */
   private static final class NodeLoad {
     double total;
-    double owned;
+  }
+
+  /** The nodes that the streams of one owner load. */
+  private static final class Footprint {
+    /** The owner is first. */
+    final NodeLoad[] loads;
+
+    final List<String> followerIds;
+    double ownedWeight;
+
+    Footprint(NodeLoad[] loads, List<String> followerIds) {
+      this.loads = loads;
+      this.followerIds = followerIds;
+    }
+
+    /** Returns the multiple of a stream's weight that it adds to {@code load}. */
+    int findFactor(NodeLoad load) {
+      for (int index = 0; index < loads.length; index++) {
+        if (loads[index] == load) {
+          return getFactor(index);
+        }
+      }
+      return 0;
+    }
   }
 
   private final ClusterMetadata metadata;
-  private final ClusterHealth health;
+  private final List<NodeMetadata> registeredNodes;
+  private final Set<NodeInfo> upRuns;
   private final Map<String, NodeLoad> loadsByNodeId = new HashMap<>();
   private final Map<String, Double> ownedWeightsByZone = new HashMap<>();
-
-  /** For each owner: the nodes that its streams load, and by what multiple of their weight. */
-  private final Map<String, Map<NodeLoad, Integer>> factorsByOwnerId = new HashMap<>();
+  private final Map<String, Footprint> footprintsByOwnerId = new HashMap<>();
+  private final Set<String> upNodeIds;
 
   LoadModel(ClusterMetadata metadata, ClusterHealth health) {
     this.metadata = metadata;
-    this.health = health;
+    this.registeredNodes = List.copyOf(metadata.getNodes());
+    this.upRuns = collectUpRuns(health);
+    this.upNodeIds = upRuns.stream().map(NodeInfo::nodeId).collect(Collectors.toSet());
+  }
+
+  /** Returns whether the nodes are the same as when this model was created. */
+  boolean hasCurrentNodes(ClusterHealth health) {
+    return registeredNodes.equals(List.copyOf(metadata.getNodes()))
+        && upRuns.equals(collectUpRuns(health));
+  }
+
+  /** Replaces all loads with those of the streams that the brokers of {@code health} own. */
+  void resetLoads(ClusterHealth health, StreamIndex streams) {
+    loadsByNodeId.values().forEach(load -> load.total = 0);
+    footprintsByOwnerId.values().forEach(footprint -> footprint.ownedWeight = 0);
+    ownedWeightsByZone.clear();
+    health.getUpBrokers().forEach(owner -> addWeight(owner, streams.getOwnedStreams(owner).weight));
   }
 
   /** Adds a stream of {@code owner}, or removes it if {@code weight} is negative. */
   void addWeight(NodeHealth owner, double weight) {
-    getLoad(owner.getNodeId()).owned += weight;
+    Footprint footprint = getFootprint(owner);
+    footprint.ownedWeight += weight;
     ownedWeightsByZone.merge(owner.info().zone(), weight, Double::sum);
-    getFactors(owner).forEach((load, factor) -> load.total += factor * weight);
+    for (int index = 0; index < footprint.loads.length; index++) {
+      footprint.loads[index].total += getFactor(index) * weight;
+    }
   }
 
   double getOwnedWeight(NodeHealth broker) {
-    return getLoad(broker.getNodeId()).owned;
+    return getFootprint(broker).ownedWeight;
   }
 
   /** Returns the mean load of the nodes that a stream of {@code owner} would use, by factor. */
   double getMeanLoad(NodeHealth owner) {
+    NodeLoad[] loads = getFootprint(owner).loads;
     double loadSum = 0;
     int squareSum = 0;
-    for (Map.Entry<NodeLoad, Integer> entry : getFactors(owner).entrySet()) {
-      loadSum += entry.getValue() * entry.getKey().total;
-      squareSum += entry.getValue() * entry.getValue();
+    for (int index = 0; index < loads.length; index++) {
+      loadSum += getFactor(index) * loads[index].total;
+      squareSum += getFactor(index) * getFactor(index);
     }
     return loadSum / squareSum;
   }
@@ -71,60 +117,85 @@ final class LoadModel {
    * minimizes the sum of the squares of all loads. Any weight below twice this reduces that sum.
    */
   double getIdealTransfer(NodeHealth source, NodeHealth destination) {
-    Map<NodeLoad, Integer> sourceFactors = getFactors(source);
-    Map<NodeLoad, Integer> destinationFactors = getFactors(destination);
+    Footprint from = getFootprint(source);
+    Footprint to = getFootprint(destination);
     double loadSum = 0;
     int squareSum = 0;
-    for (Map.Entry<NodeLoad, Integer> entry : sourceFactors.entrySet()) {
-      int change = entry.getValue() - destinationFactors.getOrDefault(entry.getKey(), 0);
-      loadSum += change * entry.getKey().total;
+    for (int index = 0; index < from.loads.length; index++) {
+      int change = getFactor(index) - to.findFactor(from.loads[index]);
+      loadSum += change * from.loads[index].total;
       squareSum += change * change;
     }
-    for (Map.Entry<NodeLoad, Integer> entry : destinationFactors.entrySet()) {
-      if (!sourceFactors.containsKey(entry.getKey())) {
-        loadSum -= entry.getValue() * entry.getKey().total;
-        squareSum += entry.getValue() * entry.getValue();
+    for (int index = 0; index < to.loads.length; index++) {
+      if (from.findFactor(to.loads[index]) == 0) {
+        loadSum -= getFactor(index) * to.loads[index].total;
+        squareSum += getFactor(index) * getFactor(index);
       }
     }
     return loadSum / squareSum;
   }
 
   /**
-   * Returns the multiple of a stream's weight that its move adds to {@code node}; negative for a
+   * Returns the multiple of a stream's weight that its move adds to {@code nodeId}; negative for a
    * relief.
    */
-  int getLoadChange(NodeHealth node, NodeHealth source, NodeHealth destination) {
-    NodeLoad load = getLoad(node.getNodeId());
-    return getFactors(destination).getOrDefault(load, 0) - getFactors(source).getOrDefault(load, 0);
+  int getLoadChange(String nodeId, NodeHealth source, NodeHealth destination) {
+    NodeLoad load = getLoad(nodeId);
+    return getFootprint(destination).findFactor(load) - getFootprint(source).findFactor(load);
   }
 
-  boolean isFollower(NodeHealth broker, NodeHealth owner) {
-    return getFactors(owner).containsKey(getLoad(broker.getNodeId()));
+  /** Returns the other brokers of the group of {@code owner}, of any status. */
+  List<String> getFollowerIds(NodeHealth owner) {
+    return getFootprint(owner).followerIds;
   }
 
-  private Map<NodeLoad, Integer> getFactors(NodeHealth owner) {
-    return factorsByOwnerId.computeIfAbsent(owner.getNodeId(), _ -> computeFactors(owner));
+  private static int getFactor(int footprintIndex) {
+    return footprintIndex == 0 ? OWNER_FACTOR : 1;
   }
 
-  private Map<NodeLoad, Integer> computeFactors(NodeHealth owner) {
-    Map<NodeLoad, Integer> factors = new LinkedHashMap<>();
-    factors.put(getLoad(owner.getNodeId()), OWNER_FACTOR);
-    for (Role role : new Role[] {Role.BROKER, Role.STORAGE}) {
-      for (String zone : Placement.getZones(metadata, role)) {
-        if (role == Role.STORAGE || !Objects.equals(zone, owner.info().zone())) {
-          findFirstUpNode(role, zone, owner).ifPresent(nodeId -> factors.put(getLoad(nodeId), 1));
-        }
+  private static Set<NodeInfo> collectUpRuns(ClusterHealth health) {
+    return health.getNodes().stream()
+        .filter(node -> node.status() == NodeStatus.UP)
+        .map(NodeHealth::info)
+        .collect(Collectors.toSet());
+  }
+
+  private Footprint getFootprint(NodeHealth owner) {
+    Footprint footprint = footprintsByOwnerId.get(owner.getNodeId());
+    if (footprint == null) {
+      footprint = createFootprint(owner);
+      footprintsByOwnerId.put(owner.getNodeId(), footprint);
+    }
+    return footprint;
+  }
+
+  /**
+   * A failed target has a substitute, and a failed follower only if its zone has a spare broker.
+   * Otherwise it keeps its load here, so that its failure and return cause no move.
+   */
+  private Footprint createFootprint(NodeHealth owner) {
+    List<String> followerIds = new ArrayList<>();
+    for (String zone : Placement.getZones(metadata, Role.BROKER)) {
+      if (!zone.equals(owner.info().zone())) {
+        List<String> groupIds =
+            toNodeIds(Placement.listGroupBrokers(metadata, zone, owner.getNodeId()));
+        followerIds.add(
+            groupIds.stream().filter(upNodeIds::contains).findFirst().orElse(groupIds.getFirst()));
       }
     }
-    return factors;
+    List<String> nodeIds = new ArrayList<>(List.of(owner.getNodeId()));
+    nodeIds.addAll(followerIds);
+    for (String zone : Placement.getZones(metadata, Role.STORAGE)) {
+      toNodeIds(Placement.rankNodes(metadata, Role.STORAGE, zone, owner.getNodeId())).stream()
+          .filter(upNodeIds::contains)
+          .findFirst()
+          .ifPresent(nodeIds::add);
+    }
+    return new Footprint(nodeIds.stream().map(this::getLoad).toArray(NodeLoad[]::new), followerIds);
   }
 
-  private Optional<String> findFirstUpNode(Role role, String zone, NodeHealth owner) {
-    return Placement.rankNodes(metadata, role, zone, owner.getNodeId()).stream()
-        .flatMap(node -> health.findNode(node.info().nodeId()).stream())
-        .filter(node -> node.status() == NodeStatus.UP)
-        .map(NodeHealth::getNodeId)
-        .findFirst();
+  private static List<String> toNodeIds(List<NodeMetadata> nodes) {
+    return nodes.stream().map(node -> node.info().nodeId()).toList();
   }
 
   private NodeLoad getLoad(String nodeId) {

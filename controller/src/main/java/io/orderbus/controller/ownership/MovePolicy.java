@@ -3,7 +3,8 @@ package io.orderbus.controller.ownership;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Role;
-import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Weighs the move of a loaded stream against its cost. Every move stalls the stream. One to a
@@ -26,32 +27,56 @@ final class MovePolicy {
 
   private static final double URGENT_LOAD_RATIO = 2;
 
-  private final LoadModel loads;
-  private final List<NodeHealth> saturatedBrokers;
-
+  private final AssignmentRound round;
+  private final BrokerStability stability;
+  private final Set<String> saturatedBrokerIds;
   private final boolean allBrokersStable;
 
-  MovePolicy(
-      ClusterMetadata metadata, ClusterHealth health, BrokerStability stability, LoadModel loads) {
-    this.loads = loads;
-    this.saturatedBrokers =
-        health.getUpBrokers().stream()
+  MovePolicy(ClusterMetadata metadata, AssignmentRound round, BrokerStability stability) {
+    this.round = round;
+    this.stability = stability;
+    this.saturatedBrokerIds =
+        round.getHealth().getUpBrokers().stream()
             .filter(broker -> broker.getPathStatus().loopSaturated())
-            .toList();
+            .map(NodeHealth::getNodeId)
+            .collect(Collectors.toSet());
     this.allBrokersStable =
         metadata.getNodes().stream()
             .filter(node -> node.info().role() == Role.BROKER && node.mode() != NodeMode.DRAINED)
-            .flatMap(node -> health.findNode(node.info().nodeId()).stream())
+            .flatMap(node -> round.getHealth().findNode(node.info().nodeId()).stream())
             .allMatch(stability::isStable);
   }
 
-  Verdict evaluateMove(NodeHealth source, NodeHealth destination) {
-    if (saturatedBrokers.stream()
-        .anyMatch(broker -> loads.getLoadChange(broker, source, destination) > 0)) {
+  /** Returns whether no broker is down or in its hold-down. */
+  boolean areAllBrokersStable() {
+    return allBrokersStable;
+  }
+
+  boolean isDestination(NodeHealth broker) {
+    return stability.isStable(broker) && !stability.sharesZoneWithFailedPath(broker);
+  }
+
+  /** Returns the scope of the moves with at least {@code minVerdict}. */
+  MoveSearch.Scope createScope(Verdict minVerdict) {
+    return new MoveSearch.Scope() {
+      @Override
+      public boolean isDestination(NodeHealth broker) {
+        return MovePolicy.this.isDestination(broker);
+      }
+
+      @Override
+      public boolean permitsTransfer(NodeHealth source, NodeHealth destination) {
+        return evaluateMove(source, destination).compareTo(minVerdict) >= 0;
+      }
+    };
+  }
+
+  private Verdict evaluateMove(NodeHealth source, NodeHealth destination) {
+    LoadModel loads = round.getLoads();
+    if (loadsSaturatedBroker(source, destination)) {
       return Verdict.HARMFUL;
     }
-    if (saturatedBrokers.stream()
-        .anyMatch(broker -> loads.getLoadChange(broker, source, destination) < 0)) {
+    if (loadsSaturatedBroker(/* source= */ destination, /* destination= */ source)) {
       return Verdict.URGENT;
     }
     if (!allBrokersStable) {
@@ -60,6 +85,22 @@ final class MovePolicy {
     if (loads.getMeanLoad(source) >= URGENT_LOAD_RATIO * loads.getMeanLoad(destination)) {
       return Verdict.URGENT;
     }
-    return loads.isFollower(destination, source) ? Verdict.CHEAP : Verdict.COSTLY;
+    return loads.getFollowerIds(source).contains(destination.getNodeId())
+        ? Verdict.CHEAP
+        : Verdict.COSTLY;
+  }
+
+  /** Only the destination and its followers can gain load. */
+  private boolean loadsSaturatedBroker(NodeHealth source, NodeHealth destination) {
+    if (saturatedBrokerIds.contains(destination.getNodeId())) {
+      return true;
+    }
+    for (String followerId : round.getLoads().getFollowerIds(destination)) {
+      if (saturatedBrokerIds.contains(followerId)
+          && round.getLoads().getLoadChange(followerId, source, destination) > 0) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -4,32 +4,36 @@ import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.LoadReport;
+import io.orderbus.protocol.message.ControllerMessage.StreamRate;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Decides which nodes to register and which streams to assign. Its clock is the controller's
  * running time, so no period expires while the controller is paused.
+ *
+ * <p>A plan runs on the Raft loop, so it visits a bounded number of streams, and only those whose
+ * owner is down or reports a fault. The next plan continues after them.
  */
 public final class OwnershipPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(OwnershipPlanner.class);
-
-  private static final int FAILURES_PER_FAILED_PATH = 2;
 
   // In failure timeouts.
   private static final int CANDIDATE_GRACE_TIMEOUTS = 5;
@@ -42,13 +46,19 @@ public final class OwnershipPlanner {
   private final BrokerComparison uploads;
   private final BrokerStability stability;
   private final StreamRates rates = new StreamRates();
+  private final StreamIndex streams;
   private final Balancer balancer;
-  private final Map<Integer, StreamOutage> outagesByStreamId = new HashMap<>();
+  private final Map<Integer, StreamOutage> outagesByStreamId = new LinkedHashMap<>();
+  private final StreamCursor ownerlessCursor = new StreamCursor();
+  private final StreamCursor suspectCursor = new StreamCursor();
   private ClusterHealth health;
+  private LoadModel loads;
   private long nowNanos;
+  private long stepCount;
   private boolean wasFollower;
-  private long observedVersion;
-  private final Map<Integer, Integer> observedEpochsByStreamId = new HashMap<>();
+
+  /** Whether the list of {@link #suspectCursor} had a stream that another broker could take. */
+  private boolean takeoverRunning;
 
   public OwnershipPlanner(ClusterMetadata metadata, Duration failureTimeout) {
     this.metadata = metadata;
@@ -62,6 +72,8 @@ public final class OwnershipPlanner {
                 new BrokerComparison(BrokerDuty.SEND, failureTimeout)));
     this.balancer = new Balancer(metadata, stability, rates);
     this.health = new ClusterHealth(metadata, List.of());
+    this.streams = new StreamIndex(metadata, rates);
+    this.loads = new LoadModel(metadata, health);
   }
 
   /** Takes the current reports. Every controller calls this, and the leader before each plan. */
@@ -69,13 +81,15 @@ public final class OwnershipPlanner {
     nowNanos = runningTimeNanos;
     health = new ClusterHealth(metadata, reports);
     stability.update(health, nowNanos);
-    rates.update(nowNanos);
+    rates.update(nowNanos, streams::updateWeight);
   }
 
   public void handleLoadReport(LoadReport report) {
-    report.rates().stream()
-        .filter(rate -> metadata.findStream(rate.streamId()).isPresent())
-        .forEach(rate -> rates.handleReport(rate, nowNanos));
+    for (StreamRate rate : report.rates()) {
+      if (rates.hasTraffic(rate.streamId()) || metadata.findStream(rate.streamId()).isPresent()) {
+        rates.handleReport(rate, nowNanos);
+      }
+    }
   }
 
   /** Returns the nodes whose registered run is down or has a successor, by the last reports. */
@@ -96,14 +110,14 @@ public final class OwnershipPlanner {
   public boolean needsUploadProbes() {
     return health.getHealthyBrokers().stream()
         .filter(uploads::isSuspect)
-        .anyMatch(
-            broker ->
-                metadata.getStreams().stream().anyMatch(stream -> stream.isOwnedBy(broker.info())));
+        .anyMatch(broker -> !streams.getOwnedStreams(broker).entriesById.isEmpty());
   }
 
   /** Forgets the grace periods, which run only while this controller is the leader. */
   public void clearOutages() {
     outagesByStreamId.clear();
+    ownerlessCursor.reset();
+    suspectCursor.reset();
   }
 
   /**
@@ -113,34 +127,34 @@ public final class OwnershipPlanner {
   public void observeLeader() {
     wasFollower = true;
     balancer.restartObservation(nowNanos);
-    if (observedVersion == metadata.getVersion()) {
-      return;
+    if (streams.applyChanges()) {
+      balancer.handleUnplannedChange(nowNanos);
     }
-    for (StreamMetadata stream : metadata.createUpdate(observedVersion).streams()) {
-      Integer previousEpoch = observedEpochsByStreamId.put(stream.streamId(), stream.epoch());
-      if (!stream.ownerId().isEmpty()
-          && stream.epoch() > 1
-          && !Objects.equals(previousEpoch, stream.epoch())) {
-        balancer.handleUnplannedChange(nowNanos);
-      }
-    }
-    observedVersion = metadata.getVersion();
   }
 
-  /** Returns the changes that the metadata needs. Those of the previous plan must be applied. */
+  /**
+   * Returns the next changes that the metadata needs. Those of the previous plan must be applied.
+   */
   public List<Change> planChanges() {
     if (wasFollower) {
       // The previous leader's last entries are applied together with the election.
       observeLeader();
       wasFollower = false;
     }
+    streams.applyChanges();
     List<Change> changes = new ArrayList<>(planNodeUpdates());
-    AssignmentRound round = new AssignmentRound(metadata, health, rates);
-    if (!isWaitingForBrokers(round)) {
-      planAssignments(round);
+    if (!isWaitingForBrokers()) {
+      var round = new AssignmentRound(health, streams, this::getLoadModel);
+      planAssignments(round, new OwnerSelector(metadata, round, stability, uploads));
       changes.addAll(round.getAssignments());
+      stepCount += round.getStepCount();
     }
     return changes;
+  }
+
+  /** Returns the {@link AssignmentRound#addSteps work} that all plans have spent on streams. */
+  long getStepCount() {
+    return stepCount;
   }
 
   private List<UpdateNode> planNodeUpdates() {
@@ -159,97 +173,167 @@ public final class OwnershipPlanner {
     return updates;
   }
 
-  /** At startup, brokers that are still connecting to the targets get a moment to join. */
-  private boolean isWaitingForBrokers(AssignmentRound round) {
-    return stability.getTimeSinceStartupNanos() < STARTUP_DELAY_TIMEOUTS * failureTimeoutNanos
-        && round.getHealthyBrokers().size() < health.getUpBrokers().size();
+  private LoadModel getLoadModel() {
+    if (!loads.hasCurrentNodes(health)) {
+      loads = new LoadModel(metadata, health);
+    }
+    return loads;
   }
 
-  private void planAssignments(AssignmentRound round) {
-    Map<String, Set<Integer>> unavailableIdsByOwner = new HashMap<>();
-    Map<String, Set<Integer>> unaffectedIdsByOwner = new HashMap<>();
-    List<StreamMetadata> ownerlessStreams = new ArrayList<>();
-    boolean takeoverRunning = false;
-    for (StreamMetadata stream : metadata.getStreams()) {
-      NodeHealth owner = round.findUpOwner(stream).orElse(null);
-      if (owner == null) {
-        ownerlessStreams.add(stream);
-      } else if (!stream.isTakeoverComplete()
-          || unavailableIdsByOwner
-              .computeIfAbsent(owner.getNodeId(), _ -> getUnavailableStreamIds(owner))
-              .contains(stream.streamId())) {
-        takeoverRunning |= handleUnavailableStream(round, stream, owner);
+  /** At startup, brokers that are still connecting to the targets get a moment to join. */
+  private boolean isWaitingForBrokers() {
+    return isInStartupDelay() && health.getHealthyBrokers().size() < health.getUpBrokers().size();
+  }
+
+  private boolean isInStartupDelay() {
+    return stability.getTimeSinceStartupNanos() < STARTUP_DELAY_TIMEOUTS * failureTimeoutNanos;
+  }
+
+  private void planAssignments(AssignmentRound round, OwnerSelector selector) {
+    takeoverRunning &= !suspectCursor.isAtEnd();
+    Map<NodeHealth, OwnerReport> reportsByOwner = new HashMap<>();
+    suspectCursor.visitNextPart(
+        round,
+        this::listSuspectStreamIds,
+        streamId -> {
+          StreamIndex.Entry entry = streams.findEntry(streamId).orElse(null);
+          NodeHealth owner = entry == null ? null : round.findUpOwner(entry.stream).orElse(null);
+          if (entry == null) {
+            outagesByStreamId.remove(streamId);
+          } else if (owner != null) {
+            OwnerReport report =
+                reportsByOwner.computeIfAbsent(owner, _ -> OwnerReport.create(owner, streams));
+            checkOwner(round, selector, entry, report);
+          }
+        });
+    if (!health.getHealthyBrokers().isEmpty()) {
+      assignOwnerlessStreams(round, selector);
+    }
+    if (round.getAssignments().isEmpty() && suspectCursor.isAtEnd()) {
+      balancer.planMoves(round, selector, takeoverRunning, nowNanos);
+    }
+  }
+
+  /** Returns the streams that may have to leave a running owner, or whose outage may have ended. */
+  private Set<Integer> listSuspectStreamIds() {
+    Set<Integer> streamIds = new LinkedHashSet<>();
+    for (NodeHealth owner : health.getUpBrokers()) {
+      StreamIndex.OwnedStreams owned = streams.getOwnedStreams(owner);
+      if (stability.findFailedDuty(owner).isPresent()) {
+        streamIds.addAll(owned.entriesById.keySet());
       } else {
-        outagesByStreamId.remove(stream.streamId());
-        boolean isUnaffected =
-            unaffectedIdsByOwner
-                .computeIfAbsent(owner.getNodeId(), _ -> getUnaffectedStreamIds(owner))
-                .contains(stream.streamId());
-        stability
-            .findFailedDuty(owner, duty -> duty != BrokerDuty.UPLOAD || !isUnaffected)
-            .ifPresentOrElse(
-                duty -> moveToBetterBroker(round, stream, duty),
-                () -> PinnedMoves.planMove(round, stability, stream));
+        streamIds.addAll(owned.takeoverIds);
+        owner.heartbeat().map(Heartbeat::unavailableStreamIds).ifPresent(streamIds::addAll);
       }
     }
-    ownerlessStreams.removeIf(StreamMetadata::isDeleting);
-    // The heaviest come first, so that the light ones even out the loads.
-    ownerlessStreams.sort(
-        Comparator.comparingDouble(stream -> -rates.getWeight(stream.streamId())));
-    for (StreamMetadata stream : ownerlessStreams) {
-      replaceOwner(round, stream, round.getCandidates(stream), "it has no running owner");
+    streamIds.addAll(outagesByStreamId.keySet());
+    streamIds.addAll(streams.getPinnedElsewhereIds());
+    return streamIds;
+  }
+
+  private void checkOwner(
+      AssignmentRound round, OwnerSelector selector, StreamIndex.Entry entry, OwnerReport report) {
+    int streamId = entry.stream.streamId();
+    if (!entry.stream.isTakeoverComplete() || report.unavailableIds().contains(streamId)) {
+      takeoverRunning |= handleUnavailableStream(round, selector, entry, report);
+      return;
     }
-    if (!takeoverRunning && round.getAssignments().isEmpty()) {
-      balancer.planMoves(round, health, nowNanos);
+    outagesByStreamId.remove(streamId);
+    boolean isUnaffected = report.unaffectedIds().contains(streamId);
+    stability
+        .findFailedDuty(report.owner(), duty -> duty != BrokerDuty.UPLOAD || !isUnaffected)
+        .ifPresentOrElse(
+            duty -> moveToBetterBroker(round, selector, entry, duty),
+            () -> PinnedMoves.planMove(round, stability, entry));
+  }
+
+  private void assignOwnerlessStreams(AssignmentRound round, OwnerSelector selector) {
+    double startupShare = computeStartupShare();
+    ownerlessCursor.visitNextPart(
+        round,
+        this::listOwnerlessStreamIds,
+        streamId -> {
+          StreamIndex.Entry entry = streams.findEntry(streamId).orElse(null);
+          if (entry == null || round.findUpOwner(entry.stream).isPresent()) {
+            return;
+          }
+          Predicate<NodeHealth> filter =
+              stability.precedesStartup(entry.stream.ownerBootId())
+                  ? broker -> round.getLoads().getOwnedWeight(broker) < startupShare
+                  : _ -> true;
+          replaceOwner(round, selector, entry, filter, "it has no running owner");
+        });
+  }
+
+  /**
+   * Returns the weight up to which a broker gets the streams from before a restart. The rest waits
+   * a moment for the registered brokers that are still starting, and so is taken over only once.
+   */
+  private double computeStartupShare() {
+    if (!isInStartupDelay()) {
+      return Double.POSITIVE_INFINITY;
     }
+    long expectedCount =
+        metadata.getNodes().stream()
+            .filter(node -> node.info().role() == Role.BROKER && node.mode() != NodeMode.DRAINED)
+            .count();
+    return expectedCount > health.getHealthyBrokers().size()
+        ? streams.getTotalWeight() / expectedCount
+        : Double.POSITIVE_INFINITY;
   }
 
-  private void moveToBetterBroker(AssignmentRound round, StreamMetadata stream, BrokerDuty duty) {
-    List<NodeHealth> candidates =
-        round.getCandidates(stream).stream()
-            .filter(duty::isWorking)
-            // A broker that fails at another duty still commits, unlike an unreachable one.
-            .filter(
-                broker -> duty == BrokerDuty.RECEIVE || stability.findFailedDuty(broker).isEmpty())
-            .toList();
-    replaceOwner(round, stream, candidates, stream.ownerId() + " " + duty.getFaultDescription());
+  /** The heaviest come first, so that the light ones even out the loads. */
+  private List<Integer> listOwnerlessStreamIds() {
+    List<StreamIndex.Entry> entries = new ArrayList<>();
+    streams
+        .getStreamsByRun()
+        .forEach(
+            (run, owned) -> {
+              if (health.findUpRun(run.brokerId(), run.bootId()).isEmpty()) {
+                entries.addAll(owned.entriesById.values());
+              }
+            });
+    entries.sort((first, second) -> Double.compare(second.weight, first.weight));
+    return entries.stream().map(entry -> entry.stream.streamId()).toList();
   }
 
-  private static Set<Integer> getUnavailableStreamIds(NodeHealth owner) {
-    return new HashSet<>(owner.heartbeat().map(Heartbeat::unavailableStreamIds).orElse(List.of()));
+  private void moveToBetterBroker(
+      AssignmentRound round, OwnerSelector selector, StreamIndex.Entry entry, BrokerDuty duty) {
+    // A broker that fails at another duty still commits, unlike an unreachable one.
+    Predicate<NodeHealth> isBetter =
+        broker ->
+            duty.isWorking(broker)
+                && (duty == BrokerDuty.RECEIVE || stability.findFailedDuty(broker).isEmpty());
+    String reason = entry.stream.ownerId() + " " + duty.getFaultDescription();
+    replaceOwner(round, selector, entry, isBetter, reason);
   }
 
-  private static Set<Integer> getUnaffectedStreamIds(NodeHealth owner) {
-    return new HashSet<>(owner.heartbeat().map(Heartbeat::unaffectedStreamIds).orElse(List.of()));
-  }
-
-  private static boolean isBlockedByTargets(StreamMetadata stream, NodeHealth owner) {
-    return owner
-        .heartbeat()
-        .filter(heartbeat -> heartbeat.blockedStreamIds().contains(stream.streamId()))
-        .isPresent();
-  }
-
-  /** Replaces {@code owner} after its grace period. Returns whether another broker could. */
+  /** Replaces the owner after its grace period. Returns whether another broker could. */
   private boolean handleUnavailableStream(
-      AssignmentRound round, StreamMetadata stream, NodeHealth owner) {
+      AssignmentRound round, OwnerSelector selector, StreamIndex.Entry entry, OwnerReport report) {
+    StreamMetadata stream = entry.stream;
+    NodeHealth owner = report.owner();
     StreamOutage outage =
         outagesByStreamId.computeIfAbsent(stream.streamId(), _ -> new StreamOutage());
-    List<NodeHealth> candidates = new ArrayList<>(round.getCandidates(stream));
-    boolean ownerIsCandidate = candidates.remove(owner);
-    if (candidates.isEmpty() || (ownerIsCandidate && isBlockedByTargets(stream, owner))) {
+    Set<NodeHealth> candidates = round.getCandidates(stream);
+    boolean ownerIsCandidate = candidates.contains(owner);
+    if (candidates.size() == (ownerIsCandidate ? 1 : 0)
+        || (ownerIsCandidate && report.blockedIds().contains(stream.streamId()))) {
       outage.stopTimer();
       return false;
     }
-    long outageNanos = outage.advanceTimer(stream.epoch(), nowNanos);
+    long gracePeriodNanos = getCandidateGracePeriodNanos(stream, outage);
+    long stallNanos =
+        outage.advanceTimer(stream.epoch(), report.backlog(), gracePeriodNanos, nowNanos);
     // Brokers detect a common cut at different times, so the others get a full period to report it.
     long nonCandidateNanos = outage.advanceNonCandidateTimer(ownerIsCandidate, nowNanos);
     // The clock advances in ticks, so at equality up to one tick of the period is still left.
-    if (outageNanos > getCandidateGracePeriodNanos(stream, outage)
+    if (stallNanos > gracePeriodNanos
         || nonCandidateNanos > NON_CANDIDATE_GRACE_TIMEOUTS * failureTimeoutNanos) {
       outage.recordFailure(owner.getNodeId());
       stability.recordFailure(owner.getNodeId());
-      replaceOwner(round, stream, candidates, owner.getNodeId() + " cannot commit");
+      String reason = owner.getNodeId() + " cannot commit";
+      replaceOwner(round, selector, entry, broker -> !broker.equals(owner), reason);
     }
     return true;
   }
@@ -261,31 +345,20 @@ public final class OwnershipPlanner {
         : outage.getGracePeriodNanos(CANDIDATE_GRACE_TIMEOUTS * failureTimeoutNanos);
   }
 
-  /** A failed path counts as failed takeovers, so such a broker is still tried in the end. */
-  private int countFailures(StreamOutage outage, NodeHealth broker) {
-    return outage.getFailureCount(broker.getNodeId())
-        + (stability.hasFailedPath(broker) ? FAILURES_PER_FAILED_PATH : 0)
-        + (stability.sharesZoneWithFailedPath(broker) ? FAILURES_PER_FAILED_PATH : 0);
-  }
-
   private void replaceOwner(
-      AssignmentRound round, StreamMetadata stream, List<NodeHealth> candidates, String reason) {
-    if (candidates.isEmpty()) {
-      return;
-    }
-    StreamOutage outage = outagesByStreamId.getOrDefault(stream.streamId(), new StreamOutage());
-    Comparator<NodeHealth> preference =
-        Comparator.<NodeHealth>comparingInt(broker -> countFailures(outage, broker))
-            .thenComparing(broker -> broker.getPathStatus().failedTest())
-            .thenComparing(broker -> stability.findFailedDuty(broker).isPresent())
-            .thenComparing(uploads::isSuspect)
-            .thenComparing(broker -> round.lacksCapacity(broker, stream))
-            .thenComparing(broker -> !stability.isStable(broker))
-            .thenComparing(broker -> !round.isWarmFollower(broker, stream))
-            .thenComparing(round.getLoads().getLoadOrder());
-    round.assignOwner(stream, candidates.stream().min(preference).orElseThrow(), reason);
-    if (stream.epoch() > 0) {
-      balancer.handleFailover(nowNanos);
+      AssignmentRound round,
+      OwnerSelector selector,
+      StreamIndex.Entry entry,
+      Predicate<NodeHealth> filter,
+      String reason) {
+    StreamOutage outage =
+        outagesByStreamId.getOrDefault(entry.stream.streamId(), new StreamOutage());
+    NodeHealth broker = selector.selectOwner(entry, outage, filter).orElse(null);
+    if (broker != null) {
+      round.assignOwner(entry, broker, reason);
+      if (entry.stream.epoch() > 0) {
+        balancer.handleFailover(nowNanos);
+      }
     }
   }
 }

@@ -7,16 +7,21 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 final class PinnedMoves {
   private PinnedMoves() {}
 
-  /** Adds the move of {@code stream} to {@code round}, if its pinned broker can own it now. */
-  static void planMove(AssignmentRound round, BrokerStability stability, StreamMetadata stream) {
+  /**
+   * Adds the move of the stream of {@code entry} to {@code round}, if its pinned broker can own it
+   * now.
+   */
+  static void planMove(AssignmentRound round, BrokerStability stability, StreamIndex.Entry entry) {
+    StreamMetadata stream = entry.stream;
     PinnedOwner pin = stream.findAttribute(PinnedOwner.class).orElse(null);
     if (pin == null || pin.brokerId().equals(stream.ownerId())) {
       return;
     }
-    round.getCandidates(stream).stream()
-        .filter(broker -> broker.getNodeId().equals(pin.brokerId()))
+    round
+        .getHealth()
+        .findNode(pin.brokerId())
+        .filter(round.getCandidates(stream)::contains)
         .filter(broker -> pin.epoch() == stream.epoch() || stability.isStable(broker))
-        .findFirst()
-        .ifPresent(broker -> round.assignOwner(stream, broker, "it is pinned there"));
+        .ifPresent(broker -> round.assignOwner(entry, broker, "it is pinned there"));
   }
 }

@@ -14,15 +14,33 @@ final class StreamOutage {
   private int timedEpoch = NO_EPOCH;
   private long timerStartNanos;
   private long candidateNanos;
+  private long progressNanos;
 
-  /** Starts the timer unless it runs for {@code epoch}, and returns its elapsed time. */
-  long advanceTimer(int epoch, long nowNanos) {
+  /** The owner's number of unavailable streams, below which it has made progress. */
+  private int referenceBacklog;
+
+  /**
+   * Starts the timer unless it runs for {@code epoch}, and returns the time without progress.
+   *
+   * <p>The owner makes progress while its {@code backlog} of unavailable streams falls. Only
+   * streams that it gets within {@code gracePeriodNanos} count, so that a steady flow of new
+   * streams cannot hide one that is stuck.
+   */
+  long advanceTimer(int epoch, int backlog, long gracePeriodNanos, long nowNanos) {
     if (epoch != timedEpoch) {
       timedEpoch = epoch;
       timerStartNanos = nowNanos;
       candidateNanos = nowNanos;
+      progressNanos = nowNanos;
+      referenceBacklog = backlog;
     }
-    return nowNanos - timerStartNanos;
+    if (backlog < referenceBacklog) {
+      progressNanos = nowNanos;
+      referenceBacklog = backlog;
+    } else if (nowNanos - timerStartNanos <= gracePeriodNanos) {
+      referenceBacklog = backlog;
+    }
+    return nowNanos - progressNanos;
   }
 
   /** Returns the part of the timer's elapsed time since the owner was last a candidate. */

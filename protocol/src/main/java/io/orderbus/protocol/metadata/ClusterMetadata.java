@@ -2,11 +2,14 @@ package io.orderbus.protocol.metadata;
 
 import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -22,10 +25,24 @@ import java.util.stream.Stream;
  * tombstones of removed nodes and deleted streams. Not thread-safe.
  */
 public final class ClusterMetadata {
-  private record StreamVersion(long version, int streamId) {}
+  private static final int SCANS_PER_SORTED_STREAM = 8;
+
+  private record StreamVersion(long version, int streamId) implements Comparable<StreamVersion> {
+    @Override
+    public int compareTo(StreamVersion other) {
+      return version == other.version
+          ? Integer.compare(streamId, other.streamId)
+          : Long.compare(version, other.version);
+    }
+  }
 
   private final Map<String, NodeMetadata> nodesById = new TreeMap<>();
-  private final Map<Integer, StreamMetadata> streamsById = new TreeMap<>();
+  private final NavigableMap<Integer, StreamMetadata> streamsById = new TreeMap<>();
+
+  // The same contents as the two sorted maps, for faster lookups.
+  private final Map<String, NodeMetadata> hashedNodesById = new HashMap<>();
+  private final Map<Integer, StreamMetadata> hashedStreamsById = new HashMap<>();
+
   private final Map<String, StreamMetadata> streamsByName = new HashMap<>();
   private final Map<String, NodeMetadata> removedNodesById = new TreeMap<>();
   private final Map<Integer, StreamMetadata> deletedStreamsById = new TreeMap<>();
@@ -37,10 +54,11 @@ public final class ClusterMetadata {
   private final Map<String, NodeMetadata> controllersById = new TreeMap<>();
 
   /** The streams and their tombstones, so that an update costs only as much as it holds. */
-  private final NavigableMap<StreamVersion, StreamMetadata> streamsByVersion =
-      new TreeMap<>(
-          Comparator.comparingLong(StreamVersion::version)
-              .thenComparingInt(StreamVersion::streamId));
+  private final NavigableMap<StreamVersion, StreamMetadata> streamsByVersion = new TreeMap<>();
+
+  private final NavigableMap<StreamVersion, String> namesByDeletionVersion = new TreeMap<>();
+  private final Map<String, Set<Integer>> deletedStreamIdsByName = new HashMap<>();
+  private final Set<Integer> deletingStreamIds = new HashSet<>();
 
   private long version;
   private int featureLevel = SchemaVersions.OLDEST;
@@ -71,15 +89,17 @@ public final class ClusterMetadata {
             .flatMap(Collection::stream)
             .filter(node -> node.version() > baseVersion)
             .toList(),
-        streamsByVersion
-            .tailMap(new StreamVersion(baseVersion, Integer.MAX_VALUE), /* inclusive= */ false)
-            .values()
-            .stream()
-            .sorted(
-                Comparator.comparing((StreamMetadata stream) -> !stream.isDeleted())
-                    .thenComparingInt(StreamMetadata::streamId))
-            .toList(),
+        listChangedStreams(baseVersion),
         featureLevel);
+  }
+
+  /** Returns whether over {@code count} streams have changed after {@code baseVersion}. */
+  public boolean hasMoreChangedStreams(long baseVersion, int count) {
+    Iterator<StreamMetadata> changed = getChangedStreams(baseVersion).iterator();
+    for (int index = 0; index < count && changed.hasNext(); index++) {
+      changed.next();
+    }
+    return changed.hasNext();
   }
 
   public long getVersion() {
@@ -158,12 +178,32 @@ public final class ClusterMetadata {
     return Collections.unmodifiableCollection(streamsById.values());
   }
 
+  /** Returns up to {@code maxCount} streams, with the lowest ids above {@code streamId}. */
+  public List<StreamMetadata> listStreamsAfter(int streamId, int maxCount) {
+    // A stream of a view would first count all its elements.
+    List<StreamMetadata> page = new ArrayList<>();
+    var streams = streamsById.tailMap(streamId, /* inclusive= */ false).values().iterator();
+    while (page.size() < maxCount && streams.hasNext()) {
+      page.add(streams.next());
+    }
+    return page;
+  }
+
+  /** Returns how many streams are being deleted. */
+  public int getDeletingStreamCount() {
+    return deletingStreamIds.size();
+  }
+
+  public int countNodes(Role role) {
+    return getNodesByZone(role).values().stream().mapToInt(List::size).sum();
+  }
+
   public Optional<NodeMetadata> findNode(String nodeId) {
-    return Optional.ofNullable(nodesById.get(nodeId));
+    return Optional.ofNullable(hashedNodesById.get(nodeId));
   }
 
   public Optional<StreamMetadata> findStream(int streamId) {
-    return Optional.ofNullable(streamsById.get(streamId));
+    return Optional.ofNullable(hashedStreamsById.get(streamId));
   }
 
   public Optional<StreamMetadata> findStream(String name) {
@@ -182,15 +222,15 @@ public final class ClusterMetadata {
 
   /** Returns the name of each stream whose deletion has completed after {@code baseVersion}. */
   public List<String> listNamesDeletedSince(long baseVersion) {
-    return getDeletedStreams().stream()
-        .filter(
-            tombstone ->
-                tombstone
-                    .findAttribute(StreamAttribute.OperatorVersion.class)
-                    .filter(deletion -> deletion.version() > baseVersion)
-                    .isPresent())
-        .map(StreamMetadata::name)
-        .toList();
+    return List.copyOf(
+        namesByDeletionVersion
+            .tailMap(new StreamVersion(baseVersion, Integer.MAX_VALUE), /* inclusive= */ false)
+            .values());
+  }
+
+  /** Returns the ids of the deleted streams that had {@code name}. */
+  public Set<Integer> getDeletedStreamIds(String name) {
+    return Collections.unmodifiableSet(deletedStreamIdsByName.getOrDefault(name, Set.of()));
   }
 
   public Optional<NodeMetadata> findRemovedNode(String nodeId) {
@@ -235,6 +275,28 @@ public final class ClusterMetadata {
             .isPresent();
   }
 
+  /** Orders the tombstones first, and then by id. A scan is faster than a sort of many streams. */
+  private List<StreamMetadata> listChangedStreams(long baseVersion) {
+    if (hasMoreChangedStreams(baseVersion, streamsByVersion.size() / SCANS_PER_SORTED_STREAM)) {
+      return Stream.concat(getDeletedStreams().stream(), getStreams().stream())
+          .filter(stream -> stream.version() > baseVersion)
+          .toList();
+    }
+    List<StreamMetadata> tombstones = new ArrayList<>();
+    List<StreamMetadata> streams = new ArrayList<>();
+    getChangedStreams(baseVersion)
+        .forEach(stream -> (stream.isDeleted() ? tombstones : streams).add(stream));
+    tombstones.sort(Comparator.comparingInt(StreamMetadata::streamId));
+    streams.sort(Comparator.comparingInt(StreamMetadata::streamId));
+    return Stream.concat(tombstones.stream(), streams.stream()).toList();
+  }
+
+  private Collection<StreamMetadata> getChangedStreams(long baseVersion) {
+    return streamsByVersion
+        .tailMap(new StreamVersion(baseVersion, Integer.MAX_VALUE), /* inclusive= */ false)
+        .values();
+  }
+
   private static Set<String> collectZones(Collection<NodeMetadata> nodes) {
     return nodes.stream()
         .map(node -> node.info().zone())
@@ -249,6 +311,18 @@ public final class ClusterMetadata {
     boolean removed = node.mode() == NodeMode.REMOVED;
     (removed ? nodesById : removedNodesById).remove(node.info().nodeId());
     (removed ? removedNodesById : nodesById).put(node.info().nodeId(), node);
+    hashedNodesById.compute(node.info().nodeId(), (nodeId, old) -> removed ? null : node);
+  }
+
+  /** A tombstone keeps the name and the version of its deletion. */
+  private void putTombstone(StreamMetadata tombstone) {
+    int streamId = tombstone.streamId();
+    deletedStreamsById.put(streamId, tombstone);
+    deletedStreamIdsByName.computeIfAbsent(tombstone.name(), name -> new TreeSet<>()).add(streamId);
+    tombstone
+        .findAttribute(StreamAttribute.OperatorVersion.class)
+        .map(deletion -> new StreamVersion(deletion.version(), streamId))
+        .ifPresent(key -> namesByDeletionVersion.put(key, tombstone.name()));
   }
 
   private void putStream(StreamMetadata stream) {
@@ -261,12 +335,19 @@ public final class ClusterMetadata {
         .findAttribute(BucketGeneration.class)
         .filter(generation -> generation.number() > bucketGeneration.number())
         .ifPresent(generation -> bucketGeneration = generation);
+    if (stream.isDeleting()) {
+      deletingStreamIds.add(stream.streamId());
+    } else {
+      deletingStreamIds.remove(stream.streamId());
+    }
     if (stream.isDeleted()) {
-      deletedStreamsById.put(stream.streamId(), stream);
+      putTombstone(stream);
+      hashedStreamsById.remove(stream.streamId());
       // The name may belong to a newer stream already.
       streamsByName.remove(stream.name(), streamsById.remove(stream.streamId()));
     } else {
       streamsById.put(stream.streamId(), stream);
+      hashedStreamsById.put(stream.streamId(), stream);
       streamsByName.put(stream.name(), stream);
     }
   }

@@ -6,6 +6,7 @@ import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** The event loop of one run of a process. */
@@ -28,6 +29,8 @@ public final class SimulatedEventLoop implements EventLoop {
   private long cpuNanos;
   private long iterationCount;
   private long unreadRequestsIteration = Long.MIN_VALUE;
+  private long longestIterationNanos;
+  private LongSupplier cpuClock = () -> 0;
   private boolean running;
   private boolean paused;
   private boolean stopped;
@@ -60,6 +63,18 @@ public final class SimulatedEventLoop implements EventLoop {
    */
   public void setCpuCost(CpuCost cost) {
     cpuCost = cost;
+  }
+
+  /** Charges each task what {@code clock} advances in it. A real clock ends the determinism. */
+  public void setCpuClock(LongSupplier clock) {
+    cpuClock = clock;
+  }
+
+  /** Returns the most time that one iteration was charged since the last call. */
+  public long takeLongestIterationNanos() {
+    long nanos = longestIterationNanos;
+    longestIterationNanos = 0;
+    return nanos;
   }
 
   /** Returns the time that has been charged to this loop. */
@@ -184,20 +199,31 @@ public final class SimulatedEventLoop implements EventLoop {
   private void runIteration() {
     running = true;
     iterationCount++;
+    long startCpuNanos = cpuNanos;
     try {
       for (int count = readyTasks.size(); count > 0 && !paused && !stopped; count--) {
-        readyTasks.remove().run();
+        runCharged(readyTasks.remove());
       }
       while (!paused && !deferredTasks.isEmpty()) {
-        deferredTasks.remove().run();
+        runCharged(deferredTasks.remove());
       }
     } catch (RuntimeException | Error e) {
       stop();
       fatalErrorHandler.accept(e);
     }
+    longestIterationNanos = Math.max(longestIterationNanos, cpuNanos - startCpuNanos);
     running = false;
     iterationScheduled = false;
     scheduleIteration();
+  }
+
+  private void runCharged(Runnable task) {
+    long startNanos = cpuClock.getAsLong();
+    task.run();
+    long taskNanos = cpuClock.getAsLong() - startNanos;
+    if (taskNanos > 0) {
+      chargeCpuNanos(taskNanos);
+    }
   }
 
   private final class Timer implements Cancellable {

@@ -1,0 +1,47 @@
+package io.orderbus.controller.ownership;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.function.IntConsumer;
+import java.util.function.Supplier;
+
+/**
+ * Visits a list of streams in parts, one for each plan, and then asks for a new list. So streams
+ * for which nothing can be done neither lengthen a plan nor starve the others.
+ */
+final class StreamCursor {
+  static final int MAX_VISITS_PER_PLAN = 256;
+
+  private static final int STEPS_PER_LISTED_STREAM = 5;
+  private static final int STEPS_PER_VISIT = 200;
+
+  private Iterator<Integer> remainingIds = Collections.emptyIterator();
+
+  /**
+   * Visits the next part. A stream may have changed since it was listed.
+   *
+   * @param listStreamIds returns a collection that does not change afterwards
+   */
+  void visitNextPart(
+      AssignmentRound round, Supplier<Collection<Integer>> listStreamIds, IntConsumer visitor) {
+    if (isAtEnd()) {
+      Collection<Integer> streamIds = listStreamIds.get();
+      round.addSteps(STEPS_PER_LISTED_STREAM * streamIds.size());
+      remainingIds = streamIds.iterator();
+    }
+    for (int count = 0; count < MAX_VISITS_PER_PLAN && !isAtEnd(); count++) {
+      round.addSteps(STEPS_PER_VISIT);
+      visitor.accept(remainingIds.next());
+    }
+  }
+
+  boolean isAtEnd() {
+    return !remainingIds.hasNext();
+  }
+
+  /** Makes the next part start a new list. */
+  void reset() {
+    remainingIds = Collections.emptyIterator();
+  }
+}
