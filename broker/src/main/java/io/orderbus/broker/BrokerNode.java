@@ -32,7 +32,6 @@ import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.health.NodeCondition;
-import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.NodeReport;
@@ -261,9 +260,7 @@ public final class BrokerNode implements Node {
   private void refreshMetadata(Consumer<Boolean> callback) {
     context
         .controllers()
-        .call(
-            new DescribeCluster(context.metadata().getVersion()),
-            result -> callback.accept(result instanceof ClusterDescribed));
+        .refreshMetadata(result -> callback.accept(result instanceof ClusterDescribed));
   }
 
   private void proposeChange(ProposeChange proposal) {

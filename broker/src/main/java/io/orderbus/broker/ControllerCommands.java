@@ -1,6 +1,7 @@
 package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.node.SharedRead;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.health.ControllerReport.State;
@@ -25,20 +26,27 @@ import java.util.function.Consumer;
 final class ControllerCommands {
   private final BrokerContext broker;
   private final StreamRegistry streams;
+  private final SharedRead<List<Result>> inspections;
 
   ControllerCommands(BrokerContext broker, StreamRegistry streams) {
     this.broker = broker;
     this.streams = streams;
+    this.inspections =
+        new SharedRead<>(
+            callback ->
+                broker
+                    .controllers()
+                    .callAll(
+                        new InspectCluster(broker.metadata().getVersion(), Requirement.NOTHING),
+                        callback),
+            results -> results.stream().allMatch(Failure.class::isInstance));
   }
 
   void executeCommand(ControllerCommand command, Consumer<Result> callback) {
     switch (command) {
       case InspectCluster inspect ->
-          broker
-              .controllers()
-              .callAll(
-                  new InspectCluster(broker.metadata().getVersion(), Requirement.NOTHING),
-                  results -> completeInspection(inspect, mergeReports(inspect, results), callback));
+          inspections.readValue(
+              results -> completeInspection(inspect, mergeReports(inspect, results), callback));
       case DeclareControllerLost declaration -> declareLost(declaration, callback);
       case CheckControllerLost _ -> callAllAndMerge(command, callback);
     }

@@ -8,10 +8,11 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.message.Command.FinalizeUpgrade;
 import io.orderbus.protocol.message.Command.GetCondition;
+import io.orderbus.protocol.message.Command.InspectCluster;
 import io.orderbus.protocol.message.Command.ListBatches;
 import io.orderbus.protocol.message.Command.LookupStream;
-import io.orderbus.protocol.message.Command.ObserveCluster;
 import io.orderbus.protocol.message.Command.PingBroker;
 import io.orderbus.protocol.message.Command.SnapshotCommand;
 import io.orderbus.protocol.message.Command.StreamCommand;
@@ -38,11 +39,21 @@ final class RequestRouter {
   private final StreamRegistry streams;
   private final PathMonitor pathMonitor;
   private final SnapshotService snapshots;
+  private final AdminQueue adminQueue;
+  private final ClusterReads clusterReads;
+  private final ControllerCommands controllerCommands;
 
   RequestRouter(BrokerContext broker, StreamRegistry streams, PathMonitor pathMonitor) {
     this.pathMonitor = pathMonitor;
     this.broker = broker;
     this.streams = streams;
+    this.adminQueue =
+        new AdminQueue(
+            broker.eventLoop(),
+            broker.self().nodeId(),
+            () -> Math.max(1, broker.metadata().countNodes(Role.BROKER)));
+    this.clusterReads = new ClusterReads(broker);
+    this.controllerCommands = new ControllerCommands(broker, streams);
     this.snapshots =
         new SnapshotService(
             broker,
@@ -62,10 +73,12 @@ final class RequestRouter {
       case StreamCommand command ->
           executeStreamCommand(command, connection.getPeer().role() == Role.BROKER, callback);
       case SnapshotCommand command -> snapshots.executeCommand(connection, command, callback);
-      case ControllerCommand command ->
-          new ControllerCommands(broker, streams).executeCommand(command, callback);
-      case DescribeCluster command -> describeCluster(command, callback);
-      case AdminCommand command -> broker.controllers().call(command, callback);
+      case AdminCommand command ->
+          adminQueue.submitCommand(
+              connection,
+              countAnswerItems(command),
+              onResult -> executeAdminCommand(command, onResult),
+              callback);
       case GetCondition _ ->
           callback.accept(
               new Result.ConditionReported(BrokerConditions.createCondition(broker, streams)));
@@ -122,17 +135,20 @@ final class RequestRouter {
             .orElse(List.of()));
   }
 
-  /** The metadata alone misses the failures that the leader cannot commit. */
-  private void describeCluster(DescribeCluster command, Consumer<Result> callback) {
-    broker
-        .controllers()
-        .call(
-            new ObserveCluster(command.baseVersion()),
-            result ->
-                callback.accept(
-                    result instanceof Result.ClusterObserved observed
-                        ? observed.toDescription()
-                        : result));
+  private int countAnswerItems(AdminCommand command) {
+    return switch (command) {
+      case DescribeCluster describe -> clusterReads.countItems(describe);
+      case InspectCluster _, FinalizeUpgrade _ -> clusterReads.countAllItems();
+      default -> 0;
+    };
+  }
+
+  private void executeAdminCommand(AdminCommand adminCommand, Consumer<Result> callback) {
+    switch (adminCommand) {
+      case ControllerCommand command -> controllerCommands.executeCommand(command, callback);
+      case DescribeCluster command -> clusterReads.describeCluster(command, callback);
+      default -> broker.controllers().call(adminCommand, callback);
+    }
   }
 
   private void lookUpStream(LookupStream lookup, Consumer<Result> callback) {
@@ -142,8 +158,7 @@ final class RequestRouter {
       // The stream may be newer than this broker's metadata, which this call brings up to date.
       broker
           .controllers()
-          .call(
-              new DescribeCluster(metadata.getVersion()),
+          .refreshMetadata(
               result -> callback.accept(result instanceof Failure ? result : createRoute(lookup)));
     } else if (lookup.allowsStale()) {
       callback.accept(createRoute(lookup));

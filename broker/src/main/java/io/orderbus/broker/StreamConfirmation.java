@@ -1,7 +1,6 @@
 package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerContext;
-import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.GetEndOffset;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EndOffset;
@@ -48,11 +47,7 @@ final class StreamConfirmation {
 
   void start() {
     barrierTimer = broker.eventLoop().schedule(BARRIER_DELAY_NANOS, this::requestBarrier);
-    broker
-        .controllers()
-        .call(
-            new DescribeCluster(broker.metadata().getVersion()),
-            result -> handleProof(!(result instanceof Failure)));
+    broker.controllers().refreshMetadata(result -> handleProof(!(result instanceof Failure)));
   }
 
   private void requestBarrier() {

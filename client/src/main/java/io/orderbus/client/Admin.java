@@ -14,7 +14,10 @@ public interface Admin {
 
   CompletableFuture<Void> createStreamAsync(String streamName);
 
-  /** Returns all streams, ordered by name. */
+  /**
+   * Returns all streams, ordered by name. They are read in pages, so each is described as of some
+   * moment during the call.
+   */
   List<StreamDescription> listStreams();
 
   CompletableFuture<List<StreamDescription>> listStreamsAsync();

@@ -13,6 +13,7 @@ import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.FinalizeUpgrade;
+import io.orderbus.protocol.message.Command.InspectCluster;
 import io.orderbus.protocol.message.Command.ObserveCluster;
 import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.Command.SetNodeMode;
@@ -21,6 +22,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.ClusterObserved;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.transport.EventLoop;
@@ -37,6 +39,9 @@ final class AdminRequests {
   /** In failure timeouts. It is shorter than a broker's timeout, so the cause reaches the user. */
   private static final int REQUEST_TIMEOUT = 4;
 
+  /** About ten times as long as the encoding of a stream takes. */
+  private static final long INSPECTION_INTERVAL_NANOS_PER_STREAM = 20_000;
+
   private static final class Request {
     AdminCommand command;
     final Consumer<Result> callback;
@@ -50,6 +55,9 @@ final class AdminRequests {
 
     /** The level that a {@link FinalizeUpgrade} proposes once all nodes support it, or else 0. */
     int featureLevel;
+
+    /** The last metadata version that did not decide the command. */
+    long undecidedVersion = -1;
 
     Request(AdminCommand command, Consumer<Result> callback, long deadlineNanos) {
       this.command = command;
@@ -69,6 +77,7 @@ final class AdminRequests {
   private final PeerLinks peers;
   private final ClusterInspector inspector;
   private final Set<Request> requests = new LinkedHashSet<>();
+  private long nextLargeInspectionNanos;
 
   AdminRequests(
       NodeConfig config,
@@ -91,6 +100,7 @@ final class AdminRequests {
     this.recordedVersions = recordedVersions;
     this.peers = peers;
     this.inspector = inspector;
+    this.nextLargeInspectionNanos = eventLoop.getTimeNanos();
   }
 
   void executeCommand(AdminCommand command, Consumer<Result> callback) {
@@ -98,10 +108,43 @@ final class AdminRequests {
       callback.accept(createUnavailable("has %d pending requests".formatted(requests.size())));
       return;
     }
+    if (!admitsRead(command)) {
+      callback.accept(createUnavailable("has yet to send the requester many changes"));
+      return;
+    }
     long timeoutNanos = REQUEST_TIMEOUT * config.failureTimeout().toNanos();
     Request request = new Request(command, callback, eventLoop.getTimeNanos() + timeoutNanos);
     requests.add(request);
     attemptRequest(request);
+  }
+
+  /**
+   * Keeps the encoding of large updates off the loop. A node that is so far behind gets them from
+   * the {@link MetadataPublisher}. A starting node has no subscription yet, so it may inspect them.
+   */
+  private boolean admitsRead(AdminCommand command) {
+    return switch (command) {
+      case DescribeCluster describe -> !hasLargeUpdate(describe.baseVersion());
+      case ObserveCluster observe -> !hasLargeUpdate(observe.baseVersion());
+      case InspectCluster inspect when hasLargeUpdate(inspect.baseVersion()) -> {
+        long nowNanos = eventLoop.getTimeNanos();
+        if (nowNanos - nextLargeInspectionNanos < 0) {
+          yield false;
+        }
+        ClusterMetadata metadata = state.getMetadata();
+        long streamCount =
+            (long) metadata.getStreams().size() + metadata.getDeletedStreams().size();
+        nextLargeInspectionNanos = nowNanos + streamCount * INSPECTION_INTERVAL_NANOS_PER_STREAM;
+        yield true;
+      }
+      default -> true;
+    };
+  }
+
+  private boolean hasLargeUpdate(long baseVersion) {
+    return state
+        .getMetadata()
+        .hasMoreChangedStreams(baseVersion, MetadataPublisher.MAX_STREAMS_ENCODED_ON_LOOP);
   }
 
   /** Answers {@code command} if this controller is the leader. Neither forwards nor retries it. */
@@ -214,7 +257,9 @@ final class AdminRequests {
     }
     if (request.success == null
         && request.command instanceof OperatorCommand command
-        && hasVersion(command.baseVersion())) {
+        && hasVersion(command.baseVersion())
+        && request.undecidedVersion != state.getMetadata().getVersion()) {
+      request.undecidedVersion = state.getMetadata().getVersion();
       Result result = state.findResult(command).orElse(null);
       if (result instanceof Failure) {
         completeRequest(request, result);

@@ -31,8 +31,13 @@ final class RecordedVersions {
   /** Matches no target's version, so that a relay only reads it. */
   private static final long UNKNOWN_VERSION = -1;
 
+  private record Query(long version, boolean needsDownTargets) {}
+
   private final ClusterState state;
   private final Map<String, VersionRecorded> relayedVersionsByTargetId = new HashMap<>();
+
+  /** The commands of one Raft entry wait for the same version, and so share their answer. */
+  private final Map<Query, List<String>> awaitedIdsByQuery = new HashMap<>();
 
   private List<HealthReport> reports = List.of();
 
@@ -42,11 +47,13 @@ final class RecordedVersions {
 
   void updateReports(List<HealthReport> newReports) {
     reports = newReports;
+    awaitedIdsByQuery.clear();
   }
 
   void handleRelayedVersion(VersionRelayed relayed) {
     if (state.getMetadata().findNode(relayed.targetId()).isPresent()) {
       relayedVersionsByTargetId.put(relayed.targetId(), relayed.result());
+      awaitedIdsByQuery.clear();
     }
   }
 
@@ -70,6 +77,11 @@ final class RecordedVersions {
    *     then counts only in a zone that has no other.
    */
   List<String> listAwaitedTargetIds(long version, boolean needsDownTargets) {
+    return awaitedIdsByQuery.computeIfAbsent(
+        new Query(version, needsDownTargets), _ -> findAwaitedTargetIds(version, needsDownTargets));
+  }
+
+  private List<String> findAwaitedTargetIds(long version, boolean needsDownTargets) {
     Set<NodeInfo> recordingRuns =
         reports.stream()
             .flatMap(report -> report.observations().stream())

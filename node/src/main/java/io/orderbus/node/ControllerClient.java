@@ -7,6 +7,7 @@ import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
+import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.ClockReading;
 import io.orderbus.protocol.message.ControllerMessage.CountRun;
@@ -79,6 +80,7 @@ public final class ControllerClient {
 
   private final long requestTimeoutNanos;
   private final List<NodeCondition.Setting> sharedSettings;
+  private final SharedRead<Result> metadataReads;
   private int preferredLinkIndex;
   private int repetitionCount;
   private List<String> reportedTargetIds = List.of();
@@ -95,6 +97,10 @@ public final class ControllerClient {
     this.listener = listener;
     this.sharedSettings = config.listSharedSettings();
     this.requestTimeoutNanos = config.failureTimeout().multipliedBy(5).toNanos();
+    this.metadataReads =
+        new SharedRead<>(
+            callback -> call(new DescribeCluster(metadata.getVersion()), callback),
+            Failure.class::isInstance);
     this.eventLoop = eventLoop;
     this.network = network;
     this.clock = new ClusterClock(eventLoop);
@@ -126,6 +132,14 @@ public final class ControllerClient {
   /** Sends {@code message} to every connected controller. */
   public void broadcast(ControllerMessage message) {
     links.forEach(link -> link.send(message));
+  }
+
+  /**
+   * Brings the metadata up to date with a linearizable read, which concurrent callers share. The
+   * result is a {@link ClusterDescribed} or a {@link Failure}.
+   */
+  public void refreshMetadata(Consumer<Result> callback) {
+    metadataReads.readValue(callback);
   }
 
   /**

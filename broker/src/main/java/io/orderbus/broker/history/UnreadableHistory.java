@@ -13,7 +13,6 @@ import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
-import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -118,8 +117,7 @@ public final class UnreadableHistory {
         depth,
         outcome -> {
           if (outcome instanceof Unreadable found && !found.range().isInverted()) {
-            controllers.call(
-                new DescribeCluster(metadata.getVersion()),
+            controllers.refreshMetadata(
                 result ->
                     callback.accept(
                         result instanceof Result.ClusterDescribed

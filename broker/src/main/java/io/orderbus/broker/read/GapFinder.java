@@ -5,7 +5,6 @@ import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.protocol.log.LogPosition;
-import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.LocateEntry;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
@@ -143,7 +142,7 @@ public final class GapFinder {
       if (hasSilentMember) {
         finish(new Finding.Undecided());
       } else {
-        controllers.call(new DescribeCluster(cluster.getVersion()), this::handleMetadata);
+        controllers.refreshMetadata(this::handleMetadata);
       }
     }
 

@@ -2,7 +2,6 @@ package io.orderbus.broker.snapshot;
 
 import io.orderbus.archive.SnapshotObjects.Marker;
 import io.orderbus.broker.role.BrokerContext;
-import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.DescribeProducer;
 import io.orderbus.protocol.message.Command.RemoveSnapshot;
 import io.orderbus.protocol.message.Command.SnapshotChange;
@@ -64,8 +63,7 @@ final class SnapshotRequest {
   void readMetadata(Consumer<StreamMetadata> continuation) {
     broker
         .controllers()
-        .call(
-            new DescribeCluster(broker.metadata().getVersion()),
+        .refreshMetadata(
             expectResult(
                 ClusterDescribed.class,
                 _ -> useCachedMetadata(/* minSnapshotId= */ 0, continuation)));

@@ -15,10 +15,13 @@ import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 
 /** The {@link Admin}. Thread-safe. */
 final class DefaultAdmin implements Admin {
@@ -32,6 +35,8 @@ final class DefaultAdmin implements Admin {
 
   /** How long a status request looks for a broker that knows a leader. Covers an election. */
   private static final long LEADER_SEARCH_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private static final int STREAMS_PER_PAGE = 512;
 
   private static final Duration MIN_RETENTION = Duration.ofMillis(Retention.MIN_AGE_MILLIS);
   private static final Duration MAX_RETENTION = Duration.ofMillis(Limits.MAX_RETENTION_MILLIS);
@@ -57,8 +62,7 @@ final class DefaultAdmin implements Admin {
             operation.callWithin(
                 operation.getRemainingNanos(),
                 context.getBrokers()::getBrokers,
-                // Reads only the version.
-                new Command.DescribeCluster(Long.MAX_VALUE),
+                Command.DescribeCluster.ofVersion(),
                 result -> {
                   if (result instanceof Result.ClusterDescribed described) {
                     sendCreation(operation, described.update().version(), streamName);
@@ -99,9 +103,10 @@ final class DefaultAdmin implements Admin {
   @Override
   public CompletableFuture<StreamDescription> describeStreamAsync(String streamName) {
     Limits.checkName("stream name", streamName);
-    return readCluster(
-        (operation, cluster) ->
-            cluster.streams().stream()
+    return readMetadata(
+        Command.DescribeCluster.ofStream(streamName),
+        (operation, part) ->
+            ClusterDescriptions.toDescription(part).streams().stream()
                 .filter(stream -> stream.name().equals(streamName))
                 .findFirst()
                 .ifPresentOrElse(operation::complete, () -> failAsNotFound(operation, streamName)));
@@ -318,6 +323,7 @@ final class DefaultAdmin implements Admin {
   @Override
   public CompletableFuture<Integer> finalizeUpgradeAsync() {
     return readMetadata(
+        Command.DescribeCluster.ofVersion(),
         (operation, cluster) ->
             operation.call(
                 context.getBrokers()::getBrokers,
@@ -360,6 +366,7 @@ final class DefaultAdmin implements Admin {
   private CompletableFuture<Void> readStream(String streamName, StreamAction action) {
     Limits.checkName("stream name", streamName);
     return readMetadata(
+        Command.DescribeCluster.ofStream(streamName),
         (operation, cluster) ->
             cluster.update().streams().stream()
                 .filter(stream -> stream.name().equals(streamName) && !stream.isDeleted())
@@ -378,6 +385,7 @@ final class DefaultAdmin implements Admin {
   private CompletableFuture<Void> setNodeMode(String nodeId, NodeMode mode) {
     Limits.checkName("node id", nodeId);
     return readMetadata(
+        Command.DescribeCluster.ofVersion(),
         (operation, cluster) ->
             executeCommand(
                 operation, new Command.SetNodeMode(cluster.update().version(), nodeId, mode)));
@@ -397,17 +405,45 @@ final class DefaultAdmin implements Admin {
 
   private <T> CompletableFuture<T> readCluster(
       BiConsumer<Operation<T>, ClusterDescription> action) {
-    return readMetadata(
-        (operation, result) -> action.accept(operation, ClusterDescriptions.toDescription(result)));
+    return operations.submit(
+        operation ->
+            readPages(operation, 0, new TreeMap<>(), cluster -> action.accept(operation, cluster)));
+  }
+
+  /** A stream that is created again meanwhile is on two pages, and the later one has the new id. */
+  private void readPages(
+      Operation<?> operation,
+      int afterStreamId,
+      Map<String, StreamDescription> streamsByName,
+      Consumer<ClusterDescription> action) {
+    operation.call(
+        context.getBrokers()::getBrokers,
+        Command.DescribeCluster.ofPage(afterStreamId, STREAMS_PER_PAGE),
+        Result.ClusterDescribed.class,
+        result -> {
+          ClusterDescription page = ClusterDescriptions.toDescription(result);
+          page.streams().forEach(stream -> streamsByName.put(stream.name(), stream));
+          int lastStreamId =
+              page.streams().stream().mapToInt(StreamDescription::streamId).max().orElse(0);
+          if (page.streams().size() >= STREAMS_PER_PAGE && lastStreamId > afterStreamId) {
+            readPages(operation, lastStreamId, streamsByName, action);
+          } else {
+            action.accept(
+                new ClusterDescription(
+                    result.leaderControllerId(),
+                    page.nodes(),
+                    List.copyOf(streamsByName.values())));
+          }
+        });
   }
 
   private <T> CompletableFuture<T> readMetadata(
-      BiConsumer<Operation<T>, Result.ClusterDescribed> action) {
+      Command.DescribeCluster command, BiConsumer<Operation<T>, Result.ClusterDescribed> action) {
     return operations.submit(
         operation ->
             operation.call(
                 context.getBrokers()::getBrokers,
-                new Command.DescribeCluster(0),
+                command,
                 Result.ClusterDescribed.class,
                 result -> action.accept(operation, result)));
   }

@@ -139,13 +139,12 @@ public final class ClusterState {
   public Optional<Result> findResult(CreateStream command) {
     Optional<StreamMetadata> existing = metadata.findStream(command.name());
     Optional<Result> created =
-        Stream.concat(existing.stream(), metadata.getDeletedStreams().stream())
-            .filter(
-                stream ->
-                    stream.name().equals(command.name())
-                        && creationNonces.get(stream.streamId() - 1) == command.nonce())
+        Stream.concat(
+                existing.stream().map(StreamMetadata::streamId),
+                metadata.getDeletedStreamIds(command.name()).stream())
+            .filter(streamId -> creationNonces.get(streamId - 1) == command.nonce())
             .findFirst()
-            .map(stream -> new StreamCreated(stream.streamId()));
+            .map(StreamCreated::new);
     if (created.isPresent()) {
       return created;
     }

@@ -223,8 +223,8 @@ final class OperatorTransitions {
 
   /** Without an owner the chain is final, so a fence of its open segment prevents every commit. */
   private Decision startDeletion(StreamMetadata stream, DeleteStream command, long version) {
-    long deletingCount = metadata.getStreams().stream().filter(StreamMetadata::isDeleting).count();
-    if (metadata.getDeletedStreams().size() + deletingCount >= MAX_DELETED_STREAMS) {
+    if (metadata.getDeletedStreams().size() + metadata.getDeletingStreamCount()
+        >= MAX_DELETED_STREAMS) {
       return refuseDeletion(stream);
     }
     return new PutStream(

@@ -76,10 +76,35 @@ public sealed interface Command {
 
   /**
    * A linearizable read of the metadata that changed after {@code baseVersion}. Result: {@link
-   * Result.ClusterDescribed}.
+   * Result.ClusterDescribed}. Only a broker selects a part of it, which has no tombstones.
+   *
+   * @param streamName unless empty, selects only that stream and its owner
+   * @param maxStreamCount if positive, selects all nodes, and up to this many streams with the
+   *     lowest ids above {@code afterStreamId}
    */
   @TypeId(2)
-  record DescribeCluster(long baseVersion) implements AdminCommand {}
+  record DescribeCluster(
+      long baseVersion,
+      @Since(4) String streamName,
+      @Since(4) int afterStreamId,
+      @Since(4) int maxStreamCount)
+      implements AdminCommand {
+    public DescribeCluster(long baseVersion) {
+      this(baseVersion, /* streamName= */ "", /* afterStreamId= */ 0, /* maxStreamCount= */ 0);
+    }
+
+    public static DescribeCluster ofVersion() {
+      return new DescribeCluster(Long.MAX_VALUE);
+    }
+
+    public static DescribeCluster ofStream(String streamName) {
+      return new DescribeCluster(0, streamName, /* afterStreamId= */ 0, /* maxStreamCount= */ 0);
+    }
+
+    public static DescribeCluster ofPage(int afterStreamId, int maxStreamCount) {
+      return new DescribeCluster(0, /* streamName= */ "", afterStreamId, maxStreamCount);
+    }
+  }
 
   /**
    * Broker to controller, for a client's {@link DescribeCluster}. Result: {@link
