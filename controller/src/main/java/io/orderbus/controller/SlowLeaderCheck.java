@@ -39,7 +39,7 @@ final class SlowLeaderCheck {
     peers.getConnectedIds().forEach(this::sendEcho);
     if (consensus.isLeader()
         && echoesByPeerId.values().stream()
-            .allMatch(received -> getRoundTripTicks(received) > 2 * failureTimeoutTicks)) {
+            .allMatch(received -> getRoundTripTicks(received) > failureTimeoutTicks)) {
       echoesByPeerId.entrySet().stream()
           .filter(peer -> peer.getValue().echo.hasTimelyPeer())
           .findFirst()
