@@ -119,8 +119,11 @@ final class AcceptedLossTest {
   @ParameterizedTest
   @CsvSource({"b, c", "c, b"})
   void readsFromOtherMemberAfterFailedRead(String unreadableZone, String readableZone) {
+    PayloadCorruption.corruptDataFiles(loaded.getTarget(unreadableZone).getDisk(), 0.99);
+    // Corruption in the last group of a WAL would count as an incomplete write, and block nothing.
+    loaded.runFor(Duration.ofMillis(200));
     long endOffset = loaded.stream.getKnownEndOffset();
-    corruptWal(unreadableZone, 0.99);
+    LoadedCluster.restartHost(loaded.getTarget(unreadableZone));
     LoadedCluster.restartHost(loaded.getTarget(readableZone));
     loseDisks("a");
     operator.waitForProblem("stream_data_missing");
