@@ -66,6 +66,7 @@ public final class BucketGate implements ProvingStore {
   private final MetadataRefresher refresher;
   private final MetadataFreshness freshness;
   private final GenerationChain generations;
+  private final ConfirmationScheduler scheduler;
   private final RateLimitedLog log;
   private final MarkerRefresh markerRefresh;
 
@@ -123,6 +124,7 @@ public final class BucketGate implements ProvingStore {
             metadata,
             refresher,
             proposer);
+    this.scheduler = new ConfirmationScheduler(loop);
     this.log = new RateLimitedLog(BucketGate.class, loop);
     long nowNanos = loop.getTimeNanos();
     checkStartNanos = nowNanos - MIN_CHECK_INTERVAL_NANOS;
@@ -218,8 +220,10 @@ public final class BucketGate implements ProvingStore {
       LogPosition end,
       Consumer<LogPosition> onConfirmed,
       Consumer<RuntimeException> onFailure) {
-    new OffloadConfirmation(
+    var confirmation =
+        new OffloadConfirmation(
             this,
+            scheduler,
             loop,
             clusterId,
             streamId,
@@ -227,8 +231,9 @@ public final class BucketGate implements ProvingStore {
             isStartExact,
             /* onListing= */ _ -> {},
             (_, listedEnd) -> onConfirmed.accept(listedEnd),
-            onFailure)
-        .confirmObjects(end);
+            onFailure);
+    confirmation.addObjects(end, /* sizeBytes= */ 0);
+    confirmation.startRound();
   }
 
   /**
@@ -245,6 +250,7 @@ public final class BucketGate implements ProvingStore {
       BiConsumer<LogPosition, LogPosition> onConfirmed) {
     return new OffloadConfirmation(
         this,
+        scheduler,
         loop,
         clusterId,
         streamId,

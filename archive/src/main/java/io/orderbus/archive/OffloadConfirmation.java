@@ -19,9 +19,6 @@ public final class OffloadConfirmation implements Cancellable {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
-  /** The time between the starts of two listings. */
-  private static final long LISTING_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
-
   /** The progress of one step. The ends are those of uploads. */
   private final class Step {
     LogPosition requestedEnd = confirmedEnd;
@@ -64,6 +61,7 @@ public final class OffloadConfirmation implements Cancellable {
   }
 
   private final BucketGate gate;
+  private final ConfirmationScheduler scheduler;
   private final EventLoop loop;
   private final int streamId;
   private final String prefix;
@@ -78,6 +76,12 @@ public final class OffloadConfirmation implements Cancellable {
   private final Step listing;
   private LogPosition storedEnd;
 
+  /** The value of {@code storedEnd} at the start of the last round, which the steps confirm. */
+  private LogPosition roundEnd;
+
+  /** The size of the uploads after {@code roundEnd}. */
+  private long waitingBytes;
+
   /** The end of the adjoining objects that proven listings have shown. */
   private LogPosition listedEnd;
 
@@ -91,6 +95,7 @@ public final class OffloadConfirmation implements Cancellable {
 
   OffloadConfirmation(
       BucketGate gate,
+      ConfirmationScheduler scheduler,
       EventLoop loop,
       String clusterId,
       int streamId,
@@ -100,10 +105,12 @@ public final class OffloadConfirmation implements Cancellable {
       BiConsumer<LogPosition, LogPosition> onConfirmed,
       @Nullable Consumer<RuntimeException> onFailure) {
     this.gate = gate;
+    this.scheduler = scheduler;
     this.loop = loop;
     this.streamId = streamId;
     this.prefix = ObjectKey.formatPrefix(clusterId, streamId);
     this.storedEnd = start;
+    this.roundEnd = start;
     this.listedEnd = start;
     this.minStartIndex = isStartExact ? start.index() : 0;
     this.confirmedEnd = start;
@@ -116,23 +123,44 @@ public final class OffloadConfirmation implements Cancellable {
   }
 
   /**
-   * Confirms the objects up to {@code end}. Call it periodically, to repeat the failed steps.
+   * Records acknowledged uploads.
    *
-   * @param end that of the acknowledged uploads, which must not decrease
+   * @param end that of all adjoining ones, which must not decrease
    */
-  public void confirmObjects(LogPosition end) {
+  public void addObjects(LogPosition end, long sizeBytes) {
     storedEnd = end;
+    waitingBytes += sizeBytes;
+  }
+
+  /**
+   * Confirms the added objects in one of the broker's next rounds. Call it periodically, to repeat
+   * the failed steps.
+   *
+   * @param isUrgent whether the targets need the objects' space
+   */
+  public void confirmObjects(boolean isUrgent) {
+    if (!isCancelled && !storedEnd.equals(roundEnd)) {
+      scheduler.requestRound(this, waitingBytes, isUrgent);
+    }
     startSteps();
   }
 
   @Override
   public void cancel() {
     isCancelled = true;
+    scheduler.cancelRequest(this);
+  }
+
+  /** Confirms the added objects now. */
+  void startRound() {
+    roundEnd = storedEnd;
+    waitingBytes = 0;
+    startSteps();
   }
 
   private void startSteps() {
     reportResult();
-    LogPosition end = storedEnd;
+    LogPosition end = roundEnd;
     if (generation.tryStart(end)) {
       gate.advanceGeneration(streamId, () -> generation.complete(end), generation::fail);
     }
@@ -140,7 +168,7 @@ public final class OffloadConfirmation implements Cancellable {
       gate.checkWithFreshMetadata(() -> check.complete(end), check::fail);
     }
     if (listing.isIdle() && !hasResult() && listing.tryStart(generation.completedEnd)) {
-      listing.earliestStartNanos = loop.getTimeNanos() + LISTING_INTERVAL_NANOS;
+
       onListing.accept(generation.completedEnd);
       listObjectsAfter(ObjectKey.formatStartAfter(prefix, listedEnd), generation.completedEnd);
     }

@@ -78,6 +78,7 @@ public final class InMemoryObjectStore {
   private double faultProbability;
   private Optional<GeneratedObjects> generatedObjects = Optional.empty();
   private int maxPageKeyCount = Integer.MAX_VALUE;
+  private int requestCount;
   private int faultCount;
   private int getCount;
   private int listCount;
@@ -167,6 +168,10 @@ public final class InMemoryObjectStore {
   /** Returns the live set of the keys that are in an archive tier, and cannot be read. */
   public Set<String> getArchivedKeys() {
     return archivedKeys;
+  }
+
+  public int getRequestCount() {
+    return requestCount;
   }
 
   /** Returns how many requests have had a fault. */
@@ -457,6 +462,7 @@ public final class InMemoryObjectStore {
         Supplier<T> request,
         Consumer<T> onSuccess,
         Consumer<RuntimeException> onFailure) {
+      requestCount++;
       faultCount += requestFault == Fault.NONE ? 0 : 1;
       long delayNanos =
           switch (requestFault) {

@@ -30,11 +30,13 @@ import org.jspecify.annotations.Nullable;
 final class Offloader {
   private static final class Upload {
     final LogPosition end;
+    final int sizeBytes;
     @Nullable ArchiveUpload operation;
     boolean stored;
 
-    Upload(LogPosition end) {
+    Upload(LogPosition end, int sizeBytes) {
       this.end = end;
+      this.sizeBytes = sizeBytes;
     }
 
     void cancel() {
@@ -175,8 +177,18 @@ final class Offloader {
   private void confirmStoredObjects() {
     if (!storedEnd.equals(confirmedEnd) && BucketRecorder.isBucketRecorded(stream)) {
       maintenance.confirmDescriptor();
-      confirmation.confirmObjects(storedEnd);
+      confirmation.confirmObjects(/* isUrgent= */ needsSpace());
     }
+  }
+
+  /** A takeover that is still incomplete at an upload's end may be waiting for space. */
+  private boolean needsSpace() {
+    StreamMetadata metadata = stream.getMetadata();
+    return !metadata.isTakeoverComplete()
+        || metadata.findOpenSegment().stream()
+            .flatMap(segment -> segment.ensemble().stream())
+            .anyMatch(
+                member -> stream.broker().targets().getTarget(member.targetId()).isWalNearlyFull());
   }
 
   private void handleConfirmation(LogPosition expectedEnd, LogPosition listedEnd) {
@@ -303,7 +315,7 @@ final class Offloader {
     chunks.clear();
     building = false;
     uploadedBytes += objectBytes;
-    Upload upload = new Upload(end);
+    Upload upload = new Upload(end, objectBytes);
     uploads.add(upload);
     upload.operation =
         stream
@@ -317,7 +329,9 @@ final class Offloader {
   private void handleStored(Upload upload) {
     upload.stored = true;
     while (!uploads.isEmpty() && uploads.getFirst().stored) {
-      storedEnd = uploads.removeFirst().end;
+      Upload first = uploads.removeFirst();
+      storedEnd = first.end;
+      confirmation.addObjects(storedEnd, first.sizeBytes);
     }
     bufferPolicy.recordSuccess();
     scheduler.releaseBuffers(WorkClass.UPLOAD, 1);
