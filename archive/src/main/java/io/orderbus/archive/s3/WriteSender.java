@@ -8,8 +8,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.awscore.exception.AwsErrorDetails;
+import software.amazon.awssdk.awscore.exception.AwsServiceException;
 import software.amazon.awssdk.core.exception.AbortedException;
 import software.amazon.awssdk.core.exception.SdkClientException;
 import software.amazon.awssdk.http.HttpExecuteRequest;
@@ -24,6 +26,7 @@ import software.amazon.awssdk.services.s3.model.S3Exception;
 
 /** Signs and sends one attempt of a write, and fails as the SDK would. Thread-safe. */
 final class WriteSender implements AutoCloseable {
+  private final WritePacer pacer = new WritePacer();
   private final WriteSigner signer;
   private final SdkHttpClient sdkClient;
 
@@ -51,6 +54,7 @@ final class WriteSender implements AutoCloseable {
       Map<String, String> headers,
       ByteBuf content,
       Duration timeout) {
+    waitForTurn();
     WriteResponse response =
         TransferTimeout.runRequest(
             timeout,
@@ -66,18 +70,36 @@ final class WriteSender implements AutoCloseable {
     if (response.head().statusCode() == HttpStatusCode.FORBIDDEN) {
       signer.correctClock(response);
     }
-    throw S3Exception.builder()
-        .statusCode(response.head().statusCode())
-        .requestId(response.findHeader("x-amz-request-id"))
-        .awsErrorDetails(
-            AwsErrorDetails.builder()
-                .serviceName("S3")
-                .errorCode(error.map(root -> WriteResponse.findText(root, "Code")).orElse(null))
-                .errorMessage(
-                    error.map(root -> WriteResponse.findText(root, "Message")).orElse(null))
-                .sdkHttpResponse(response.head())
-                .build())
-        .build();
+    AwsServiceException failure =
+        S3Exception.builder()
+            .statusCode(response.head().statusCode())
+            .requestId(response.findHeader("x-amz-request-id"))
+            .awsErrorDetails(
+                AwsErrorDetails.builder()
+                    .serviceName("S3")
+                    .errorCode(error.map(root -> WriteResponse.findText(root, "Code")).orElse(null))
+                    .errorMessage(
+                        error.map(root -> WriteResponse.findText(root, "Message")).orElse(null))
+                    .sdkHttpResponse(response.head())
+                    .build())
+            .build();
+    if (failure.isThrottlingException()) {
+      pacer.recordSlowDown(System.nanoTime());
+    }
+    throw failure;
+  }
+
+  private void waitForTurn() {
+    try {
+      TimeUnit.NANOSECONDS.sleep(pacer.reserveWrite(System.nanoTime()));
+    } catch (InterruptedException e) {
+      throw createAbortion(e);
+    }
+  }
+
+  private static AbortedException createAbortion(InterruptedException cause) {
+    Thread.currentThread().interrupt();
+    return AbortedException.create("the request was interrupted", cause);
   }
 
   @Override
@@ -96,8 +118,7 @@ final class WriteSender implements AutoCloseable {
     } catch (IOException e) {
       throw SdkClientException.create("Unable to execute HTTP request: " + e.getMessage(), e);
     } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-      throw AbortedException.create("the request was interrupted", e);
+      throw createAbortion(e);
     }
   }
 

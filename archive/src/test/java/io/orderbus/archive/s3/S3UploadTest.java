@@ -21,6 +21,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -37,6 +38,7 @@ class S3UploadTest {
     CONFIRM_CHECKSUM,
     ENCRYPT,
     BAD_DIGEST,
+    SLOW_DOWN,
     EARLY_REFUSAL,
     NONE
   }
@@ -137,6 +139,20 @@ class S3UploadTest {
   }
 
   @Test
+  void spacesWritesAfterSlowDown() {
+    response = Response.SLOW_DOWN;
+    assertThat(putObject()).failsWithin(TIMEOUT);
+    response = Response.CONFIRM_CHECKSUM;
+    long startNanos = System.nanoTime();
+
+    var uploads = Stream.generate(this::putObject).limit(31).toList();
+
+    uploads.forEach(upload -> assertThat(upload).succeedsWithin(TIMEOUT));
+    assertThat(Duration.ofNanos(System.nanoTime() - startNanos))
+        .isGreaterThan(Duration.ofSeconds(1));
+  }
+
+  @Test
   void sendsHeapAndDirectChunksInOrder() {
     ByteBuf direct = Unpooled.directBuffer().writeBytes(content, 100, content.length - 100);
 
@@ -224,6 +240,13 @@ class S3UploadTest {
       return;
     }
     try (exchange) {
+      if (response == Response.SLOW_DOWN) {
+        exchange.sendResponseHeaders(503, 0);
+        exchange
+            .getResponseBody()
+            .write("<Error><Code>SlowDown</Code></Error>".getBytes(StandardCharsets.UTF_8));
+        return;
+      }
       if (response == Response.BAD_DIGEST) {
         exchange.sendResponseHeaders(400, 0);
         String xml = "<Error><Code>BadDigest</Code><Message>wrong checksum</Message></Error>";
