@@ -162,6 +162,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [An expiry rule deleted a new snapshot's records after a first retention limit](first-limit-delays-renewal.md)
 - [Renewal ignored the age of objects](renewal-ignores-object-age.md)
 - [A watermark advanced on a marker that another server had](misrouted-watermark-marker.md)
+- [A short check cleared the refusal of a full one](short-check-clears-refusal.md)
 - [A refused watermark marker of one stream moved its broker's other streams](refused-marker-moves-streams.md)
 - [On SeaweedFS, the copy of a missing marker did not fail as missing](seaweed-copy-of-missing-marker.md)
 - [A stream that had lost all objects after its last origin got no new generation](lost-tail-after-origin.md)

@@ -29,6 +29,7 @@ public final class Archive {
   private final MonitoredObjectStore store;
   private final ObjectStore unmonitoredStore;
   private final OriginCopyStore storeWithCopies;
+  private final LeftoverKeys leftovers;
   private final RetryScheduler retries;
   private final ObjectCatalog catalog;
   private final ObjectCache cache;
@@ -48,6 +49,7 @@ public final class Archive {
     this.loop = loop;
     this.store = new MonitoredObjectStore(objectStore, clusterId, loop);
     this.unmonitoredStore = objectStore;
+    this.leftovers = new LeftoverKeys(objectStore, loop);
     IntFunction<OriginCopies> copies =
         streamId -> OriginCopies.of(clusterId, streamId, origins.apply(streamId));
     this.storeWithCopies = new OriginCopyStore(store, copies);
@@ -98,7 +100,12 @@ public final class Archive {
   /** Returns a writer that runs {@code onStored} after each marker that it has stored. */
   public WatermarkWriter createWatermarkWriter(int streamId, Runnable onStored) {
     return new WatermarkWriter(
-        new WatermarkMarkers(clusterId, streamId), store, unmonitoredStore, retries, onStored);
+        new WatermarkMarkers(clusterId, streamId),
+        store,
+        unmonitoredStore,
+        leftovers,
+        retries,
+        onStored);
   }
 
   /** Passes on the position of the last watermark marker, unless it is below {@code minIndex}. */

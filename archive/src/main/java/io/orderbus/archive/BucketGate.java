@@ -65,6 +65,7 @@ public final class BucketGate implements ProvingStore {
   private final ClusterMetadata metadata;
   private final MetadataRefresher refresher;
   private final MetadataFreshness freshness;
+  private final LeftoverKeys leftovers;
   private final GenerationChain generations;
   private final ConfirmationScheduler scheduler;
   private final RateLimitedLog log;
@@ -115,10 +116,11 @@ public final class BucketGate implements ProvingStore {
     this.metadata = metadata;
     this.refresher = refresher;
     this.freshness = new MetadataFreshness(refresher, loop, MAX_CHECK_AGE_NANOS);
+    this.leftovers = new LeftoverKeys(this, loop);
     this.generations =
         new GenerationChain(
             this::getGenerationMarkers,
-            this,
+            leftovers,
             this::formatAdoptionKey,
             loop,
             metadata,
@@ -322,7 +324,15 @@ public final class BucketGate implements ProvingStore {
       int maxKeyCount,
       Consumer<Page> onPage,
       Consumer<RuntimeException> onFailure) {
-    submitRead(() -> store.list(prefix, startAfter, maxKeyCount, onPage, onFailure), onFailure);
+    Consumer<Page> handlePage =
+        page -> {
+          // The scan of the history lists each retained key, so this finds every crash's copies.
+          if (prefix.startsWith(clusterId + "/")) {
+            ProvenListing.listAbandonedCopies(page).forEach(leftovers::addKey);
+          }
+          onPage.accept(page);
+        };
+    submitRead(() -> store.list(prefix, startAfter, maxKeyCount, handlePage, onFailure), onFailure);
   }
 
   @Override
@@ -418,7 +428,8 @@ public final class BucketGate implements ProvingStore {
         generation.number(),
         requestId + (listingCount % LISTING_KEY_COUNT),
         getMarkers().formatObjectProofPrefix(generation.number(), requestId + listingCount++),
-        (key, onCopied, onFailure) -> copyMarker(generation, key, onCopied, onFailure));
+        (key, onCopied, onFailure) -> copyMarker(generation, key, onCopied, onFailure),
+        leftovers::addKey);
   }
 
   private void copyMarker(
@@ -557,6 +568,11 @@ public final class BucketGate implements ProvingStore {
 
     @Override
     public void handleAccepted() {
+      if (!isFull && refusal.isPresent()) {
+        // A full check has refused the bucket meanwhile, for a cause that this one does not test.
+        takeRequests().forEach(BucketGate.this::awaitCheck);
+        return;
+      }
       if (startNanos - verdictNanos >= 0) {
         verdictNanos = startNanos;
         if (acceptedIdentity.isEmpty() && identity.locations().isEmpty()) {

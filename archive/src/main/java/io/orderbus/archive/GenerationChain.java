@@ -44,13 +44,9 @@ final class GenerationChain {
   private static final int POLLS_PER_PROPOSAL = 20;
   private static final int MAX_POLL_COUNT = 200;
 
-  /** An obsolete marker remains for this long, since other brokers may be about to copy it. */
-  private static final long SWEEP_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
-
   private final Supplier<GenerationMarkers> markers;
 
-  /** Deletes nothing from a bucket that the checks refuse. */
-  private final ObjectStore checkedStore;
+  private final GenerationSweep sweep;
 
   private final Supplier<String> adoptionKey;
   private final EventLoop loop;
@@ -60,21 +56,17 @@ final class GenerationChain {
   private final List<Request> requests = new ArrayList<>();
   private boolean isRoundActive;
   private long roundStartNanos;
-  private boolean isSweepActive;
-
-  /** The last key that a sweep has deleted, or empty. */
-  private Optional<String> sweptKey = Optional.empty();
 
   GenerationChain(
       Supplier<GenerationMarkers> markers,
-      ObjectStore checkedStore,
+      LeftoverKeys leftovers,
       Supplier<String> adoptionKey,
       EventLoop loop,
       ClusterMetadata metadata,
       BucketGate.MetadataRefresher refresher,
       Consumer<ProposeChange> proposer) {
     this.markers = markers;
-    this.checkedStore = checkedStore;
+    this.sweep = new GenerationSweep(loop, leftovers);
     this.adoptionKey = adoptionKey;
     this.loop = loop;
     this.metadata = metadata;
@@ -110,6 +102,7 @@ final class GenerationChain {
         number -> bucket.markers().formatGenerationKey(new BucketGeneration(number + 1, nonce)),
         number -> {
           var next = new BucketGeneration(number + 1, nonce);
+          sweep.addMarker(next);
           Runnable propose =
               () ->
                   pollMetadata(
@@ -130,7 +123,7 @@ final class GenerationChain {
     BucketGeneration current = metadata.getBucketGeneration();
     if (current.equals(change.next())) {
       batch.forEach(request -> request.minNumber = current.number());
-      scheduleSweep(current);
+
       endRound();
       return;
     }
@@ -186,6 +179,7 @@ final class GenerationChain {
   }
 
   private void endRound() {
+    sweep.scheduleSweep(markers.get().markers(), metadata.getBucketGeneration());
     long number = metadata.getBucketGeneration().number();
     Predicate<Request> isAdvanced = request -> request.minNumber <= number;
     List<Request> advanced = requests.stream().filter(isAdvanced).toList();
@@ -193,26 +187,5 @@ final class GenerationChain {
     isRoundActive = false;
     advanced.forEach(request -> request.onAdvanced.run());
     scheduleRound();
-  }
-
-  /** Keeps the parent, so that metadata of any age finds its marker or a descendant. */
-  private void scheduleSweep(BucketGeneration committed) {
-    long endNumber = committed.number() - GenerationMarkers.DESCENDANT_DISTANCE + 1;
-    if (isSweepActive || endNumber <= 1) {
-      return;
-    }
-    isSweepActive = true;
-    loop.schedule(
-        SWEEP_INTERVAL_NANOS,
-        () -> {
-          var bucket = new GenerationMarkers(checkedStore, markers.get().markers());
-          bucket.deleteMarkers(
-              sweptKey.orElse(bucket.markers().formatGenerationPrefix()),
-              endNumber,
-              key -> {
-                sweptKey = Optional.of(key);
-                isSweepActive = false;
-              });
-        });
   }
 }

@@ -69,47 +69,28 @@ record GenerationMarkers(ObjectStore store, BucketMarkers markers) {
   }
 
   /**
-   * Deletes one page of the keys after {@code startAfter} that belong to the generations before
-   * {@code endNumber}, and passes on the key after which some may remain.
+   * Deletes one page of the backups before that of {@code generation}. It ends at the first
+   * failure, so a bucket that refuses deletions gets one at a time.
    */
-  void deleteMarkers(String startAfter, long endNumber, Consumer<String> onEnded) {
-    deletePage(
-        markers.formatGenerationPrefix(),
-        startAfter,
-        markers.formatGenerationPrefix(endNumber),
-        onEnded);
-  }
-
-  /** Deletes one page of the backups before that of {@code generation}. */
   void deleteOldBackups(BucketGeneration generation) {
     String prefix = markers.formatBackupPrefix();
-    deletePage(prefix, prefix, markers.formatBackupKey(generation), _ -> {});
-  }
-
-  /** Ends at the first failure, so a bucket that refuses deletions gets one at a time. */
-  private void deletePage(
-      String prefix, String startAfter, String endKey, Consumer<String> onEnded) {
+    String endKey = markers.formatBackupKey(generation);
     store.list(
         prefix,
-        startAfter,
+        prefix,
         OffloadConfirmation.MAX_KEY_COUNT,
         page ->
             deleteKeys(
                 page.objects().stream()
                     .map(Summary::key)
                     .filter(key -> key.compareTo(endKey) < 0)
-                    .iterator(),
-                startAfter,
-                onEnded),
-        _ -> onEnded.accept(startAfter));
+                    .iterator()),
+        _ -> {});
   }
 
-  private void deleteKeys(Iterator<String> keys, String lastKey, Consumer<String> onEnded) {
+  private void deleteKeys(Iterator<String> keys) {
     if (keys.hasNext()) {
-      String key = keys.next();
-      store.delete(key, () -> deleteKeys(keys, key, onEnded), _ -> onEnded.accept(lastKey));
-    } else {
-      onEnded.accept(lastKey);
+      store.delete(keys.next(), () -> deleteKeys(keys), _ -> {});
     }
   }
 

@@ -61,7 +61,8 @@ record HistoryProof(
             nonce,
             // Each of the two listings needs a prefix of its own.
             markers.formatObjectProofPrefix(1, nonce + directory.hashCode()),
-            (key, onCopied, onError) -> store.copy(markerKey, key, onCopied, onError));
+            (key, onCopied, onError) -> store.copy(markerKey, key, onCopied, onError),
+            /* onLeftover= */ _ -> {});
     new ProvenListing(marker, directory, ProvenListing.Conclusion.PRESENCE, onPage, onFailure)
         .listObjects(startAfter);
   }

@@ -9,17 +9,22 @@ import java.util.function.Consumer;
  *
  * @param nonce keeps concurrent listings from deleting each other's copies
  * @param objectProofPrefix a prefix that no other {@link ObjectProof} has used
+ * @param onLeftover gets the key of a copy that could not be deleted
  */
 record ProofMarker(
-    ObjectStore store, long generationNumber, long nonce, String objectProofPrefix, Copier copier) {
+    ObjectStore store,
+    long generationNumber,
+    long nonce,
+    String objectProofPrefix,
+    Copier copier,
+    Consumer<String> onLeftover) {
   /** Copies the marker to {@code key}. */
   interface Copier {
     void copyTo(String key, Runnable onCopied, Consumer<RuntimeException> onFailure);
   }
 
-  /** Readers skip a copy that remains, so no failed deletion is retried. */
   void deleteCopy(String key) {
-    store.delete(key, () -> {}, _ -> {});
+    store.delete(key, () -> {}, _ -> onLeftover.accept(key));
   }
 
   static RuntimeException createUnlistedFailure(String copyKey) {

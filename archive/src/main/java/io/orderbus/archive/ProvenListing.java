@@ -5,6 +5,7 @@ import io.orderbus.archive.ObjectStore.Summary;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -25,6 +26,9 @@ final class ProvenListing {
 
   /** Ends the key of a temporary copy. */
   static final String PAGE_CLAIM_SUFFIX = ".claim";
+
+  /** A listing whose copy is deleted earlier only fails, and is repeated. */
+  private static final long ABANDONED_AGE_MILLIS = TimeUnit.MINUTES.toMillis(1);
 
   private static final Pattern COPY_KEY_SYNTAX =
       Pattern.compile("(.*)\\.[0-9a-f]{32}" + Pattern.quote(PAGE_CLAIM_SUFFIX));
@@ -65,6 +69,16 @@ final class ProvenListing {
     // The keys of a directory have a fixed length and end in a digit, and '.' sorts before '0'.
     char lastDigit = key.charAt(key.length() - 1);
     return removeSuffix(key, 1) + (lastDigit == '0' ? "" : (char) (lastDigit - 1));
+  }
+
+  /** Returns the keys of the copies that are too old to belong to a listing in progress. */
+  static List<String> listAbandonedCopies(Page page) {
+    return page.objects().stream()
+        .filter(object -> object.key().endsWith(PAGE_CLAIM_SUFFIX))
+        .filter(Summary::hasModificationTime)
+        .filter(copy -> copy.listingMillis() - copy.modificationMillis() >= ABANDONED_AGE_MILLIS)
+        .map(Summary::key)
+        .toList();
   }
 
   static List<Summary> removeCopies(Page page) {

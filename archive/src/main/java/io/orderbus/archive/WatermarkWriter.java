@@ -4,6 +4,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.transport.Cancellable;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,9 +16,6 @@ public final class WatermarkWriter implements Cancellable {
   /** Copies overlap, so that one that hangs delays no later watermark. */
   private static final int MAX_COPY_COUNT = 3;
 
-  /** Beyond this many deletions in flight, a marker remains until its stream is deleted. */
-  private static final int MAX_DELETION_COUNT = 16;
-
   private final WatermarkMarkers markers;
 
   private final ProvingStore store;
@@ -25,22 +23,25 @@ public final class WatermarkWriter implements Cancellable {
   /** Serves the deletions. They are optional, so their failure is no problem of the store. */
   private final ObjectStore unmonitoredStore;
 
+  private final LeftoverKeys leftovers;
   private final RetryScheduler retries;
   private final Runnable onStored;
   private final Map<LogPosition, Cancellable> requests = new LinkedHashMap<>();
   private LogPosition requestedPosition = LogPosition.FIRST;
   private @Nullable LogPosition storedPosition;
-  private int deletionCount;
+  private boolean hasSweptEarlierMarkers;
 
   WatermarkWriter(
       WatermarkMarkers markers,
       ProvingStore store,
       ObjectStore unmonitoredStore,
+      LeftoverKeys leftovers,
       RetryScheduler retries,
       Runnable onStored) {
     this.markers = markers;
     this.store = store;
     this.unmonitoredStore = unmonitoredStore;
+    this.leftovers = leftovers;
     this.retries = retries;
     this.onStored = onStored;
   }
@@ -84,12 +85,22 @@ public final class WatermarkWriter implements Cancellable {
       obsoletePosition = storedPosition;
       storedPosition = position;
     }
-    if (obsoletePosition != null && deletionCount < MAX_DELETION_COUNT) {
-      deletionCount++;
-      unmonitoredStore.delete(
-          markers.formatKey(obsoletePosition), () -> deletionCount--, _ -> deletionCount--);
+    if (obsoletePosition != null) {
+      deleteMarker(obsoletePosition);
     }
     storeMarker(requestedPosition);
     onStored.run();
+  }
+
+  /** The first call also deletes what earlier owners have left before the stored marker. */
+  private void deleteMarker(LogPosition position) {
+    String key = markers.formatKey(position);
+    unmonitoredStore.delete(key, () -> {}, _ -> leftovers.addKey(key));
+    if (!hasSweptEarlierMarkers) {
+      hasSweptEarlierMarkers = true;
+      String prefix = markers.formatPrefix();
+      String storedStart = markers.formatStartAfter(Objects.requireNonNull(storedPosition).index());
+      leftovers.addInterval(prefix, new KeyInterval(prefix, storedStart));
+    }
   }
 }

@@ -334,6 +334,31 @@ class BucketGateTest {
     assertThat(metadata.getBucketGeneration().number()).isZero();
   }
 
+  /** A short check finds the latest object, and only a full one the other incarnation's claim. */
+  @Test
+  void keepsARefusalThatAShortCheckOverlaps() {
+    Simulator simulator = new Simulator(1);
+    EventLoop loop = createLoop(simulator);
+    InMemoryObjectStore store = createBucket(simulator, loop, /* objectCount= */ 1);
+    BucketGate gate = createGate(store, loop, createStream(1, store.connect(loop)));
+    gate.startChecks(1);
+    String foreignKey = new BucketMarkers("venue", 2).formatClaimKey();
+    loop.scheduleRepeating(
+        Duration.ofMillis(20).toNanos(), () -> gate.confirmBucket(() -> {}, _ -> {}));
+
+    for (int round = 0; round < 20; round++) {
+      store.getObjects().remove(foreignKey);
+      simulator.runFor(Duration.ofSeconds(2));
+      store.getObjects().put(foreignKey, new byte[0]);
+      for (int step = 0; step < 1000 && listProblems(gate).isEmpty(); step++) {
+        simulator.runFor(Duration.ofMillis(10));
+      }
+      simulator.runFor(Duration.ofSeconds(1));
+
+      assertThat(listProblems(gate)).as("round=%d", round).isNotEmpty();
+    }
+  }
+
   @Test
   void confirmsMoreObjectsThanOneListingHas() {
     Simulator simulator = new Simulator(1);

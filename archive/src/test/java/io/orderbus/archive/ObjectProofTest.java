@@ -67,7 +67,8 @@ class ObjectProofTest {
             /* generationNumber= */ 1,
             /* nonce= */ 1,
             "proof-",
-            (key, onCopied, onFailure) -> store.copy(MARKER_KEY, key, onCopied, onFailure));
+            (key, onCopied, onFailure) -> store.copy(MARKER_KEY, key, onCopied, onFailure),
+            /* onLeftover= */ _ -> {});
     List<String> outcomes = new ArrayList<>();
     new ObjectProof(
             marker,
