@@ -94,6 +94,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Stalls after a failover or a heal](failover-stalls.md)
 - [A zone's heal on links of 400 Mbit/s](heal-on-limited-links.md)
 - [The CPU time of uploads](upload-cost.md)
+- [The requests of offload](offload-requests.md)
 - [The CPU time of an idle controller](controller-idle-cost.md)
 - [One scheduler for background work](background-scheduler.md)
 - [Recovery must not take what appends need](recovery-load.md)

@@ -41,7 +41,7 @@ verifies each entry's CRC32C on the upload's thread, without a copy. That is the
 ## Writes without the SDK's pipeline
 
 **Problem.** In 0.3.0, uploads took 1.7 to 2.0 cores at the peak. One SHA-256 pass (1.8 GB/s) and the socket's copy need 0.35 for 300 MB/s. Prototypes had saved 0.56 cores with
-fewer confirmations, and 0.75 with unsigned uploads from direct buffers. Signing had to stay.
+[fewer confirmations](offload-requests.md), and 0.75 with unsigned uploads from direct buffers. Signing had to stay.
 
 **Method.** `UploadBenchmark` puts 300 objects at 72 a second, after 1,500 for the warm-up, to another process over loopback. A full object has 4 MiB in entries of 4 KiB, which
 `ArchivedObject.encode` verifies. A small one has one entry. The figures are CPU time without the compilers, for two runs in alternation. The load average was 20 to 40 on 32 cores.
