@@ -85,6 +85,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Episodes in the hot stream's tail](latency-episodes.md)
 - [Trade-offs of the append path](trade-offs.md)
 - [Pacing the event loops](loop-pacing.md)
+- [The cost of a record in the event loops](loop-cost.md)
 - [Where venue peak's tail comes from](hop-trace.md)
 - [A second thread for a broker's sockets](socket-thread.md)
 - [A reader's window](reader-window.md)
