@@ -75,7 +75,14 @@ The variants are a patch in the commit "Record the variants of the upload benchm
 So the hot owner's uploads got 5% of a core while C2 ran, and 29% without the yield. They fell behind the tail cache, and the loop read 50 to 130 MB/s back from the targets for 18 s.
 The transfers' nice value and affinity now do the yield's job.
 
-**What remains** of a full object's 8 ms, estimated from a profile: SHA-256 2.5, the socket 1.7, the verification of the entries 1.3, and 2 for each request, which is mostly the signature and thread wake-ups.
+**Verifying by chunk.** `ArchivedObject.encode` read each entry through the composite buffer. Reading each chunk directly took a full object from 8.1 and 7.5 ms to 7.3 and 6.9, and its garbage from
+704 to 189 KiB. Those runs did not alternate. Over https, it now takes 4.6 ms.
+
+**At the peak,** with TLS between the nodes and signed uploads over http, one pair of adjacent quiet runs of 30 s had 0.98 cores of uploads against 1.75 for 0.3.0. Their wait for a core fell from 2.6 to 0.9 cores.
+That build had the rounds, and other changes, but not the verification by chunk. **The ack p99 did not improve:** 14.5 ms against 14.2. On the repaired rig, 0.3.0 no longer showed its 31 ms.
+
+**What remains** against the roofline of 0.35 cores. By a profile of the benchmark, a full object takes about 2.5 ms for SHA-256, 1.7 for the socket, 1 for the two CRC32C passes and the entries' headers, and 1.6 for
+the request, which is mostly the signature and thread wake-ups. That is 0.5 cores at the peak. I attribute most of the rest to confirmations and checks, whose listings still use the SDK's pipeline, but did not profile a broker.
 
 ## The rig's store
 

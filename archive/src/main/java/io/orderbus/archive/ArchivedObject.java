@@ -1,6 +1,7 @@
 package io.orderbus.archive;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.CompositeByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.MalformedDataException;
@@ -8,6 +9,8 @@ import io.orderbus.protocol.UnsupportedFormatException;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32C;
 
@@ -41,17 +44,27 @@ public final class ArchivedObject {
 
   private ArchivedObject(ObjectKey key, ByteBuf entries) {
     this.entries = entries;
-    this.entryStarts = verifyEntries(key, entries.slice());
+    IntStream.Builder starts = IntStream.builder().add(0);
+    verifyEntries(key, List.of(entries), starts);
+    this.entryStarts = starts.build().toArray();
     retain();
   }
 
   /**
    * Verifies {@code entries}, and returns the object's content, which retains them. The WAL is
    * trimmed after an upload, so an invalid object must never be stored.
+   *
+   * @param entries if it is a composite buffer, each component has whole entries
    */
   public static ByteBuf encode(ObjectKey key, ByteBuf entries) {
     try {
-      verifyEntries(key, entries.slice());
+      // Each access through a composite buffer searches for its component, and allocates.
+      verifyEntries(
+          key,
+          entries instanceof CompositeByteBuf composite
+              ? composite.decompose(entries.readerIndex(), entries.readableBytes())
+              : List.of(entries),
+          _ -> {});
     } catch (MalformedDataException e) {
       throw new InvariantViolationError("upload of key=%s: %s".formatted(key, e.getMessage()));
     }
@@ -71,7 +84,7 @@ public final class ArchivedObject {
   /** Like {@link #decode}, but returns the concatenated entries as a slice of {@code content}. */
   public static ByteBuf decodeEntries(ObjectKey key, ByteBuf content) {
     ByteBuf entries = skipHeader(key, content);
-    verifyEntries(key, entries.slice());
+    verifyEntries(key, List.of(entries), _ -> {});
     return entries;
   }
 
@@ -173,26 +186,26 @@ public final class ArchivedObject {
     return header.writeInt((int) checksum.getValue());
   }
 
-  /** Consumes {@code input}, and returns the byte index of each entry and of the end. */
-  private static int[] verifyEntries(ObjectKey key, ByteBuf input) {
-    IntStream.Builder entryStarts = IntStream.builder().add(0);
+  /** Passes the byte index after each entry, within its chunk, to {@code onEntryEnd}. */
+  private static void verifyEntries(ObjectKey key, List<ByteBuf> chunks, IntConsumer onEntryEnd) {
     LogPosition expected = key.start();
-    while (input.isReadable()) {
-      Entry entry = Entry.read(input).verify();
-      if (entry.getIndex() != expected.index()
-          || entry.getBaseOffset() != expected.offset()
-          || entry.getRecordCount() < 0) {
-        throw new MalformedDataException(
-            "expected an entry at %s, found index=%d, baseOffset=%d, recordCount=%d"
-                .formatted(
-                    expected, entry.getIndex(), entry.getBaseOffset(), entry.getRecordCount()));
+    for (ByteBuf chunk : chunks) {
+      for (ByteBuf input = chunk.slice(); input.isReadable(); ) {
+        Entry entry = Entry.read(input).verify();
+        if (entry.getIndex() != expected.index()
+            || entry.getBaseOffset() != expected.offset()
+            || entry.getRecordCount() < 0) {
+          throw new MalformedDataException(
+              "expected an entry at %s, found index=%d, baseOffset=%d, recordCount=%d"
+                  .formatted(
+                      expected, entry.getIndex(), entry.getBaseOffset(), entry.getRecordCount()));
+        }
+        expected = entry.getNextPosition();
+        onEntryEnd.accept(input.readerIndex());
       }
-      expected = entry.getNextPosition();
-      entryStarts.add(input.readerIndex());
     }
     if (!expected.equals(key.end())) {
       throw new MalformedDataException("entries end at %s, not %s".formatted(expected, key.end()));
     }
-    return entryStarts.build().toArray();
   }
 }
