@@ -38,6 +38,8 @@ A fixed interval of 2 s was the prototype. It would fail `BacklogReadTest`, whos
 
 Each request retried by itself, within 1.6 s, so a refusal added attempts. `RequestPool` halves its threads after a timeout, but one thread still sends 50 requests a second, and there are three pools of writes.
 The SDK's adaptive retry mode has a rate limiter, but writes no longer use its pipeline. `WritePacer` spaces all writes of a process, with a multiplicative decrease. Confirmations are serial for each stream, so a lower rate raises K by itself.
+The first version reacted to every refusal. A server that refuses 1% of the writes at any rate then held a broker below the rate that the peak needs, which
+`WritePacerTest.keepsItsRateDespiteSporadicRefusals` shows. So it now reacts from a share of 15% on. The cost is more refusals under a hard limit: the test's bound rose from 5% to 10% of the accepted writes.
 Reads have a separate limit in S3, and are not paced.
 
 ## Leftover keys
@@ -52,4 +54,4 @@ Reads have a separate limit in S3, and are not paced.
 
 ## On real processes
 
-The run with 96 quiet streams and 82 writes a second now had a lag of at most 19.8 s, 275 refusals in 60 s, and no change of owner. It left no temporary copy, and one marker for each stream. That is one run, on a loaded machine.
+The run with 96 quiet streams and 82 writes a second now had a lag of at most 19.8 s, 275 refusals in 60 s, and no change of owner. It left no temporary copy, and one marker for each stream. That is one run, on a loaded machine, with the first version of the pacer. Without the limit, an object cost 6.8 requests, as before: so few streams gain nothing from rounds.

@@ -3,22 +3,27 @@ package io.orderbus.archive.s3;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Spaces a process's writes once the server has answered one with {@code SlowDown}. All brokers
- * share the server's limit, so each lowers its rate by a factor and raises it gradually, as TCP
- * does. Thread-safe. See journal/offload-requests.md.
+ * Spaces a process's writes once the server answers many with {@code SlowDown}. All brokers share
+ * the server's limit, so each lowers its rate by a factor and raises it gradually, as TCP does.
+ * Thread-safe. See journal/offload-requests.md.
  */
 final class WritePacer {
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final double DECREASE_FACTOR = 0.7;
 
-  /** In each second without a refusal, the rate grows by this share, and by one write. */
+  /** Servers refuse a few writes at any rate. Reacting to those would starve offload. */
+  private static final double MIN_REFUSED_SHARE = 0.15;
+
+  private static final double MIN_REFUSAL_COUNT = 3;
+
+  /** In each second after a decrease, the rate grows by this share, and by one write. */
   private static final double INCREASE_SHARE = 0.05;
 
   /** A server that refuses everything still gets this many, so that its recovery shows at once. */
   private static final double MIN_WRITES_PER_SECOND = 10;
 
-  /** After this long without a refusal, writes are not paced. */
-  private static final long PACING_NANOS = TimeUnit.SECONDS.toNanos(30);
+  /** After this long without a decrease, writes are not paced. */
+  private static final long PACING_NANOS = TimeUnit.SECONDS.toNanos(15);
 
   /** The rate directly after the last decrease, or 0 while writes are not paced. */
   private double decreasedRate;
@@ -28,6 +33,9 @@ final class WritePacer {
 
   /** The number of recent writes, each weighted by e to the minus its age in seconds. */
   private double recentRate;
+
+  /** The same for the refused writes. */
+  private double recentRefusalRate;
 
   private long recentRateNanos;
 
@@ -41,16 +49,21 @@ final class WritePacer {
       delayNanos = Math.max(0, nextWriteNanos - nowNanos);
       nextWriteNanos = nowNanos + delayNanos + (long) (SECOND_NANOS / computeRate(nowNanos));
     }
-    recentRate = computeRecentRate(nowNanos) + 1;
-    recentRateNanos = nowNanos;
+    decayRecentRates(nowNanos);
+    recentRate++;
     return delayNanos;
   }
 
   /** The refusals of one second count once, since their writes were sent at the same rate. */
   synchronized void recordSlowDown(long nowNanos) {
+    decayRecentRates(nowNanos);
+    recentRefusalRate++;
+    if (recentRefusalRate < Math.max(MIN_REFUSAL_COUNT, MIN_REFUSED_SHARE * recentRate)) {
+      return;
+    }
     if (decreasedRate == 0) {
       nextWriteNanos = nowNanos;
-      decreaseRate(computeRecentRate(nowNanos), nowNanos);
+      decreaseRate(recentRate, nowNanos);
     } else if (nowNanos - decreaseNanos >= SECOND_NANOS) {
       decreaseRate(computeRate(nowNanos), nowNanos);
     }
@@ -66,9 +79,11 @@ final class WritePacer {
     return decreasedRate * Math.pow(1 + INCREASE_SHARE, seconds) + seconds;
   }
 
-  private double computeRecentRate(long nowNanos) {
-    return recentRate == 0
-        ? 0
-        : recentRate * Math.exp((double) (recentRateNanos - nowNanos) / SECOND_NANOS);
+  private void decayRecentRates(long nowNanos) {
+    // Concurrent callers can pass their times out of order.
+    double weight = Math.exp((double) Math.min(0, recentRateNanos - nowNanos) / SECOND_NANOS);
+    recentRate *= weight;
+    recentRefusalRate *= weight;
+    recentRateNanos = nowNanos;
   }
 }

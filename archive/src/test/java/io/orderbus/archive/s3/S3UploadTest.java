@@ -141,7 +141,10 @@ class S3UploadTest {
   @Test
   void spacesWritesAfterSlowDown() {
     response = Response.SLOW_DOWN;
-    assertThat(putObject()).failsWithin(TIMEOUT);
+    Stream.generate(this::putObject)
+        .limit(10)
+        .toList()
+        .forEach(upload -> assertThat(upload).failsWithin(TIMEOUT));
     response = Response.CONFIRM_CHECKSUM;
     long startNanos = System.nanoTime();
 

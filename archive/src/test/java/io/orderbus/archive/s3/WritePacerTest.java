@@ -4,7 +4,10 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One thread writes as fast as it may, and each write takes 1 ms. */
 class WritePacerTest {
@@ -20,7 +23,26 @@ class WritePacerTest {
     writeFor(/* seconds= */ 60, /* maxRate= */ 200);
 
     assertThat(acceptedCount).isGreaterThan(60 * 160);
-    assertThat(refusedCount).isLessThan(acceptedCount / 20);
+    assertThat(refusedCount).isLessThan(acceptedCount / 10);
+  }
+
+  /** A server can refuse a share of the writes at any rate, and then a lower one does not help. */
+  @ParameterizedTest
+  @ValueSource(doubles = {0.01, 0.05})
+  void keepsItsRateDespiteSporadicRefusals(double refusedShare) {
+    Random random = new Random(1);
+    long intervalNanos = SECONDS.toNanos(1) / 50;
+    long maxDelayNanos = 0;
+
+    for (int count = 0; count < 6000; count++) {
+      nowNanos += intervalNanos;
+      maxDelayNanos = Math.max(maxDelayNanos, pacer.reserveWrite(nowNanos));
+      if (random.nextDouble() < refusedShare) {
+        pacer.recordSlowDown(nowNanos);
+      }
+    }
+
+    assertThat(maxDelayNanos).isLessThan(SECONDS.toNanos(2));
   }
 
   @Test
@@ -35,7 +57,7 @@ class WritePacerTest {
   @Test
   void stopsPacingAfterTheRefusalsHaveEnded() {
     writeFor(/* seconds= */ 30, /* maxRate= */ 0);
-    writeFor(/* seconds= */ 31, /* maxRate= */ 10_000);
+    writeFor(/* seconds= */ 16, /* maxRate= */ 10_000);
 
     writeFor(/* seconds= */ 1, /* maxRate= */ 10_000);
 
