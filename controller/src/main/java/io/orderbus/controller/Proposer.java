@@ -39,6 +39,10 @@ final class Proposer {
   private final RandomGenerator random;
   private final Runnable onWorkAvailable;
   private final PendingChanges pendingChanges;
+
+  /** They use the room that other changes leave in an entry, so they delay no failover. */
+  private final PendingChanges pendingWatermarks;
+
   private final List<Change> plannedChanges = new ArrayList<>();
   private boolean entryInFlight;
   private boolean planDue = true;
@@ -56,6 +60,7 @@ final class Proposer {
       Runnable onWorkAvailable) {
     this.state = state;
     this.pendingChanges = new PendingChanges(state);
+    this.pendingWatermarks = new PendingChanges(state);
     this.consensus = consensus;
     this.planner = planner;
     this.zoneRegistrar = zoneRegistrar;
@@ -95,14 +100,14 @@ final class Proposer {
 
   /** Queues {@code change}. Returns false if it is applied already, or cannot be applied. */
   boolean queueChange(Change change) {
-    if (pendingChanges.contains(change)) {
+    if (getQueue(change).contains(change)) {
       return true;
     }
     if (!state.isEffective(change)) {
       return false;
     }
     // The next tick or the end of the entry in flight reconciles the others.
-    if (pendingChanges.addChange(change)
+    if (getQueue(change).addChange(change)
         && consensus.isLeader()
         && !entryInFlight
         && (watermarksDue || !isWatermark(change))) {
@@ -121,6 +126,7 @@ final class Proposer {
       // Its request repeats it until its timeout. A much later leadership must not apply it.
       pendingChanges.removeCommands();
       pendingChanges.removeAppliedChanges(MAX_CHANGES_PER_ENTRY);
+      pendingWatermarks.removeAppliedChanges(MAX_CHANGES_PER_ENTRY);
       planner.clearOutages();
       planner.observeLeader();
       planDue = true;
@@ -181,6 +187,7 @@ final class Proposer {
     if (!rollbackDetector.mayChangeStreams()) {
       // The senders of proposals repeat them.
       pendingChanges.removeIf(state::changesStream);
+      pendingWatermarks.removeIf(state::changesStream);
       plannedChanges.removeIf(state::changesStream);
     }
     int reservedCount = Math.min(plannedChanges.size(), MAX_CHANGES_PER_ENTRY / 2);
@@ -189,7 +196,12 @@ final class Proposer {
     int plannedCount = Math.min(plannedChanges.size(), MAX_CHANGES_PER_ENTRY - changes.size());
     changes.addAll(plannedChanges.subList(0, plannedCount));
     plannedChanges.subList(0, plannedCount).clear();
+    changes.addAll(pendingWatermarks.listEffectiveChanges(MAX_CHANGES_PER_ENTRY - changes.size()));
     return List.copyOf(changes);
+  }
+
+  private PendingChanges getQueue(Change change) {
+    return isWatermark(change) ? pendingWatermarks : pendingChanges;
   }
 
   private static boolean isNewSegment(Change change) {
@@ -206,7 +218,7 @@ final class Proposer {
     entryInFlight = false;
     if (applied) {
       versionSkipDue = false;
-      changes.forEach(pendingChanges::removeChange);
+      changes.forEach(change -> getQueue(change).removeChange(change));
       onWorkAvailable.run();
     } else {
       // The next tick retries. Raft refuses at once during a leadership transfer.
