@@ -49,6 +49,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [A zone loss during a controller's restart](clean-stop.md)
 - [Failure detection and assignment](ownership.md)
 - [Placement by load](placement.md)
+- [Bounding the controller's work](bounded-controller.md)
 - [Placement by host](host-placement.md)
 - [Timeouts on starved machines](adaptive-timeouts.md)
 - [Peer health](peer-health.md)
