@@ -14,6 +14,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Schema versions and the feature level](schema-versions.md)
 - [A broker that has missed the end of a stream](stale-brokers.md)
 - [Review of the tests that the fixes changed](changed-tests-review.md)
+- [Review of the fault tests that changed after 6385c03d](changed-fault-tests.md)
 - [TLS keys change before their limits](tls-key-limits.md)
 - [What the fixes cost on the append path](cost-of-fixes.md)
 

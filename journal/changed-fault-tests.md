@@ -1,0 +1,31 @@
+# Review of the fault tests that changed after 6385c03d
+
+A model that wrote none of the changes read every removed or changed line of the existing tests of overload, recovery, uploads, the planner and the append path, and of their helpers.
+The question for each was whether it is as strict as before. A verdict comes from reading, unless it says "ran".
+The tests of the archive and the schema have [their own review](changed-tests-review.md#after-6385c03d-the-archive-the-offline-tools-and-the-schema).
+
+## Changed workload, timing or assertion
+
+| Test | Change | Verdict |
+|---|---|---|
+| `ProducerRetryTest.commitsDuringObjectStoreOutageAlthoughLostAcksAreOffloaded` | Commits 4,096 more batches before the outage | As strict. Without them, `BatchIndex` has the offsets, and the test's case, a cold search, does not arise. The limits are the same, and it still requires that the acknowledgements are missing during the outage. |
+| `BalancingDelayTest` | 96 streams instead of 24 | As strict for the pause. Ran: the old form passes the assertion on the pause, and fails the one that a move follows. So **the behavior has changed**: the new planner leaves two brokers with 6 idle streams each beside three with 4. The new form proves again that a move was due during the pause. |
+| `AcceptedLossTest.readsFromOtherMemberAfterFailedRead` | The load runs for 200 ms between the corruption and the restart | As strict. Ran: the old form fails at its precondition, because the stream is not blocked. The assertion is the same, and its `endOffset` is now later. |
+| `StreamLogTest.evictsFromLargestLogAndKeepsUncommittedEntries` | Renamed to `keepsIdleTailAndUncommittedEntries` | As strict. The body is the same. |
+| `ThreadSchedulingTest` | Expects nice 5 instead of 10 for `scrub`, and 10 for a compiler | Follows the intended behavior. It still requires exact values. |
+| `WritePacerTest`, `S3UploadTest.spacesWritesAfterSlowDown` | Allow 10% of refusals instead of 5%; the pacing starts after 10 refusals instead of 1, and ends after 15 s instead of 30 | Looser on refusals, as intended. Both tests are newer than 6385c03d. The first pacer that they described fell from 143 to 12 uploads a second if a store refused 5% of the writes at any rate. Ran: the new one keeps 141 at 5%, and still falls to 13 at 15%. |
+| `CompactReportTest` | Deleted with its class | `HealthDeltaTest` has both of its cases. |
+
+## No longer expected to fail
+
+`ManyReadersTest.offloadDrainsBacklogWithVerySlowReads` and `PacedRollTest.rollsAllStreamsDespiteSyncLatencySpikes` have the same workload, seed and limits, so they are stricter.
+
+## Shared helpers
+
+| Helper | Change | Verdict |
+|---|---|---|
+| `SimulatedEventLoop`, `SimulatedConnection` | CPU costs and read limits | They apply only after `setCpuCost`, so other tests keep their timing. For the same reason, those tests and the random simulation never reach a read limit or the pause of background work. |
+| `SimulatedConnection.isOverflowing` | A relay drops entries at 8 times the watermark | As in the product. Tests that lower the watermark see fewer dropped entries. |
+| `FakeNode` | Can limit or omit its takeovers | The default is as before. |
+
+The other changes follow renamed classes or new parameters.
