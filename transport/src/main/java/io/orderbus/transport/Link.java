@@ -124,6 +124,11 @@ public final class Link {
     connection.prioritizeInput();
   }
 
+  /** See {@link Connection#isOverflowing}. */
+  public boolean isOverflowing() {
+    return !connected || connection.isOverflowing();
+  }
+
   /** See {@link Connection#isSilent}. */
   public boolean isSilent() {
     return connected && connection.isSilent();

@@ -22,6 +22,14 @@ import java.util.function.LongSupplier;
  * PeerComparison} judges such a link.
  */
 final class PeerMonitor {
+  /**
+   * {@code pendingCount} includes this ping, and measures the link's queue at {@code sendNanos}.
+   */
+  private record Ping(long sendNanos, int pendingCount) {}
+
+  /** The queue of a burst or a failover has stopped growing after this time. */
+  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+
   /** A link that carries less than this within the timeout is stalled. */
   private static final int PROGRESS_BYTES = 64 << 10;
 
@@ -38,8 +46,8 @@ final class PeerMonitor {
   private final LongSupplier timeoutNanos;
   private final ProbeWindow probeWindow;
 
-  /** The send times of the pending pings, which are answered in order. */
-  private final Queue<Long> pingStartNanos = new ArrayDeque<>();
+  /** The pending pings, which are answered in order. */
+  private final Queue<Ping> pings = new ArrayDeque<>();
 
   private long roundTripNanos;
   private long sentBytes;
@@ -68,9 +76,20 @@ final class PeerMonitor {
 
   /** Returns the time of the last round trip, or the age of a pending one if that is longer. */
   long getDelayNanos() {
-    return pingStartNanos.isEmpty()
+    return pings.isEmpty()
         ? roundTripNanos
-        : Math.max(roundTripNanos, clock.getTimeNanos() - pingStartNanos.element());
+        : Math.max(roundTripNanos, clock.getTimeNanos() - pings.element().sendNanos());
+  }
+
+  /**
+   * Returns whether the queue has doubled while its oldest appends have waited for {@link
+   * #BURST_NANOS} or more. The link then carries less than half of the load.
+   */
+  boolean hasQueueDoubled() {
+    Ping oldest = pings.peek();
+    return oldest != null
+        && clock.hasElapsed(BURST_NANOS, oldest.sendNanos())
+        && pings.size() >= 2 * oldest.pendingCount();
   }
 
   ProbeWindow getProbeWindow() {
@@ -98,7 +117,7 @@ final class PeerMonitor {
 
   /** Sends a padded ping, unless a ping is pending. It must be a connection's first message. */
   void sendProbe() {
-    if (pingStartNanos.isEmpty()) {
+    if (pings.isEmpty()) {
       sendPing(recovering ? PROGRESS_BYTES : MIN_PADDING_BYTES);
     }
   }
@@ -126,7 +145,7 @@ final class PeerMonitor {
   }
 
   private boolean isWaiting() {
-    return !verified || !pingStartNanos.isEmpty();
+    return !verified || !pings.isEmpty();
   }
 
   private void startWaiting() {
@@ -139,7 +158,7 @@ final class PeerMonitor {
     if (link.isConnected()) {
       startWaiting();
       sentBytes = 0;
-      pingStartNanos.add(clock.getTimeNanos());
+      pings.add(new Ping(clock.getTimeNanos(), pings.size() + 1));
       link.call(
           new PingBroker(PADDING.slice(0, paddingBytes)), CALL_TIMEOUT_NANOS, this::handleResult);
     }
@@ -148,12 +167,12 @@ final class PeerMonitor {
   private void handleResult(Result result) {
     if (result instanceof Result.PathReported(PathStatus status)) {
       pathStatus = status;
-      roundTripNanos = clock.getTimeNanos() - pingStartNanos.element();
+      roundTripNanos = clock.getTimeNanos() - pings.element().sendNanos();
       probeWindow.recordRoundTrip(roundTripNanos);
       recovering = isStalled();
       verified = true;
       restartTimeout();
     }
-    pingStartNanos.remove();
+    pings.remove();
   }
 }
