@@ -124,11 +124,6 @@ public final class Link {
     connection.prioritizeInput();
   }
 
-  /** See {@link Connection#isOverflowing}. */
-  public boolean isOverflowing() {
-    return !connected || connection.isOverflowing();
-  }
-
   /** See {@link Connection#isSilent}. */
   public boolean isSilent() {
     return connected && connection.isSilent();

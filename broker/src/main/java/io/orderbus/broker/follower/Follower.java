@@ -84,11 +84,6 @@ public final class Follower implements StreamRole {
   }
 
   @Override
-  public boolean isCongested() {
-    return owner != null && owner.isCongested();
-  }
-
-  @Override
   public void handleProducerHeartbeat(long producerEpoch) {
     if (owner != null) {
       owner.getLink().send(new ProducerHeartbeat(log.getStreamId(), producerEpoch));

@@ -105,22 +105,13 @@ final class Peer implements Link.Listener {
     link.send(new Unfollow(streamId));
   }
 
-  /**
-   * Forwards the current batch of {@code batch}, or drops it. A drop makes its producer shrink its
-   * window and retransmit, which delays the end of a backlog. So a congested link keeps queueing,
-   * unless the queue grows so fast that the batch would miss its deadline.
-   */
+  /** Forwards the current batch of {@code batch}, unless the link is congested. */
   boolean forward(BatchReader batch) {
-    if (link.isOverflowing() || (isCongested() && monitor.hasQueueDoubled())) {
+    if (!link.isWritable()) {
       return false;
     }
     batch.copyBatchTo(appends.startItem());
     return true;
-  }
-
-  /** Returns whether forwarded batches wait in a long queue. */
-  boolean isCongested() {
-    return !link.isWritable();
   }
 
   void close() {

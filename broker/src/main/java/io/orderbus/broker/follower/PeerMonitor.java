@@ -22,14 +22,6 @@ import java.util.function.LongSupplier;
  * PeerComparison} judges such a link.
  */
 final class PeerMonitor {
-  /**
-   * {@code pendingCount} includes this ping, and measures the link's queue at {@code sendNanos}.
-   */
-  private record Ping(long sendNanos, int pendingCount) {}
-
-  /** The queue of a burst or a failover has stopped growing after this time. */
-  private static final long BURST_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
-
   /** A link that carries less than this within the timeout is stalled. */
   private static final int PROGRESS_BYTES = 64 << 10;
 
@@ -46,8 +38,8 @@ final class PeerMonitor {
   private final LongSupplier timeoutNanos;
   private final ProbeWindow probeWindow;
 
-  /** The pending pings, which are answered in order. */
-  private final Queue<Ping> pings = new ArrayDeque<>();
+  /** The send times of the pending pings, which are answered in order. */
+  private final Queue<Long> pingStartNanos = new ArrayDeque<>();
 
   private long roundTripNanos;
   private long sentBytes;
@@ -76,20 +68,9 @@ final class PeerMonitor {
 
   /** Returns the time of the last round trip, or the age of a pending one if that is longer. */
   long getDelayNanos() {
-    return pings.isEmpty()
+    return pingStartNanos.isEmpty()
         ? roundTripNanos
-        : Math.max(roundTripNanos, clock.getTimeNanos() - pings.element().sendNanos());
-  }
-
-  /**
-   * Returns whether the queue has doubled while its oldest appends have waited for {@link
-   * #BURST_NANOS} or more. The link then carries less than half of the load.
-   */
-  boolean hasQueueDoubled() {
-    Ping oldest = pings.peek();
-    return oldest != null
-        && clock.hasElapsed(BURST_NANOS, oldest.sendNanos())
-        && pings.size() >= 2 * oldest.pendingCount();
+        : Math.max(roundTripNanos, clock.getTimeNanos() - pingStartNanos.element());
   }
 
   ProbeWindow getProbeWindow() {
@@ -117,7 +98,7 @@ final class PeerMonitor {
 
   /** Sends a padded ping, unless a ping is pending. It must be a connection's first message. */
   void sendProbe() {
-    if (pings.isEmpty()) {
+    if (pingStartNanos.isEmpty()) {
       sendPing(recovering ? PROGRESS_BYTES : MIN_PADDING_BYTES);
     }
   }
@@ -145,7 +126,7 @@ final class PeerMonitor {
   }
 
   private boolean isWaiting() {
-    return !verified || !pings.isEmpty();
+    return !verified || !pingStartNanos.isEmpty();
   }
 
   private void startWaiting() {
@@ -158,7 +139,7 @@ final class PeerMonitor {
     if (link.isConnected()) {
       startWaiting();
       sentBytes = 0;
-      pings.add(new Ping(clock.getTimeNanos(), pings.size() + 1));
+      pingStartNanos.add(clock.getTimeNanos());
       link.call(
           new PingBroker(PADDING.slice(0, paddingBytes)), CALL_TIMEOUT_NANOS, this::handleResult);
     }
@@ -167,12 +148,12 @@ final class PeerMonitor {
   private void handleResult(Result result) {
     if (result instanceof Result.PathReported(PathStatus status)) {
       pathStatus = status;
-      roundTripNanos = clock.getTimeNanos() - pings.element().sendNanos();
+      roundTripNanos = clock.getTimeNanos() - pingStartNanos.element();
       probeWindow.recordRoundTrip(roundTripNanos);
       recovering = isStalled();
       verified = true;
       restartTimeout();
     }
-    pings.remove();
+    pingStartNanos.remove();
   }
 }

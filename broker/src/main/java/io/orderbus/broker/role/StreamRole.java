@@ -24,11 +24,6 @@ public interface StreamRole {
    */
   boolean append(BatchReader batch);
 
-  /** Returns whether the batches that {@link #append} takes wait in a long queue. */
-  default boolean isCongested() {
-    return false;
-  }
-
   /** Restarts the session timeout of {@code producerEpoch}, or forwards the heartbeat. */
   void handleProducerHeartbeat(long producerEpoch);
 

@@ -157,13 +157,6 @@ public final class ClientConnection {
     connection.send(message);
   }
 
-  /** Sends {@code message} unless the client's version lacks it. */
-  void sendIfSupported(ClientMessage message) {
-    if (connection.supports(message.getClass())) {
-      connection.send(message);
-    }
-  }
-
   void disconnect(String reason) {
     connection.close(reason);
   }

@@ -15,7 +15,6 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
-import io.orderbus.protocol.message.ClientMessage.ProducerCongested;
 import io.orderbus.protocol.message.ClientMessage.ProducerEnded;
 import io.orderbus.protocol.message.ClientMessage.ProducerExpired;
 import io.orderbus.protocol.message.ClientMessage.ProducerReady;
@@ -52,7 +51,6 @@ final class ProducerSession {
   private final BrokerCounters counters;
 
   private long ackedSequence;
-  private long congestionReportNanos;
 
   /** What the client was last told; null means ready. */
   private @Nullable SuspendReason suspendReason = SuspendReason.UNAVAILABLE;
@@ -81,7 +79,6 @@ final class ProducerSession {
     this.producerName = attach.producerName();
     this.producerEpoch = attach.producerEpoch();
     this.ackedSequence = attach.ackedSequence();
-    this.congestionReportNanos = stream.getContext().broker().eventLoop().getTimeNanos();
     stream.getClients().addSession(this);
   }
 
@@ -110,8 +107,6 @@ final class ProducerSession {
     }
     if (suspendReason == null && !stream.getRole().append(batch)) {
       throttle();
-    } else if (stream.getRole().isCongested()) {
-      reportCongestion(arrivalNanos);
     }
   }
 
@@ -182,13 +177,6 @@ final class ProducerSession {
     closed = true;
     Stream.of(throttleTimer, search).filter(Objects::nonNull).forEach(Cancellable::cancel);
     stream.getClients().removeSession(this);
-  }
-
-  private void reportCongestion(long nowNanos) {
-    if (nowNanos - congestionReportNanos >= THROTTLE_NANOS) {
-      congestionReportNanos = nowNanos;
-      client.sendIfSupported(new ProducerCongested(getStreamId(), producerEpoch));
-    }
   }
 
   private boolean isUncommitted(BatchReader batch) {

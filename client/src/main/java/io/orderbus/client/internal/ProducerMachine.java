@@ -180,11 +180,6 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   }
 
   @Override
-  public void handleCongestion() {
-    admission.handleCongestion();
-  }
-
-  @Override
   public void handleAck(long baseSequence, int recordCount, long baseOffset) {
     if (pipeline.commitBatch(baseSequence, recordCount, baseOffset)) {
       sender.handleAck();

@@ -46,8 +46,6 @@ final class SessionTable {
     void handleExpired(long ackedSequence);
 
     default void handleSuspended(BrokerLink broker, SuspendReason reason) {}
-
-    default void handleCongestion() {}
   }
 
   private final IntObjectMap<ProducerMachine> producersById = new IntObjectHashMap<>();
@@ -178,9 +176,6 @@ final class SessionTable {
     } else if (message instanceof ClientMessage.ProducerSuspended suspended) {
       Optional.ofNullable(epochHandlers.get(suspended.streamId(), suspended.producerEpoch()))
           .ifPresent(handler -> handler.handleSuspended(broker, suspended.reason()));
-    } else if (message instanceof ClientMessage.ProducerCongested congested) {
-      Optional.ofNullable(findEpoch(congested.streamId(), congested.producerEpoch()))
-          .ifPresent(EpochHandler::handleCongestion);
     } else if (message instanceof ClientMessage.ProducerEnded ended) {
       Optional.ofNullable(epochHandlers.get(ended.streamId(), ended.producerEpoch()))
           .ifPresent(handler -> handler.handleEnded(ended));

@@ -95,7 +95,6 @@ public final class Permissions {
       case ClientMessage.AttachProducer attach ->
           new RightById(Action.APPEND, attach.streamId(), attach.producerName());
       case ClientMessage.Subscribe subscribe -> new RightById(Action.READ, subscribe.streamId());
-      case ClientMessage.ProducerCongested _ -> Sender.BROKER;
       case ClientMessage.ProducerReady _, ClientMessage.ProducerSuspended _ -> Sender.BROKER;
       case ClientMessage.SubscriptionExpired _, ClientMessage.ProducerExpired _ -> Sender.BROKER;
       case ClientMessage.SubscriptionUnreadable _, ClientMessage.AppendProgress _ -> Sender.BROKER;

@@ -2,7 +2,6 @@ package io.orderbus.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.Limits;
-import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
@@ -80,14 +79,6 @@ public sealed interface ClientMessage extends Message {
    */
   @TypeId(15)
   record Append(ByteBuf batches) implements ClientMessage {}
-
-  /**
-   * Broker to client: a batch of the session waits in a long queue to the owner. Nothing is dropped
-   * yet, and the session stays ready. The client should stop its backlog from growing.
-   */
-  @Since(4)
-  @TypeId(171)
-  record ProducerCongested(int streamId, long producerEpoch) implements ClientMessage {}
 
   /** Broker to client: concatenated acknowledgements of committed batches, of any streams. */
   @TypeId(16)

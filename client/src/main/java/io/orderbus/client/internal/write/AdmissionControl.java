@@ -61,9 +61,6 @@ public final class AdmissionControl {
   /** A growing backlog counts as overload once it would take this long to drain. */
   private final long overloadLatencyNanos;
 
-  /** The same for a producer whose rate has not surged, so that its backlog grows more slowly. */
-  private final long steadyOverloadLatencyNanos;
-
   /** A shorter delay is no overload, however low the rate that was measured during it. */
   private final long minOverloadAgeNanos;
 
@@ -79,9 +76,6 @@ public final class AdmissionControl {
 
   /** The drain rate in bytes per nanosecond, as a moving average that omits stalls. */
   private double recentRate;
-
-  /** The value of {@code recentRate} at the last prompt acknowledgement. */
-  private double promptRate;
 
   private long overloadLimitBytes = NO_LIMIT;
   private @Nullable FairShare fairShare;
@@ -129,7 +123,6 @@ public final class AdmissionControl {
     this.lateLatencyNanos = writeTimeoutNanos / 30;
     this.targetLatencyNanos = writeTimeoutNanos / 10;
     this.overloadLatencyNanos = writeTimeoutNanos / 4;
-    this.steadyOverloadLatencyNanos = writeTimeoutNanos * 45 / 100;
     this.minOverloadAgeNanos = writeTimeoutNanos * 14 / 100;
     this.severeAgeNanos = writeTimeoutNanos * 2 / 10;
     this.maxIntervalNanos = writeTimeoutNanos * 4 / 10;
@@ -228,21 +221,6 @@ public final class AdmissionControl {
     }
   }
 
-  /**
-   * Handles a broker's report of a long queue. That shows an overload only if this producer's rate
-   * has surged. At a steady rate, a short slowdown of a broker is the more likely cause.
-   */
-  public void handleCongestion() {
-    if (isSurging()) {
-      handleDrop();
-    }
-  }
-
-  /** Returns whether the backlog was appended much faster than the writes before the delay. */
-  private boolean isSurging() {
-    return backlogBytes > 1.5 * promptRate * ageNanos;
-  }
-
   private long getStallLimit() {
     double rate = isBelowShare() ? Math.max(recentRate, getShareRate()) : recentRate;
     return failingOver
@@ -259,7 +237,6 @@ public final class AdmissionControl {
   private void updateInterval(long nowNanos, long gapNanos) {
     if (ageNanos < lateLatencyNanos) {
       latencyNanos = 0;
-      promptRate = recentRate;
       fairShare = null;
       failingOver = false;
       overloadSuspected = false;
@@ -356,12 +333,11 @@ public final class AdmissionControl {
       // After a pause of a process, the first acknowledgement can be small, and the rest follow at
       // once. An interval that ends between them has a fraction of the stream's rate.
       double sustainedRate = Math.max(rate, recentRate);
-      long drainNanos = isSurging() ? overloadLatencyNanos : steadyOverloadLatencyNanos;
       isOverloaded =
           hasGrown
               && !isBelowShare()
               && ageNanos >= minOverloadAgeNanos
-              && backlogBytes > Math.max(sustainedRate * drainNanos, MIN_OVERLOAD_BYTES);
+              && backlogBytes > Math.max(sustainedRate * overloadLatencyNanos, MIN_OVERLOAD_BYTES);
       // One slow group commit lowers the rate of an interval, so a mild overload must show in two.
       boolean isSevere = !failingOver && backlogBytes > sustainedRate * writeTimeoutNanos * 6 / 10;
       boolean wasSuspected = overloadSuspected;
