@@ -77,6 +77,9 @@ public final class AdmissionControl {
   /** The drain rate in bytes per nanosecond, as a moving average that omits stalls. */
   private double recentRate;
 
+  /** The value of {@code recentRate} at the last prompt acknowledgement. */
+  private double promptRate;
+
   private long overloadLimitBytes = NO_LIMIT;
   private @Nullable FairShare fairShare;
   private long lastAckNanos;
@@ -89,7 +92,9 @@ public final class AdmissionControl {
   private boolean hadReadyBroker = true;
   private boolean failingOver;
   private boolean overloadSuspected;
-  private boolean hasSmallBacklogLimit;
+
+  /** Whether the overload limit ends after an interval in which the backlog has stayed below it. */
+  private boolean endsIfUnreached;
 
   /** Whether the backlog has reached the overload limit in the current interval. */
   private boolean limitReached;
@@ -218,7 +223,14 @@ public final class AdmissionControl {
         && !failingOver
         && ageNanos >= Math.max(lateLatencyNanos, 2 * stallNanos)) {
       overloadLimitBytes = Math.max(FAIRNESS_BYTES, (long) (recentRate * overloadLatencyNanos));
+      // At a steady rate, the cause can be a short slowdown of a broker, which the limit outlasts.
+      endsIfUnreached = !isSurging();
     }
+  }
+
+  /** Returns whether the backlog was appended much faster than the writes before the delay. */
+  private boolean isSurging() {
+    return backlogBytes > 1.5 * promptRate * ageNanos;
   }
 
   private long getStallLimit() {
@@ -237,6 +249,7 @@ public final class AdmissionControl {
   private void updateInterval(long nowNanos, long gapNanos) {
     if (ageNanos < lateLatencyNanos) {
       latencyNanos = 0;
+      promptRate = recentRate;
       fairShare = null;
       failingOver = false;
       overloadSuspected = false;
@@ -288,7 +301,7 @@ public final class AdmissionControl {
         && hasShortSyncs
         && acceptedBytes - ackedBytes > Math.max(severeBytes, (double) getMinSevereBytes())) {
       overloadLimitBytes = computeLimitBytes(rate);
-      hasSmallBacklogLimit = acceptedBytes - ackedBytes < MIN_OVERLOAD_BYTES;
+      endsIfUnreached = acceptedBytes - ackedBytes < MIN_OVERLOAD_BYTES;
     }
   }
 
@@ -344,13 +357,13 @@ public final class AdmissionControl {
       overloadSuspected = isOverloaded;
       isOverloaded &= wasSuspected || isSevere;
     } else {
-      // A small producer that has not reached its limit needs less than its share.
+      // A small or steady producer that has not reached its limit needs less than its share.
       isOverloaded =
           backlogBytes > Math.min(overloadLimitBytes, limitBytes) / 2
-              && (limitReached || !hasSmallBacklogLimit);
+              && (limitReached || !endsIfUnreached);
     }
     failingOver &= !isOverloaded;
-    hasSmallBacklogLimit &= isOverloaded;
+    endsIfUnreached &= isOverloaded;
     limitReached = false;
     overloadLimitBytes = isOverloaded ? limitBytes : NO_LIMIT;
   }

@@ -57,6 +57,21 @@ class AdmissionControlTest {
     assertThat(admission.getLimitBytes()).isLessThan(400 * BYTES_PER_MILLI);
   }
 
+  /** The latency rises to 250 ms, and stays there. */
+  @Test
+  void refusesNothingAfterDropWhileRateAndLatencyAreSteady() {
+    isLimitReachedDuringSlowdown(100);
+    admission.handleDrop();
+
+    boolean isLimitReached = false;
+    while (nowMillis < 4000) {
+      boolean isLatencyRising = nowMillis < 2420;
+      isLimitReached |= runTick(BYTES_PER_MILLI * TICK_MILLIS / (isLatencyRising ? 2 : 1));
+    }
+
+    assertThat(isLimitReached).isFalse();
+  }
+
   @Test
   void endsOverloadLimitWhileIdle() {
     assertThat(isLimitReachedDuringSlowdown(1000)).isTrue();
