@@ -73,8 +73,20 @@ final class PeakFailureTest {
     assertThat(writes.backpressureCount() + writes.rejectedCount() + writes.unknownCount())
         .as("%s", writes)
         .isZero();
-    assertThat(WriteStatistics.of(peak.producers, recoveryNanos, endNanos).maxLatencyMillis())
-        .isLessThan(NORMAL_LATENCY_MILLIS);
+    // The limits of workloads/peak-broker-loss.yaml. Balancing may hand streams over in this time.
+    long[] latenciesNanos =
+        peak.producers.stream()
+            .flatMap(producer -> producer.getWrites().stream())
+            .filter(write -> write.getAppendNanos() >= recoveryNanos)
+            .mapToLong(write -> write.getAckNanos() - write.getAppendNanos())
+            .sorted()
+            .toArray();
+    assertThat(latenciesNanos[latenciesNanos.length * 99 / 100])
+        .as("p99")
+        .isLessThan(ofMillis(10).toNanos());
+    assertThat(latenciesNanos[latenciesNanos.length - 1])
+        .as("maximum")
+        .isLessThan(ofMillis(50).toNanos());
   }
 
   /** The load rises to four times the peak within 1 s, as in workloads/peak-overload.yaml. */
