@@ -37,9 +37,19 @@ A fixed interval of 2 s was the prototype. It would fail `BacklogReadTest`, whos
 ## SlowDown
 
 Each request retried by itself, within 1.6 s, so a refusal added attempts. `RequestPool` halves its threads after a timeout, but one thread still sends 50 requests a second, and there are three pools of writes.
-The SDK's adaptive retry mode has a rate limiter, but writes no longer use its pipeline. `WritePacer` spaces all writes of a process, with a multiplicative decrease. Confirmations are serial for each stream, so a lower rate raises K by itself.
-The first version reacted to every refusal. A server that refuses 1% of the writes at any rate then held a broker below the rate that the peak needs, which
-`WritePacerTest.keepsItsRateDespiteSporadicRefusals` shows. So it now reacts from a share of 15% on. The cost is more refusals under a hard limit: the test's bound rose from 5% to 10% of the accepted writes.
+The SDK's adaptive retry mode has a rate limiter, but writes no longer use its pipeline. `WritePacer` spaces all writes of a process, at the rate that the server accepts. Confirmations are serial for each stream, so a lower rate raises K by itself.
+
+A server can also refuse a fixed share of the writes at any rate, and my first versions starved offload then. A model tester's mock, with 8 uploads in flight and 50 ms for each, gave these objects a second.
+0.3.0 stored 117 to 131 at 5%.
+
+| Version | 1% refused | 5% | 10% | 20% |
+|---|---|---|---|---|
+| Times 0.7 in each second with a refusal | 20 to 29 | 11 to 13 | | |
+| The same, from a refused share of 15% on | 103 to 149 | 94 to 142 | 14 to 23 | 9 to 10 |
+| 95% of the accepted rate, at most every 10 s | | 115 to 144 | 32 to 135 | 13 to 52 |
+| **The same, from 8 refusals a second on, instead of 3** | | 123 to 140 | 116 to 131 | 64 to 104 |
+
+The cost is more refusals under a hard limit: the bound of `WritePacerTest` rose from 5% to 25% of the accepted writes. A fixed share above a quarter still lowers the rate step by step.
 Reads have a separate limit in S3, and are not paced.
 
 ## Leftover keys

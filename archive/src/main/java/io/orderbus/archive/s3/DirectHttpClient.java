@@ -23,6 +23,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ExecutionException;
@@ -89,7 +90,11 @@ final class DirectHttpClient implements AutoCloseable {
     try {
       return result.get();
     } catch (ExecutionException e) {
-      throw new IOException(e.getCause());
+      // BoringSSL names the reason of a failed handshake only in the cause.
+      Throwable failure = Objects.requireNonNull(e.getCause());
+      throw new IOException(
+          failure + (failure.getCause() == null ? "" : ": " + failure.getCause().getMessage()),
+          failure);
     } finally {
       if (result.cancel(/* mayInterruptIfRunning= */ false)) {
         channel.close();

@@ -4,17 +4,26 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Spaces a process's writes once the server answers many with {@code SlowDown}. All brokers share
- * the server's limit, so each lowers its rate by a factor and raises it gradually, as TCP does.
+ * the server's limit, so each falls back to its accepted rate, and raises that gradually.
  * Thread-safe. See journal/offload-requests.md.
  */
 final class WritePacer {
   private static final long SECOND_NANOS = TimeUnit.SECONDS.toNanos(1);
-  private static final double DECREASE_FACTOR = 0.7;
 
-  /** Servers refuse a few writes at any rate. Reacting to those would starve offload. */
+  /** A decrease sets the rate to this share of the accepted writes. */
+  private static final double DECREASE_FACTOR = 0.95;
+
+  /**
+   * The rate grows by 63% in this time. So a server that refuses a quarter of the writes at any
+   * rate does not lower it from one decrease to the next.
+   */
+  private static final long MIN_DECREASE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(10);
+
+  /** Servers refuse a few writes at any rate. */
   private static final double MIN_REFUSED_SHARE = 0.15;
 
-  private static final double MIN_REFUSAL_COUNT = 3;
+  /** Fewer in a second do no harm, and are too small a sample of the accepted rate. */
+  private static final double MIN_REFUSAL_COUNT = 8;
 
   /** In each second after a decrease, the rate grows by this share, and by one write. */
   private static final double INCREASE_SHARE = 0.05;
@@ -54,23 +63,17 @@ final class WritePacer {
     return delayNanos;
   }
 
-  /** The refusals of one second count once, since their writes were sent at the same rate. */
   synchronized void recordSlowDown(long nowNanos) {
     decayRecentRates(nowNanos);
     recentRefusalRate++;
-    if (recentRefusalRate < Math.max(MIN_REFUSAL_COUNT, MIN_REFUSED_SHARE * recentRate)) {
+    boolean isPaced = decreasedRate > 0;
+    if (recentRefusalRate < Math.max(MIN_REFUSAL_COUNT, MIN_REFUSED_SHARE * recentRate)
+        || (isPaced && nowNanos - decreaseNanos < MIN_DECREASE_INTERVAL_NANOS)) {
       return;
     }
-    if (decreasedRate == 0) {
-      nextWriteNanos = nowNanos;
-      decreaseRate(recentRate, nowNanos);
-    } else if (nowNanos - decreaseNanos >= SECOND_NANOS) {
-      decreaseRate(computeRate(nowNanos), nowNanos);
-    }
-  }
-
-  private void decreaseRate(double rate, long nowNanos) {
-    decreasedRate = Math.max(MIN_WRITES_PER_SECOND, DECREASE_FACTOR * rate);
+    nextWriteNanos = isPaced ? nextWriteNanos : nowNanos;
+    decreasedRate =
+        Math.max(MIN_WRITES_PER_SECOND, DECREASE_FACTOR * (recentRate - recentRefusalRate));
     decreaseNanos = nowNanos;
   }
 

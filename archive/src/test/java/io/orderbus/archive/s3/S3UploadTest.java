@@ -142,7 +142,7 @@ class S3UploadTest {
   void spacesWritesAfterSlowDown() {
     response = Response.SLOW_DOWN;
     Stream.generate(this::putObject)
-        .limit(10)
+        .limit(40)
         .toList()
         .forEach(upload -> assertThat(upload).failsWithin(TIMEOUT));
     response = Response.CONFIRM_CHECKSUM;

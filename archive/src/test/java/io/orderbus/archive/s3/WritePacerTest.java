@@ -18,31 +18,30 @@ class WritePacerTest {
 
   @Test
   void usesMostOfTheServersLimitWithFewRefusals() {
-    writeFor(/* seconds= */ 10, /* maxRate= */ 200);
+    writeFor(/* seconds= */ 12, /* maxRate= */ 200);
 
     writeFor(/* seconds= */ 60, /* maxRate= */ 200);
 
     assertThat(acceptedCount).isGreaterThan(60 * 160);
-    assertThat(refusedCount).isLessThan(acceptedCount / 10);
+    assertThat(refusedCount).isLessThan(acceptedCount / 4);
   }
 
   /** A server can refuse a share of the writes at any rate, and then a lower one does not help. */
   @ParameterizedTest
-  @ValueSource(doubles = {0.01, 0.05})
+  @ValueSource(doubles = {0.01, 0.05, 0.1, 0.2})
   void keepsItsRateDespiteSporadicRefusals(double refusedShare) {
     Random random = new Random(1);
-    long intervalNanos = SECONDS.toNanos(1) / 50;
-    long maxDelayNanos = 0;
+    int writeCount = 0;
 
-    for (int count = 0; count < 6000; count++) {
-      nowNanos += intervalNanos;
-      maxDelayNanos = Math.max(maxDelayNanos, pacer.reserveWrite(nowNanos));
+    // Without pacing, the thread sends 100 writes a second.
+    for (long endNanos = nowNanos + SECONDS.toNanos(120); nowNanos < endNanos; writeCount++) {
+      nowNanos += Math.max(pacer.reserveWrite(nowNanos), MILLISECONDS.toNanos(10));
       if (random.nextDouble() < refusedShare) {
         pacer.recordSlowDown(nowNanos);
       }
     }
 
-    assertThat(maxDelayNanos).isLessThan(SECONDS.toNanos(2));
+    assertThat(writeCount / 120).isGreaterThan(70);
   }
 
   @Test
@@ -51,7 +50,7 @@ class WritePacerTest {
 
     writeFor(/* seconds= */ 10, /* maxRate= */ 0);
 
-    assertThat(refusedCount).isBetween(90, 130);
+    assertThat(refusedCount).isBetween(100, 200);
   }
 
   @Test
