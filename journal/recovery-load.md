@@ -93,3 +93,21 @@ The loop's own pool was not used: its reserve pins a buffer every 2 MiB, so no o
 ## Rolls
 
 See [latency spikes delayed the return to three zones](bugs/latency-spikes-delay-rolls.md).
+
+## Result on real processes
+
+Single runs on a machine that ran nothing else, with TLS and emulated syncs. Both builds include other changes of the same period, so no row shows one change's own gain.
+The first has the read priorities, the downloads and the credit of 4 ms. The second adds the pause for unread appends, the credit of 2 ms, the cache's unoffloaded entries and nice 5, and also the relief of saturated owners and cheaper uploads.
+
+| Workload | Build | Steal, cores | Rejected | Longest stall, ms | Ack p99, ms |
+|---|---|---|---|---|---|
+| `peak-zone-loss` | First | 0.02 | None after the heal | 294; 111 from 2 s after the heal | 13 without the zone; 62 after the heal |
+| `peak-maintenance` | First | 0.01 | 307,368, all after the owner's stop | 1,285 | 85 in the drain |
+| | Second | 0.05 | **None** | 171 | 70 in the drain; 82 after the owner's stop |
+| `peak-open` | Second | 0.21 | None | 50 | 29 in the first second |
+| `peak-broker-loss` | Second | 0.93 | 71,395, none after the broker's registration | 595 | 171 after the restart |
+
+**Missed.** The workloads ask for a p99 of 10 ms during a heal and a drain, and for stalls of 100 ms in maintenance. The same machine has a p99 of 14 ms without any fault.
+In `peak-broker-loss`, the saturated successor's offload fell behind, and 26,000 of the rejections came in the 5 s after the restart. Whether the start caused those is not known.
+
+In the simulation, the first half second of a heal is slow for another reason: the healed zone's producers send their queued writes, at 2.4 times the normal rate of appends, and the other zones wait up to 200 ms.
