@@ -86,9 +86,11 @@ reached the end, where that test needs it to pause.
 ## Downloads
 
 Objects were downloaded into a pool on the heap, and download threads allocated from it. That suggests two causes for the blocked loops: heap growth with frequent collections, and the pool's lock,
-which the loop needs to release an object. **Neither is confirmed**, and the safepoints above are a third. Both are removed. The pool is off the heap, a broker's warm-up makes it resident, and only the loop allocates and releases.
+which the loop needs to release an object. **Neither is confirmed**, and the safepoints above are a third. Both are removed. The pool is off the heap, a broker makes it resident at its start, and only the loop allocates and releases.
 
-The loop's own pool was not used: its reserve pins a buffer every 2 MiB, so no object of 4 MiB fits. The cost is 256 MiB more resident memory for a broker that warms up.
+The loop's own pool was not used: its reserve pins a buffer every 2 MiB, so no object of 4 MiB fits. The cost is 288 MiB more resident memory.
+
+At first only a successful warm-up made the reserve. Without it, stack samples showed the loop clearing new chunks of the pool, which the download threads had done before.
 
 ## Rolls
 

@@ -21,8 +21,10 @@ public final class DownloadPool {
   /** A chunk holds about three objects. */
   public static final int CHUNK_BYTES = PAGE_BYTES << CHUNK_ORDER;
 
-  /** A broker's full object cache, in sizes that the allocator rounds up. */
-  public static final long EXPECTED_BYTES = 16L * CHUNK_BYTES;
+  /**
+   * A broker's full object cache, in sizes that the allocator rounds up, and its other downloads.
+   */
+  public static final long EXPECTED_BYTES = 18L * CHUNK_BYTES;
 
   public static final ByteBufAllocator ALLOCATOR =
       new PooledByteBufAllocator(

@@ -1,6 +1,5 @@
 package io.orderbus.server.warmup;
 
-import io.orderbus.archive.s3.DownloadPool;
 import io.orderbus.broker.BrokerNode;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusClient;
@@ -9,7 +8,6 @@ import io.orderbus.client.internal.warmup.CompilationMonitor;
 import io.orderbus.client.internal.warmup.SyntheticTraffic;
 import io.orderbus.node.Node;
 import io.orderbus.protocol.metadata.Role;
-import io.orderbus.transport.netty.MemoryReserve;
 import io.orderbus.transport.netty.NettyRuntime;
 import java.io.IOException;
 import java.time.Duration;
@@ -48,10 +46,6 @@ public final class WarmUp {
   /** From the start, the time after which a step that has not completed is a failure. */
   private static final Duration TIMEOUT = Duration.ofSeconds(40);
 
-  /** The readers of a returning zone fill the object cache within a second. */
-  private static final MemoryReserve DOWNLOAD_RESERVE =
-      new MemoryReserve(DownloadPool.ALLOCATOR, DownloadPool.CHUNK_BYTES);
-
   private final LoopbackCluster cluster;
   private final SyntheticTraffic traffic;
   private final List<OrderbusClient> clients;
@@ -73,9 +67,6 @@ public final class WarmUp {
         CompilerExclusions.excludeUnusedCode(options.role);
       }
       Summary summary = run(options, COMPILATION_TIMEOUT, cancellation);
-      if (options.role == Role.BROKER) {
-        DOWNLOAD_RESERVE.reserveBytes(DownloadPool.EXPECTED_BYTES);
-      }
       LOG.info(
           "warmed up in {} ms: record_count={}, compilation_settled={}",
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
