@@ -62,11 +62,14 @@ public final class WarmUp {
   public static void runAndLog(Options options, CompletableFuture<?> cancellation) {
     LOG.info("warming up");
     long startNanos = System.nanoTime();
+    CompletableFuture<?> failure =
+        new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    var _ = cancellation.thenRun(() -> failure.cancel(false));
     try {
       if (options.role != Role.CONTROLLER) {
         CompilerExclusions.excludeUnusedCode(options.role);
       }
-      Summary summary = run(options, COMPILATION_TIMEOUT, cancellation);
+      Summary summary = run(options, COMPILATION_TIMEOUT, failure);
       LOG.info(
           "warmed up in {} ms: record_count={}, compilation_settled={}",
           TimeUnit.NANOSECONDS.toMillis(System.nanoTime() - startNanos),
@@ -79,16 +82,13 @@ public final class WarmUp {
     }
   }
 
-  static Summary run(
-      Options options, Duration compilationTimeout, CompletableFuture<?> cancellation)
+  /** Throws once {@code failure} has failed. An error that ends a node's loop fails it too. */
+  static Summary run(Options options, Duration compilationTimeout, CompletableFuture<?> failure)
       throws IOException {
     // A controller has no optimizing compiler, and no traffic to prepare for.
     var compilation =
         new CompilationMonitor(
             options.role == Role.CONTROLLER ? Duration.ZERO : compilationTimeout);
-    CompletableFuture<?> failure =
-        new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
-    var _ = cancellation.thenRun(() -> failure.cancel(false));
     try (LoopbackCluster cluster = new LoopbackCluster(options, failure)) {
       cluster.startNodes();
       return new WarmUp(cluster, new SyntheticTraffic(STEP_INTERVAL, failure))

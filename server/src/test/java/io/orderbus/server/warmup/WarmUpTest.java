@@ -11,6 +11,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -43,7 +44,8 @@ class WarmUpTest {
             new WarmUp.Options(
                 role, usesTls, new NettyRuntime.Options(Duration.ZERO, role == Role.BROKER)),
             Duration.ZERO,
-            new CompletableFuture<>());
+            // A server's own timeout would make this a test of the machine's speed.
+            new CompletableFuture<>().orTimeout(5, TimeUnit.MINUTES));
 
     assertThat(summary.stream().epoch()).isGreaterThanOrEqualTo(3);
     assertThat(summary.stream().ensemble()).contains("storage-b", "storage-c");
@@ -56,7 +58,11 @@ class WarmUpTest {
     var options = new WarmUp.Options(Role.BROKER, false, NettyRuntime.Options.DEFAULT);
 
     assertThatThrownBy(
-            () -> WarmUp.run(options, Duration.ZERO, CompletableFuture.completedFuture(null)))
+            () ->
+                WarmUp.run(
+                    options,
+                    Duration.ZERO,
+                    CompletableFuture.failedFuture(new CancellationException())))
         .isInstanceOf(CancellationException.class);
     verifyNoThreadRemains();
   }
