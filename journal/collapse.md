@@ -131,6 +131,10 @@ Single runs on the benchmark machine, with TLS and emulated syncs. Each row has 
 The lasting collapse is gone: after the overload, acknowledgements recovered within 1 s and no owner changed, although tail readers were up to 12 s behind. The goal of no rejection is met for a graceful stop, and **not for a crash**.
 With one broker down, the remaining loops run at their capacity, p99 stays at 100 to 300 ms, and any further slowdown ends in backpressure. The last change to the drop's limit is in none of these runs.
 
+Two single pairs on a quiet host compare the whole product with 6385c03d. At twice the peak, it rejected 90,588 orders and had no unknown write, against 17.6 million and 3.9 million.
+But one stream beyond its saturation (`hot-steps`) committed about 0.85 million orders a second, against 1.0 million. The cause is not examined. The read limit of 256 KiB is the first
+suspect, because it gives a saturated owner smaller batches for the same fixed cost of an iteration.
+
 ## What is left
 
 - **A surge on top of an overload.** A step from 2.2 to 4 times the peak left 96 to 128 writes unknown in 3 of 12 seeds. The hottest producer's share falls faster than its client measures it.
