@@ -51,7 +51,7 @@ and the end of a bandwidth limit resets the busy connections, which would hide a
 
 ## After 6385c03d: the archive, the offline tools and the schema
 
-Another model, which wrote none of these changes, read each removed or changed line of those tests up to 80a8b255, and the changes of `docs/guarantees.md`. It ran no old form of a test.
+Another model, which wrote none of these changes, read each removed or changed line of those tests up to b903cab6, and the changes of `docs/guarantees.md`. It ran no old form of a test.
 It found no test that is weaker for behavior that the product still has. It did not review the tests of overload, rolls, caches and scheduling.
 
 | Test | Change | Verdict |
