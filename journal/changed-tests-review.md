@@ -71,3 +71,7 @@ It found no test that is weaker for behavior that the product still has. It did 
 `docs/guarantees.md` excludes two more faults of the object store. Both were open known issues, and the reviewer agrees with both proofs. No other promise changed.
 One new sentence promised too much: that `accept-older-metadata` reports lost objects and markers "while one target has its disk". That target must have stored the watermark, which it does not
 while it is down, or before an upgrade is finalized. The sentence now says so.
+
+Two later commits, 8c5f239c and f3533694, **loosened** tests that are themselves newer than 6385c03d. `WritePacerTest` now allows refusals of 25% of the accepted writes at a server's limit, instead of 5%,
+and 200 writes in 10 s while all are refused, instead of 130. `S3UploadTest` needs 40 refusals to start the pacing, instead of one. That is the price of a changed design, which keeps its rate
+if a server refuses a fixed share of the writes, and has a new case for that. The lower bound of the throughput is the same.
