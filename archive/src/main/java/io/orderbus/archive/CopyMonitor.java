@@ -15,6 +15,17 @@ final class CopyMonitor implements ObjectStore {
     this.store = store;
   }
 
+  /** Returns a failure that names the request, unless the source is only missing. */
+  static RuntimeException describeFailure(RuntimeException error) {
+    return error instanceof NoSuchObjectException
+        ? error
+        : new IllegalStateException(formatFailure(error), error);
+  }
+
+  private static String formatFailure(RuntimeException error) {
+    return "cannot copy a marker: " + MonitoredObjectStore.formatFailure(error);
+  }
+
   Optional<String> findFailure() {
     return failure;
   }
@@ -37,8 +48,7 @@ final class CopyMonitor implements ObjectStore {
           failure =
               error instanceof NoSuchObjectException
                   ? Optional.empty()
-                  : Optional.of(
-                      "cannot copy a marker: " + MonitoredObjectStore.formatFailure(error));
+                  : Optional.of(formatFailure(error));
           onFailure.accept(error);
         });
   }

@@ -268,7 +268,9 @@ final class MonitoredObjectStore implements ProvingStore {
       String key, Runnable onCopied, Consumer<RuntimeException> onFailure) {
     sendWrite(
         key,
-        (onWritten, onError) -> store.copyGenerationMarker(key, onWritten, onError),
+        (onWritten, onError) ->
+            store.copyGenerationMarker(
+                key, onWritten, error -> onError.accept(CopyMonitor.describeFailure(error))),
         onCopied,
         onFailure);
   }
