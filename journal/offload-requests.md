@@ -37,7 +37,7 @@ A fixed interval of 2 s was the prototype. It would fail `BacklogReadTest`, whos
 ## SlowDown
 
 Each request retried by itself, within 1.6 s, so a refusal added attempts. `RequestPool` halves its threads after a timeout, but one thread still sends 50 requests a second, and there are three pools of writes.
-The SDK's adaptive retry mode has a rate limiter, but writes no longer use its pipeline. `WritePacer` spaces all writes of a process, at the rate that the server accepts. Confirmations are serial for each stream, so a lower rate raises K by itself.
+The SDK's adaptive retry mode has a rate limiter, but writes no longer use its pipeline. `WritePacer` spaces all writes of a process, at the rate that the server accepts. 
 
 A server can also refuse a fixed share of the writes at any rate, and my first versions starved offload then. A model tester's mock, with 8 uploads in flight and 50 ms for each, gave these objects a second.
 0.3.0 stored 117 to 131 at 5%.
@@ -65,3 +65,6 @@ Reads have a separate limit in S3, and are not paced.
 ## On real processes
 
 The run with 96 quiet streams and 82 writes a second now had a lag of at most 19.8 s, 275 refusals in 60 s, and no change of owner. It left no temporary copy, and one marker for each stream. That is one run, on a loaded machine, with the first version of the pacer. Without the limit, an object cost 6.8 requests, as before: so few streams gain nothing from rounds.
+
+**The last version of the pacer failed that run:** a lag of 38 s against a limit of 30, and 2,153 refusals. I had expected a lower rate to raise K by itself, but the rounds kept their 2 s, so the demand
+stayed at 95 writes a second. Rounds now last up to 8 s after a `SlowDown`. `OffloadRequestTest.confirmsLessOftenAfterSlowDown` shows the lower demand; the run on real processes has not been repeated with it.

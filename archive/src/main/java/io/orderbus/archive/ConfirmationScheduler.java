@@ -20,6 +20,12 @@ final class ConfirmationScheduler {
 
   private static final long MAX_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
+  /** Longer than the 5 s between a quiet stream's uploads, so that they share confirmations. */
+  private static final long MAX_THROTTLED_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(8);
+
+  /** The longer limit applies for this long after a {@code SlowDown}. */
+  private static final long THROTTLING_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   /** A round takes this many streams, largest first, and more only for the two limits below. */
   private static final int ROUND_STREAM_COUNT = 32;
 
@@ -48,9 +54,11 @@ final class ConfirmationScheduler {
   private boolean hasUrgentRequest;
   private long roundStartNanos;
   private long intervalNanos;
+  private long throttlingEndNanos;
 
   ConfirmationScheduler(EventLoop loop) {
     this.loop = loop;
+    this.throttlingEndNanos = loop.getTimeNanos();
     this.roundStartNanos = loop.getTimeNanos() - INTERVAL_PER_STREAM_NANOS;
   }
 
@@ -72,6 +80,10 @@ final class ConfirmationScheduler {
     }
   }
 
+  void recordSlowDown() {
+    throttlingEndNanos = loop.getTimeNanos() + THROTTLING_NANOS;
+  }
+
   void cancelRequest(OffloadConfirmation confirmation) {
     requests.remove(confirmation);
   }
@@ -87,7 +99,11 @@ final class ConfirmationScheduler {
     roundStartNanos = loop.getTimeNanos();
     hasUrgentRequest = false;
     List<Request> round = selectRequests();
-    intervalNanos = Math.min(round.size() * INTERVAL_PER_STREAM_NANOS, MAX_INTERVAL_NANOS);
+    long maxNanos =
+        roundStartNanos - throttlingEndNanos < 0
+            ? MAX_THROTTLED_INTERVAL_NANOS
+            : MAX_INTERVAL_NANOS;
+    intervalNanos = Math.min(round.size() * INTERVAL_PER_STREAM_NANOS, maxNanos);
     round.forEach(request -> requests.remove(request.confirmation));
     if (!requests.isEmpty()) {
       scheduleRound();

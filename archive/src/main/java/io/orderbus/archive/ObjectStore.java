@@ -124,6 +124,15 @@ public interface ObjectStore {
    */
   record Page(List<Summary> objects, boolean isTruncated) {}
 
+  /** The store refused a write because of the rate of requests. */
+  final class SlowDownException extends RuntimeException {
+    @Serial private static final long serialVersionUID = 1;
+
+    public SlowDownException(RuntimeException cause) {
+      super(cause.getMessage(), cause);
+    }
+  }
+
   /** The store answered that an object does not exist. */
   final class NoSuchObjectException extends RuntimeException {
     @Serial private static final long serialVersionUID = 1;

@@ -51,6 +51,9 @@ public final class OffloadConfirmation implements Cancellable {
     }
 
     void fail(RuntimeException failure) {
+      if (failure instanceof ObjectStore.SlowDownException) {
+        scheduler.recordSlowDown();
+      }
       requestedEnd = completedEnd;
       earliestStartNanos = loop.getTimeNanos() + RETRY_DELAY_NANOS;
       if (!isCancelled && onFailure != null) {

@@ -2,6 +2,7 @@ package io.orderbus.archive.s3;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufInputStream;
+import io.orderbus.archive.ObjectStore.SlowDownException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -46,7 +47,7 @@ final class WriteSender implements AutoCloseable {
    * Blocks a virtual thread until the response has arrived.
    *
    * @param timeout see {@link TransferTimeout}
-   * @throws S3Exception if the response has the status or the body of an error
+   * @throws S3Exception if the response has the status or the body of an error other than SlowDown
    */
   WriteResponse sendRequest(
       SdkHttpMethod method,
@@ -85,6 +86,7 @@ final class WriteSender implements AutoCloseable {
             .build();
     if (failure.isThrottlingException()) {
       pacer.recordSlowDown(System.nanoTime());
+      throw new SlowDownException(failure);
     }
     throw failure;
   }
