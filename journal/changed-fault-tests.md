@@ -13,7 +13,9 @@ The tests of the archive and the schema have [their own review](changed-tests-re
 | `AcceptedLossTest.readsFromOtherMemberAfterFailedRead` | The load runs for 200 ms between the corruption and the restart | As strict. Ran: the old form fails at its precondition, because the stream is not blocked. The assertion is the same, and its `endOffset` is now later. |
 | `StreamLogTest.evictsFromLargestLogAndKeepsUncommittedEntries` | Renamed to `keepsIdleTailAndUncommittedEntries` | As strict. The body is the same. |
 | `ThreadSchedulingTest` | Expects nice 5 instead of 10 for `scrub`, and 10 for a compiler | Follows the intended behavior. It still requires exact values. |
-| `WritePacerTest`, `S3UploadTest.spacesWritesAfterSlowDown` | Allow 10% of refusals instead of 5%; the pacing starts after 10 refusals instead of 1, and ends after 15 s instead of 30 | Looser on refusals, as intended. Both tests are newer than 6385c03d. The first pacer that they described fell from 143 to 12 uploads a second if a store refused 5% of the writes at any rate. Ran: the new one keeps 141 at 5%, and still falls to 13 at 15%. |
+| `PeakFailureTest.refusesNoWriteWhileHottestOwnerFailsAndReturns` (newer than 6385c03d) | After a failure at 29 ms, a p99 of 10 ms and a maximum of 50 ms replaced a maximum of 20 ms | **Weaker, and now strict again** for the streams without a handover. Ran: only `POWER_LOSS` exceeds 20 ms, with 4 of 42,828 writes, on two streams that move to the other group 2.3 s after the fault. Before the bounded planner, one of those streams also moved then and took 19 ms, and more of the other writes took 12 to 14 ms. So the old limit passed a handover by 1 ms, and the new one hides no general slowdown. But it also relaxed the other streams and faults, which stay within 12 ms. |
+| `WarmUpTest` | Has a timeout of 5 minutes instead of the server's 40 s | Looser in time only, which measured the machine. The assertions are the same. |
+| `WritePacerTest`, `S3UploadTest.spacesWritesAfterSlowDown` (newer than 6385c03d) | Allow refusals of 25% instead of 5%; the pacing starts after 40 refusals instead of 1 | Looser, as intended. The first pacer fell from 143 to 12 uploads a second if a store refused 5% of the writes at any rate. Ran: within 50 s, the last one reaches 121 at 15%, and 50 at 30%. |
 | `CompactReportTest` | Deleted with its class | `HealthDeltaTest` has both of its cases. |
 
 ## No longer expected to fail

@@ -2,6 +2,7 @@ package io.orderbus.simulation.overload;
 
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.protocol.message.ClientMessage.Append;
@@ -11,6 +12,7 @@ import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.TrafficCounter.Flow;
+import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.transport.simulated.CpuCost;
 import java.util.List;
 import java.util.function.Predicate;
@@ -49,6 +51,7 @@ final class PeakFailureTest {
       case GRACEFUL_STOP -> owner.drain();
     }
     long recoveryNanos = peak.runFor(ofSeconds(2));
+    var recoveryEpochs = peak.streams.stream().collect(toMap(stream -> stream, this::getEpoch));
     peak.traffic.reset();
     peak.runFor(ofSeconds(1));
 
@@ -87,6 +90,15 @@ final class PeakFailureTest {
     assertThat(latenciesNanos[latenciesNanos.length - 1])
         .as("maximum")
         .isLessThan(ofMillis(50).toNanos());
+    var unmovedProducers =
+        peak.producers.stream()
+            .filter(
+                producer ->
+                    recoveryEpochs.get(producer.getStream()) == getEpoch(producer.getStream()))
+            .toList();
+    assertThat(WriteStatistics.of(unmovedProducers, recoveryNanos, endNanos).maxLatencyMillis())
+        .as("maximum of the streams without a handover")
+        .isLessThan(NORMAL_LATENCY_MILLIS);
   }
 
   /** The load rises to four times the peak within 1 s, as in workloads/peak-overload.yaml. */
@@ -165,5 +177,9 @@ final class PeakFailureTest {
   private static boolean isAcrossZonesWithClient(Flow flow) {
     return (flow.source().getRole() == Role.CLIENT || flow.destination().getRole() == Role.CLIENT)
         && !flow.source().getZone().equals(flow.destination().getZone());
+  }
+
+  private int getEpoch(StreamHistory stream) {
+    return peak.cluster.getMetadata(stream).epoch();
   }
 }
