@@ -67,4 +67,5 @@ Reads have a separate limit in S3, and are not paced.
 The run with 96 quiet streams and 82 writes a second now had a lag of at most 19.8 s, 275 refusals in 60 s, and no change of owner. It left no temporary copy, and one marker for each stream. That is one run, on a loaded machine, with the first version of the pacer. Without the limit, an object cost 6.8 requests, as before: so few streams gain nothing from rounds.
 
 **The last version of the pacer failed that run:** a lag of 38 s against a limit of 30, and 2,153 refusals. I had expected a lower rate to raise K by itself, but the rounds kept their 2 s, so the demand
-stayed at 95 writes a second. Rounds now last up to 8 s after a `SlowDown`. `OffloadRequestTest.confirmsLessOftenAfterSlowDown` shows the lower demand; the run on real processes has not been repeated with it.
+stayed at 95 writes a second. Rounds now last up to 8 s after a `SlowDown`. `OffloadRequestTest.confirmsLessOftenAfterSlowDown` shows the lower demand.
+With that, the run had a lag of 17.0 s and 1,233 refusals. The load average was 11, against 50 in the failed run, so the two do not isolate the change.
