@@ -136,6 +136,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A bucket without any marker needs `adopt-bucket`](expired-markers-stop-offload.md)
 - [Streams that could not upload stopped the offload of others](failing-streams-hold-upload-buffers.md)
 - [A restart ended `history_unreadable` while the object was still corrupt](findings-forgotten-at-restart.md)
+- [`history_unreadable` omitted offsets that were known to be unreadable](unreadable-range-truncated.md)
 - [A server that ignores SSE-KMS kept records unencrypted](ignored-sse-kms-stores-records.md)
 - [A failing copy of a marker was not reported](marker-copy-not-reported.md)
 - [The offload lag started at zero after a restart](offload-lag-resets.md)

@@ -24,9 +24,14 @@ public final class FindingMarkers {
           streamId, finding.range().start(), finding.range().end().index(), finding.depth());
     }
 
-    /** Checks that start at different positions of one range find the same end. */
-    public boolean hasSameEnd(Marker other) {
-      return streamId == other.streamId && endIndex == other.endIndex;
+    /**
+     * Returns whether {@code other} is this range or a suffix of it. Checks that start at different
+     * positions of one range find the same end, but nothing before their start.
+     */
+    public boolean hasSuffix(Marker other) {
+      return streamId == other.streamId
+          && endIndex == other.endIndex
+          && start.offset() <= other.start.offset();
     }
   }
 

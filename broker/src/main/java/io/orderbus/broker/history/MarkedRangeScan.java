@@ -17,7 +17,7 @@ import java.util.concurrent.TimeUnit;
 
 /**
  * Lets findings outlive their broker. Each cycle stores the markers that this broker's findings
- * lack, and checks the marked ranges of its streams that it has no finding of.
+ * lack, and checks the marked ranges of its streams that its findings do not cover.
  */
 final class MarkedRangeScan {
   private static final long INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(5);
@@ -58,12 +58,12 @@ final class MarkedRangeScan {
   private void planSteps(List<Marker> stored) {
     List<Marker> found = history.listFindings();
     for (Marker marker : found) {
-      if (stored.stream().noneMatch(marker::hasSameEnd)) {
+      if (stored.stream().noneMatch(other -> other.hasSuffix(marker))) {
         steps.add(() -> markers.storeMarker(marker, this::runNextStep, this::runNextStep));
       }
     }
     for (Marker marker : stored) {
-      if (found.stream().noneMatch(marker::hasSameEnd)) {
+      if (found.stream().noneMatch(other -> other.hasSuffix(marker))) {
         steps.add(() -> checkRange(marker, marker.start()));
       }
     }
@@ -113,8 +113,6 @@ final class MarkedRangeScan {
     Marker current = Marker.of(marker.streamId(), found);
     if (found.range().isInverted()) {
       deleteMarker(marker);
-    } else if (current.endIndex() > marker.endIndex()) {
-      markers.storeMarker(current, () -> deleteMarker(marker), this::runNextStep);
     } else if (current.endIndex() < marker.endIndex()) {
       var remainder =
           new Marker(marker.streamId(), found.range().end(), marker.endIndex(), marker.depth());
@@ -122,8 +120,10 @@ final class MarkedRangeScan {
           current,
           () -> markers.storeMarker(remainder, () -> deleteMarker(marker), this::runNextStep),
           this::runNextStep);
-    } else {
+    } else if (current.hasSuffix(marker)) {
       runNextStep();
+    } else {
+      markers.storeMarker(current, () -> deleteMarker(marker), this::runNextStep);
     }
   }
 

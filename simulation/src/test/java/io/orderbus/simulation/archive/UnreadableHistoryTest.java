@@ -135,6 +135,19 @@ class UnreadableHistoryTest {
   }
 
   @Test
+  void replacesTheMarkerOfARangeWhoseStartIsRepaired() {
+    LongStream.of(10, 20).forEach(offset -> damageObject(Damage.MISSING, offset));
+    verifyUnreadable(() -> venue.readRecords(0), "offsets 10 to 29");
+
+    String firstKey = backup.keySet().stream().sorted().toList().getFirst();
+    venue.getObjects().put(firstKey, backup.get(firstKey));
+    cluster.runFor(Duration.ofMinutes(1));
+
+    // A key ends with the start offset, the end index and the depth.
+    assertThat(listMarkerKeys()).isNotEmpty().allMatch(key -> key.matches(".*_2[0-9]_[0-9]+_KEYS"));
+  }
+
+  @Test
   void reportsCorruptionInALongHistoryAgainAfterARestart() {
     venue.appendObjects(producer, 40);
     damageObject(Damage.CORRUPT, 10);
@@ -148,6 +161,30 @@ class UnreadableHistoryTest {
       assertThat(operator.execute(Admin::getClusterStatusAsync).problems())
           .anyMatch(problem -> problem.description().contains(formatOffsets(10)));
     }
+
+    repairObjects();
+    operator.waitUntilHealthy();
+    cluster.runFor(ofSeconds(15));
+    assertThat(listMarkerKeys()).isEmpty();
+  }
+
+  /** A read inside the object finds only a suffix of the range, as the content scan can. */
+  @ParameterizedTest
+  @CsvSource({"17, 10", "10, 17"})
+  void reportsTheEarliestKnownOffsetAfterARestart(long firstOffset, long secondOffset) {
+    venue.appendObjects(producer, 40);
+    damageObject(Damage.CORRUPT, 10);
+    restartBrokers();
+    verifyUnreadable(() -> venue.readRecords(firstOffset), " to 19");
+    verifyUnreadable(() -> venue.readRecords(secondOffset), " to 19");
+    cluster.runFor(ofSeconds(7));
+
+    restartBrokers();
+    verifyUnreadable(() -> venue.readRecords(17), " to 19");
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(operator.execute(Admin::getClusterStatusAsync).problems())
+        .anyMatch(problem -> problem.description().contains(formatOffsets(10)));
 
     repairObjects();
     operator.waitUntilHealthy();
