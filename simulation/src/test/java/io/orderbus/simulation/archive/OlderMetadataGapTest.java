@@ -80,10 +80,11 @@ class OlderMetadataGapTest {
   void endsAtAnUploadThatNeverFinished() throws IOException {
     Runnable backup = backUpAndReplaceSegment();
     venue.appendObjects(venue.openProducer("gateway"), 1);
+    // A new owner can upload the same records in an object with another end.
+    Predicate<ObjectKey> hasOffset29 = key -> key.start().offset() <= 29 && key.end().offset() > 29;
     venue.failRequests(
         (method, key) ->
-            method.equals("put")
-                && ObjectKey.parse(key).filter(parsed -> parsed.end().offset() == 30).isPresent());
+            method.equals("put") && ObjectKey.parse(key).filter(hasOffset29).isPresent());
     Producer producer = venue.openProducer("gateway");
     venue.cluster.runFor(ofSeconds(7));
     for (int round = 0; round < 2; round++) {
@@ -151,9 +152,8 @@ class OlderMetadataGapTest {
   @ValueSource(booleans = {false, true})
   void waitsWhileAllObjectsAfterAnOriginAreLost(boolean isPutBack) throws IOException {
     Runnable backup = backUpAndAddOrigin(/* objectCount= */ 1);
-    removeObjects(key -> key.start().index() > Origin.SKIPPED_INDEX_COUNT);
 
-    venue.startOnBackup(backup);
+    startOnBackupWithoutObjects(backup, key -> key.start().index() > Origin.SKIPPED_INDEX_COUNT);
     venue.cluster.runFor(ofSeconds(15));
     assertThat(venue.waitForResult(venue.client.getAdmin().getClusterStatusAsync()).problems())
         .anyMatch(problem -> problem.description().contains("records from offset 10 to 19"));
@@ -179,9 +179,8 @@ class OlderMetadataGapTest {
     }
     StreamReader reader = venue.openReader(20);
     long firstLostIndex = venue.getMetadata().getOrigins().getLast().getNextStart().index();
-    removeObjects(key -> key.start().index() > Origin.SKIPPED_INDEX_COUNT);
 
-    venue.startOnBackup(backup);
+    startOnBackupWithoutObjects(backup, key -> key.start().index() > Origin.SKIPPED_INDEX_COUNT);
     setObjectStorePartitioned(false);
     venue.cluster.runFor(ofSeconds(15));
     if (areRecordsOffloaded) {
@@ -255,9 +254,8 @@ class OlderMetadataGapTest {
   void reusesNoOffsetOfALostLastObject() throws IOException {
     Runnable backup = backUpAndReplaceSegment();
     venue.appendObjects(venue.openProducer("gateway"), 2);
-    removeObjects(key -> key.end().offset() == 30);
 
-    venue.startOnBackup(backup);
+    startOnBackupWithoutObjects(backup, key -> key.end().offset() == 30);
     venue.cluster.runFor(ofSeconds(15));
 
     assertThat(venue.getMetadata().getOrigins()).noneMatch(origin -> origin.end().offset() < 30);
@@ -267,6 +265,29 @@ class OlderMetadataGapTest {
     venue.getObjects().putAll(removedObjects);
     venue.appendObjects(venue.openProducer("gateway"), 1);
 
+    assertThat(venue.readRecords(0)).isEqualTo(listRecords("old", 0, 40));
+  }
+
+  @Test
+  void reusesNoOffsetOfALostLastObjectThatTheOwnerHasDetected() throws IOException {
+    Runnable backup = backUpAndReplaceSegment();
+    venue.appendObjects(venue.openProducer("gateway"), 2);
+    // Brokers refuse a bucket without the cluster's latest object, so another stream stores that.
+    venue.waitForResult(venue.client.openProducerAsync("trades", "auditor"));
+    venue.cluster.runFor(ofSeconds(7));
+    removeObjects(key -> key.end().offset() == 30);
+    assertThatThrownBy(() -> venue.readRecords(20)).hasMessageContaining("offsets 20 to 29");
+    venue.cluster.waitUntil(
+        "a new checkpoint",
+        TIMEOUT,
+        () -> parseKeys().stream().anyMatch(key -> key.start().offset() == 30));
+
+    acceptBackup(backup, /* expectedEndOffset= */ 30);
+
+    assertThat(new Operator(venue.cluster, "a").waitForProblem("history_unreadable").description())
+        .contains("offsets 20 to 29");
+    venue.getObjects().putAll(removedObjects);
+    venue.appendObjects(venue.openProducer("gateway"), 1);
     assertThat(venue.readRecords(0)).isEqualTo(listRecords("old", 0, 40));
   }
 
@@ -324,8 +345,7 @@ class OlderMetadataGapTest {
   void endsBeforeALostLastObjectOnceItsMarkersAreDeleted() throws IOException {
     Runnable backup = backUpAndReplaceSegment();
     venue.appendObjects(venue.openProducer("gateway"), 2);
-    removeObjects(key -> key.end().offset() == 30);
-    venue.startOnBackup(backup);
+    startOnBackupWithoutObjects(backup, key -> key.end().offset() == 30);
     venue.cluster.runFor(ofSeconds(15));
     assertThat(venue.getMetadata().isLossAccepted()).isTrue();
 
@@ -390,6 +410,19 @@ class OlderMetadataGapTest {
 
   private static Page endEarly(Page page) {
     return new Page(page.objects().stream().limit(2).toList(), /* isTruncated= */ false);
+  }
+
+  /**
+   * Removes the objects while the servers are stopped. A running owner can detect the loss of the
+   * last one and upload a new checkpoint, after which the stream has no lost tail.
+   */
+  private void startOnBackupWithoutObjects(Runnable backup, Predicate<ObjectKey> filter)
+      throws IOException {
+    venue.startOnBackup(
+        () -> {
+          backup.run();
+          removeObjects(filter);
+        });
   }
 
   private void startSoleStreamWithoutItsFirstObjects() throws IOException {
