@@ -80,7 +80,7 @@ class S3ObjectStoreIT {
     Summary summary = new Summary("same/1/key", content.length);
     assertThat(listKeys("same/", "same/", 9))
         .usingRecursiveComparison()
-        .ignoringFields("objects.modificationMillis")
+        .ignoringFields("objects.modificationMillis", "objects.listingMillis")
         .isEqualTo(new Page(List.of(summary), false));
     assertThat(getObject(summary).get()).isEqualTo(content);
   }
@@ -93,12 +93,12 @@ class S3ObjectStoreIT {
 
     assertThat(listKeys("list/1/", "list/1/1z", 2))
         .usingRecursiveComparison()
-        .ignoringFields("objects.modificationMillis")
+        .ignoringFields("objects.modificationMillis", "objects.listingMillis")
         .isEqualTo(
             new Page(List.of(new Summary("list/1/2-0", 1), new Summary("list/1/3-0", 1)), true));
     assertThat(listKeys("list/1/", "list/1/3-0", 2))
         .usingRecursiveComparison()
-        .ignoringFields("objects.modificationMillis")
+        .ignoringFields("objects.modificationMillis", "objects.listingMillis")
         .isEqualTo(new Page(List.of(new Summary("list/1/4-0", 1)), false));
   }
 
