@@ -172,6 +172,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 ## Controllers, metadata and failover
 
+- [Relief returned a stream to a broker whose partition had just healed](relief-ignores-flapping.md)
 - [Rolls without offload grew the metadata past one frame](chains-outgrow-frame.md)
 - [Abandoned cold queries blocked all outcome queries](cold-queries-block-hot.md)
 - [The documents contradicted each other](contradictory-documents.md)

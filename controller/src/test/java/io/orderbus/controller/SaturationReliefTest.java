@@ -110,6 +110,20 @@ class SaturationReliefTest {
   }
 
   @Test
+  void keepsHoldDownOfBrokerThatWasCutOff() {
+    cluster.isolateNode(firstOwnerId);
+    cluster.waitUntil(() -> countStreams(firstOwnerId) == 0 && cluster.areStreamsServed());
+    String successorId = getHotOwnerId();
+    cluster.getNode(successorId).pathStatus = SATURATED;
+    cluster.getNode(getThirdBrokerId(successorId)).pathStatus = SATURATED;
+
+    cluster.network.healAllRoutes();
+    cluster.runMillis(25_000);
+
+    assertThat(countStreams(firstOwnerId)).isZero();
+  }
+
+  @Test
   void keepsHoldDownOfReturnedBrokerWithoutSaturation() {
     killHotOwner();
     startBroker(firstOwnerId);

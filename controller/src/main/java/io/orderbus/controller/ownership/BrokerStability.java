@@ -38,8 +38,11 @@ final class BrokerStability {
 
   /**
    * {@code bootId} is the last run that was healthy, and has its state since {@code sinceNanos}.
+   *
+   * @param isNewRun whether that run has not failed since it started
    */
-  private record History(long bootId, boolean healthy, long sinceNanos, Backoff holdDown) {}
+  private record History(
+      long bootId, boolean healthy, long sinceNanos, Backoff holdDown, boolean isNewRun) {}
 
   private final Map<String, History> historiesById = new TreeMap<>();
   private final Set<Long> bootIdsBeforeStartup = new TreeSet<>();
@@ -125,9 +128,15 @@ final class BrokerStability {
     return isHealthyForHoldDownPart(broker, 1);
   }
 
-  /** Returns whether {@code broker} may take streams that its group has no other capacity for. */
+  /**
+   * Returns whether {@code broker} may take streams that its group has no other capacity for. A
+   * restart ends a crash, but only time shows that a partition or a pause has ended. So only a new
+   * run recovers before the end of its hold-down.
+   */
   boolean hasRecovered(NodeHealth broker) {
-    return isHealthyForHoldDownPart(broker, RECOVERY_PERIODS_PER_HOLD_DOWN);
+    History history = historiesById.get(broker.getNodeId());
+    boolean isNewRun = history != null && history.isNewRun();
+    return isHealthyForHoldDownPart(broker, isNewRun ? RECOVERY_PERIODS_PER_HOLD_DOWN : 1);
   }
 
   /** Returns whether the cluster is starting, and the run {@code bootId} ended before that. */
@@ -159,7 +168,7 @@ final class BrokerStability {
       if (!isStarting()) {
         holdDown.increaseDelay();
       }
-      return new History(bootId, /* healthy= */ true, nowNanos, holdDown);
+      return new History(bootId, /* healthy= */ true, nowNanos, holdDown, /* isNewRun= */ true);
     }
     return history.healthy() && history.bootId() == bootId
         ? history
@@ -175,6 +184,9 @@ final class BrokerStability {
     if (healthyNanos >= MIN_RECURRENCE_INTERVAL_NANOS || holdDown.getDelayNanos() == 0) {
       holdDown.increaseDelay();
     }
-    return new History(bootId, healthy, nowNanos, holdDown);
+    boolean isNewRun =
+        bootId != history.bootId()
+            || (history.isNewRun() && healthyNanos < MIN_RECURRENCE_INTERVAL_NANOS);
+    return new History(bootId, healthy, nowNanos, holdDown, isNewRun);
   }
 }
