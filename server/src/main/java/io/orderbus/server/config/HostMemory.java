@@ -15,8 +15,10 @@ public record HostMemory(long heapBytes, long directBytes, boolean usesWarmUp) {
   /** Classes, compiled code, thread stacks and the collector's tables. */
   private static final long JVM_BYTES = 256L << 20;
 
-  /** The private cluster's buffers, and the compilers' memory. */
-  private static final long WARM_UP_BYTES = 256L << 20;
+  /**
+   * The private cluster's buffers, and the compilers' memory. A broker's measured use is 545 MiB.
+   */
+  private static final long WARM_UP_BYTES = 640L << 20;
 
   /** Throws {@link IllegalArgumentException} if this process has too little memory. */
   public static void checkProcess(String nodeId, long directBytes, boolean usesWarmUp) {

@@ -15,12 +15,12 @@ class HostMemoryTest {
   void refusesLimitThatHoldsTheBuffersButNotTheHeap() {
     assertThatIllegalArgumentException()
         .isThrownBy(() -> memory.checkLimit("broker-a", 1280 * MEBIBYTE))
-        .withMessageContainingAll("broker-a needs 1624MiB", "heap 512", "has 1280MiB");
+        .withMessageContainingAll("broker-a needs 2008MiB", "heap 512", "has 1280MiB");
   }
 
   @Test
   void acceptsTheSizeThatItReports() {
-    assertThatCode(() -> memory.checkLimit("broker-a", 1624 * MEBIBYTE)).doesNotThrowAnyException();
+    assertThatCode(() -> memory.checkLimit("broker-a", 2008 * MEBIBYTE)).doesNotThrowAnyException();
   }
 
   @Test
