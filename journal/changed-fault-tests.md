@@ -31,3 +31,8 @@ The tests of the archive and the schema have [their own review](changed-tests-re
 | `FakeNode` | Can limit or omit its takeovers | The default is as before. |
 
 The other changes follow renamed classes or new parameters.
+
+## `OlderMetadataGapTest`
+
+A second model read the change of its fault injection. Four cases now remove the objects while the servers are stopped, and a new case keeps the
+former order. One case fails every upload that contains offset 29, which includes the former ones. No assertion, limit or seed changed, so they are as strict.
