@@ -89,6 +89,8 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Pacing the event loops](loop-pacing.md)
 - [The cost of a record in the event loops](loop-cost.md)
 - [Where venue peak's tail comes from](hop-trace.md)
+- [Where the time goes at venue peak](where-the-time-goes.md)
+- [Performance before the scorecard](performance-before-the-scorecard.md)
 - [A second thread for a broker's sockets](socket-thread.md)
 - [A reader's window](reader-window.md)
 - [Background threads and the tail](background-threads.md)

@@ -56,3 +56,18 @@ Reading every thread's `schedstat` each second took 0.2 cores, so it is read eve
 A zone's clients now have 4 of its cores during the traffic, and each broker one of the other 5; see
 [background-threads.md](background-threads.md#placement). The hot stream does not notice: its ack p50 and p99 were 2.2 and 5.5 ms with this layout and the
 product's thread priorities, and 2.1 and 5.8 without both. The rig still charges its routing to the sender: about a quarter of a broker's loop at venue peak.
+
+## The repair before the scorecard
+
+None of this is a gain of the product. The first two rows' numbers come from prototypes on 6385c03d, of one or two phases each.
+
+| Change | Reason |
+|---|---|
+| One netfilter queue for each sender. A polling thread reads its socket every 0.1 ms. | All senders spun on the locks of three queues. That took 9 to 12% of the servers' loops at 5.5 cores of steal time, and 2 to 3% with the prototype. |
+| Two senders in each client process, and sleeps of at least 0.1 ms, from a million records/s | At twice the peak, the send delay's p99 was 6.7 ms, and 2.2 with the prototype, whose sleeps were 0.2 ms. It is now 1.1 to 1.3 ms at the peak, and 3.6 at twice the peak. |
+| A lead-in of 3 s | From zero, the cold generator caused 71 to 96% of the first latency spike. |
+| The memory estimate follows ramps. | For `hot-steps.yaml`, the ballast covered about a quarter of the pages that the run writes. |
+| `--finish-timeout-seconds` | A collapsed run drained for minutes, and its report was lost to the caller's timeout. |
+
+At venue peak with TLS, 6385c03d had a p99 of 30 and 31 ms in quiet runs on the earlier rig, and has 15 ms on this one. The two rigs did not run in alternation on a quiet host, so the host may explain that.
+A prototype whose delay line slept between reads freed 1.4 cores, but added up to 0.1 ms to each hop, so it was left out. The rig's routing is still 16 to 19% of a broker's loop.
