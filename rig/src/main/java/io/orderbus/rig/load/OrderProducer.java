@@ -89,12 +89,6 @@ final class OrderProducer implements AnswerListener {
 
   @Override
   public void handleCommitted(long orderIndex, long offset) {
-    long writeId = orders.getWriteId(orderIndex);
-    if ((writeId & 63) == 0) {
-      long zeroNanoTime = control.getStartNanoTime() + control.warmupNanos;
-      io.orderbus.transport.netty.OrderTrace.record(1, zeroNanoTime + orders.getScheduledNanos(orderIndex), writeId, orders.getSendDelayNanos(orderIndex));
-      io.orderbus.transport.netty.OrderTrace.record(12, System.nanoTime(), writeId, stream.index());
-    }
     orders.recordOutcome(orderIndex, offset, control.getNowNanos());
   }
 

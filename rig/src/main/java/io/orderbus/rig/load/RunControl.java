@@ -18,7 +18,7 @@ final class RunControl {
   private static final Phase[] PHASES = Phase.values();
 
   private final MappedLongArray cells;
-  final long warmupNanos;
+  private final long warmupNanos;
   private final int firstStreamCell;
 
   RunControl(Path historyDirectory, LoadPlan plan) {

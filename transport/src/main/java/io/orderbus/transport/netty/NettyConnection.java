@@ -127,7 +127,6 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
 
   @Override
   public void send(Message message) {
-    OrderTrace.recordMessage(message, 0);
     eventLoop.checkThread();
     if (state != State.OPEN) {
       return;
@@ -363,7 +362,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
       tickTimer.setStandby(isStandby);
     }
     if (state == State.OPEN && type == WireFormat.MESSAGE) {
-      handler.handleMessage(this, OrderTrace.recordMessage(codec.decode(body), 1));
+      handler.handleMessage(this, codec.decode(body));
     } else if (state == State.OPEN && type == WireFormat.CLOSE) {
       abort(body.toString(StandardCharsets.UTF_8));
     } else if (state == State.OPENING && type == WireFormat.HELLO) {

@@ -54,7 +54,6 @@ final class NettyEventLoop implements EventLoop {
   private boolean working;
   private boolean readLimitReached;
   private boolean previousReadLimitReached;
-  private long workStartCpuNanos;
   private long workStartNanos;
   private long outputBytes;
   private volatile boolean stopped;
@@ -319,7 +318,6 @@ final class NettyEventLoop implements EventLoop {
     readLimitReached = false;
     if (working) {
       working = false;
-      OrderTrace.recordIteration(workStartNanos, workStartCpuNanos);
       long pauseNanos = pacer.finishIteration(workStartNanos, System.nanoTime());
       // Neither a packet nor a task ends the pause, so their senders pay for no wake-up.
       LockSupport.parkNanos(pauseNanos - TIMER_SLACK_NANOS);
@@ -333,7 +331,6 @@ final class NettyEventLoop implements EventLoop {
   private void markWorking() {
     if (!working) {
       working = true;
-      workStartCpuNanos = OrderTrace.getCpuNanos();
       workStartNanos = System.nanoTime();
       busyPoll.endIdlePeriod();
     }
