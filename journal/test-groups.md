@@ -23,3 +23,8 @@ simulation had four forks, and the real-process tests waited for it.
 
 A selection by package, `io/orderbus/MODULE/**`, failed first: the `cli` module has tests in three modules' packages. Each group now lists its
 files, and the script fails if any test class has no report. Surefire's default pattern `Test*` had also run `TestbedIT` a second time.
+
+## Result
+
+A clean clone took 707 and 727 s on 32 cores, against 1,472 s. That misses the goal of 10 minutes: the build takes about 90 s, the groups side by side 270 s,
+and the timed tests 360 s, of which `ContentionIT` runs alone for 60 s. The path for fewer than 8 cores has not been run.
