@@ -14,4 +14,4 @@ while every takeover waited for it.
 - After a restart of all servers, the controllers change no metadata until they hear a target, and a target in its warm-up sends no heartbeat. A model
   tester measured 30 s to the first write, against 11.6 s on 68925da.
 
-**Tests.** `OutageWatchTest.needsTheTargetThatATakeoverWaitsFor` and `needsTargetOnlyWhileAStreamCannotCommit`.
+**Tests.** `OutageDetectorTest.needsTheTargetThatATakeoverWaitsFor` and `needsTargetOnlyWhileAStreamCannotCommit`.

@@ -157,9 +157,7 @@ abstract class ServerCommand implements Callable<Void> {
     CompletableFuture<?> prepared =
         role == Role.CONTROLLER ? CompletableFuture.completedFuture(null) : warmedUp;
     httpPort.ifPresent(server -> server.serveNode(config, role, loop, node, prepared));
-    var _ =
-        prepared.thenRun(
-            () -> scheduling.ifPresent(threads -> threads.startUpdating(role != Role.CONTROLLER)));
+    scheduling.ifPresent(threads -> threads.startUpdating(role != Role.CONTROLLER));
     security.reportToStatus(loop, node);
     NodeProblems.Source configProblems =
         sink ->

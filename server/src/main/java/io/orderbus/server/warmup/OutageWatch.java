@@ -4,13 +4,10 @@ import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
-import io.orderbus.protocol.health.Diagnosis;
-import io.orderbus.protocol.health.Verdict;
 import io.orderbus.protocol.message.Command.InspectCluster;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
-import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
@@ -24,13 +21,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells a node that has not registered yet when the cluster may need it, so that a warm-up does not
- * prolong an outage. That is when the cluster has streams, and a node of another zone is not up, or
- * when the status is unavailable. The metadata alone does not show that: it stays unchanged while
- * the controllers have heard no target. Confined to the event loop.
+ * prolong an outage. It polls the leader for the {@link OutageDetector}. Confined to the event
+ * loop.
  */
 public final class OutageWatch implements Cancellable {
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final NodeConfig config;
+  private final EventLoop eventLoop;
+  private final OutageDetector detector;
   private final CompletableFuture<Void> firstReport = new CompletableFuture<>();
   private final CompletableFuture<Void> outage = new CompletableFuture<>();
   private final Map<String, Link> linksById = new TreeMap<>();
@@ -39,6 +37,8 @@ public final class OutageWatch implements Cancellable {
   /** Polls the controllers until it is cancelled. */
   public OutageWatch(Role role, NodeConfig config, EventLoop eventLoop, Network network) {
     this.config = config;
+    this.eventLoop = eventLoop;
+    this.detector = new OutageDetector(role, config.zone());
     Network peers = new IncarnationCheckingNetwork(network, eventLoop, role, _ -> {});
     config
         .controllers()
@@ -71,27 +71,6 @@ public final class OutageWatch implements Cancellable {
     linksById.values().forEach(Link::close);
   }
 
-  /** {@code report} must have the whole metadata. */
-  static boolean hasOutageOutside(String zone, ClusterReport report) {
-    ClusterMetadata metadata = report.toMetadata();
-    if (metadata.getStreams().stream().anyMatch(stream -> stream.epoch() > 0)
-        && Diagnosis.of(report).verdict() == Verdict.UNAVAILABLE) {
-      return true;
-    }
-    return !metadata.getStreams().isEmpty()
-        && metadata.getNodes().stream()
-            .anyMatch(node -> node.status() != NodeStatus.UP && !node.info().zone().equals(zone));
-  }
-
-  /** For its first failure timeouts, a new leader still lists the brokers as up. */
-  static boolean hasStreamsWithoutBroker(ClusterReport report) {
-    ClusterMetadata metadata = report.toMetadata();
-    return !metadata.getStreams().isEmpty()
-        && metadata.getNodes().stream()
-            .filter(node -> node.info().role() == Role.BROKER)
-            .allMatch(node -> report.findCondition(node.info().nodeId()).isEmpty());
-  }
-
   private void requestReports() {
     long timeoutNanos = config.failureTimeout().multipliedBy(5).toNanos();
     var command = new InspectCluster(metadata.getVersion(), InspectCluster.Requirement.NOTHING);
@@ -107,7 +86,7 @@ public final class OutageWatch implements Cancellable {
       metadata.apply(report.metadata());
       var wholeReport =
           new ClusterReport(report.controllers(), metadata.createUpdate(0), report.conditions());
-      if (hasOutageOutside(config.zone(), wholeReport) || hasStreamsWithoutBroker(wholeReport)) {
+      if (detector.checkReport(wholeReport, eventLoop.getTimeNanos())) {
         outage.complete(null);
       }
       firstReport.complete(null);
