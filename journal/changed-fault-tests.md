@@ -36,3 +36,8 @@ The other changes follow renamed classes or new parameters.
 
 A second model read the change of its fault injection. Four cases now remove the objects while the servers are stopped, and a new case keeps the
 former order. One case fails every upload that contains offset 29, which includes the former ones. No assertion, limit or seed changed, so they are as strict.
+
+## `EvictionOrderTest`
+
+`commitsEveryWriteOfMoreActiveProducersThanRows` was expected to fail, and required that an eleventh producer is served by ten rows. The product now refuses that open.
+`LiveProducerLimitTest.refusesAnOpenAndCommitsEveryWriteOfTheOthers` replaces it and its control, with the same load: every write of the ten commits, and each further open is refused with its reason.

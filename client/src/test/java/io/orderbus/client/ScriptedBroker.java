@@ -150,7 +150,7 @@ final class ScriptedBroker implements ConnectionHandler {
     } else if (message instanceof ClientMessage.GrantCredit grant) {
       subscriptions.get(new Key(connection, grant.subscriptionId())).creditBytes +=
           grant.creditBytes();
-    } else {
+    } else if (!(message instanceof ClientMessage.ProducerHeartbeat)) {
       subscriptions.remove(
           new Key(connection, ((ClientMessage.Unsubscribe) message).subscriptionId()));
     }

@@ -1,5 +1,6 @@
 package io.orderbus.protocol;
 
+import java.time.Duration;
 import java.util.regex.Pattern;
 
 /** Size limits of the wire, disk and object formats, and the rules for names. */
@@ -23,6 +24,9 @@ public final class Limits {
 
   /** Most rows of a stream's producer table. Their checkpoint fits in one entry. */
   public static final int MAX_PRODUCERS_PER_STREAM = 10_000;
+
+  /** A full producer table may evict an open epoch after this time without a batch or heartbeat. */
+  public static final Duration PRODUCER_IDLE_TIMEOUT = Duration.ofSeconds(60);
 
   /** Most producer sessions on one connection. */
   public static final int MAX_PRODUCER_SESSIONS = 16_384;

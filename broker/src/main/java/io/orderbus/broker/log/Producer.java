@@ -24,6 +24,9 @@ public final class Producer {
   /** Where the {@link BatchIndex} has the batch that ends at {@code lastSequence}. */
   private long indexPosition = BatchIndex.NO_POSITION;
 
+  /** The last open, batch or heartbeat on the owner's tick clock; 0 if it saw none. */
+  private long activityNanos;
+
   public Producer(ProducerState state) {
     EpochSummary epoch = state.getNewestEpoch();
     initialState = state;
@@ -127,6 +130,14 @@ public final class Producer {
       hasCursor = true;
       cursor = batch.getCursor();
     }
+  }
+
+  public long getActivityNanos() {
+    return activityNanos;
+  }
+
+  public void recordActivity(long nowNanos) {
+    activityNanos = nowNanos;
   }
 
   long getIndexPosition() {

@@ -9,6 +9,8 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.TimestampResets;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -53,6 +55,10 @@ public final class ProducerTable {
                     .filter(row -> row.listsEpoch(producerEpoch))
                     .findFirst())
         .map(Producer::getName);
+  }
+
+  public Collection<Producer> getRows() {
+    return Collections.unmodifiableCollection(producersByName.values());
   }
 
   public int getProducerCount() {

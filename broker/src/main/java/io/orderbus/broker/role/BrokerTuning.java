@@ -17,6 +17,7 @@ import java.time.Duration;
  * @param fetchBytes the size of a read from a target or an object
  * @param auditInterval how long the watermark may be stuck before closed segments are audited
  * @param maxProducerCount the rows of a producer table, above which some are evicted to the log
+ * @param producerIdleTimeout the silence after which an open epoch may be evicted
  * @param readsTrimmedEntries whether a read of offloaded entries asks the targets first. Without
  *     it, a short stream is read from the object store as a long one is.
  */
@@ -29,6 +30,7 @@ public record BrokerTuning(
     int fetchBytes,
     Duration auditInterval,
     int maxProducerCount,
+    Duration producerIdleTimeout,
     boolean readsTrimmedEntries) {
   public static final BrokerTuning DEFAULT =
       new BrokerTuning(
@@ -40,7 +42,7 @@ public record BrokerTuning(
           256 << 10,
           Duration.ofSeconds(10));
 
-  /** Uses the default {@code maxProducerCount} and {@code readsTrimmedEntries}. */
+  /** Uses the default producer limits and {@code readsTrimmedEntries}. */
   public BrokerTuning(
       int entryBytes,
       int checkpointBytes,
@@ -58,6 +60,7 @@ public record BrokerTuning(
         fetchBytes,
         auditInterval,
         Limits.MAX_PRODUCERS_PER_STREAM,
+        Limits.PRODUCER_IDLE_TIMEOUT,
         /* readsTrimmedEntries= */ true);
   }
 
@@ -66,7 +69,7 @@ public record BrokerTuning(
     return Math.max(BackgroundScheduler.MIN_CHARGE_BYTES, fetchBytes / 2);
   }
 
-  public BrokerTuning withMaxProducerCount(int rowCount) {
+  public BrokerTuning withProducerLimits(int rowCount, Duration idleTimeout) {
     return new BrokerTuning(
         entryBytes,
         checkpointBytes,
@@ -76,6 +79,7 @@ public record BrokerTuning(
         fetchBytes,
         auditInterval,
         rowCount,
+        idleTimeout,
         readsTrimmedEntries);
   }
 
@@ -89,6 +93,7 @@ public record BrokerTuning(
         fetchBytes,
         auditInterval,
         maxProducerCount,
+        producerIdleTimeout,
         /* readsTrimmedEntries= */ false);
   }
 }

@@ -37,12 +37,16 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   private static final int HEARTBEATS_PER_SESSION_TIMEOUT = 8;
 
+  /** Protects an idle producer from eviction, even if one heartbeat is lost. */
+  private static final long MAX_HEARTBEAT_INTERVAL_NANOS =
+      Limits.PRODUCER_IDLE_TIMEOUT.toNanos() / 3;
+
   private final EventLoop eventLoop;
   private final Route route;
   private final String producerName;
   private final long writeTimeoutNanos;
 
-  /** 0 for a producer without a session timeout. */
+  private final boolean hasSessionTimeout;
   private final long heartbeatIntervalNanos;
 
   private final WritePipeline pipeline;
@@ -87,8 +91,15 @@ final class ProducerSender implements BrokerSelector.Sessions {
     this.producerName = producerName;
     this.writeTimeoutNanos = writeTimeoutNanos;
     this.lastAckNanos = eventLoop.getTimeNanos() - writeTimeoutNanos;
+    this.hasSessionTimeout = sessionTimeoutMillis > 0;
     this.heartbeatIntervalNanos =
-        TimeUnit.MILLISECONDS.toNanos(sessionTimeoutMillis) / HEARTBEATS_PER_SESSION_TIMEOUT;
+        hasSessionTimeout
+            ? Math.min(
+                MAX_HEARTBEAT_INTERVAL_NANOS,
+                TimeUnit.MILLISECONDS.toNanos(sessionTimeoutMillis)
+                    / HEARTBEATS_PER_SESSION_TIMEOUT)
+            : MAX_HEARTBEAT_INTERVAL_NANOS;
+    this.heartbeatNanos = eventLoop.getTimeNanos();
     this.pipeline = pipeline;
     this.selector = new BrokerSelector(eventLoop, route, this);
     this.deniedSessions = new DeniedSessions(selector, this, eventLoop.getTimeNanos());
@@ -269,7 +280,9 @@ final class ProducerSender implements BrokerSelector.Sessions {
   @Override
   public void handleSelectionChange() {
     waitingSinceNanos = eventLoop.getTimeNanos();
-    sendHeartbeat(waitingSinceNanos);
+    if (hasSessionTimeout) {
+      sendHeartbeat(waitingSinceNanos);
+    }
     resuming = true;
     if (!pipeline.isEmpty()) {
       pipeline.getWindow().beginSlowStart();
@@ -301,10 +314,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   /** Asks often enough that a right which has returned fails no write and no heartbeat. */
   private void retryDeniedSessions(long nowNanos) {
-    long intervalNanos = DeniedSessions.IDLE_INTERVAL_NANOS;
-    if (heartbeatIntervalNanos > 0) {
-      intervalNanos = Math.min(intervalNanos, heartbeatIntervalNanos);
-    }
+    long intervalNanos = Math.min(DeniedSessions.IDLE_INTERVAL_NANOS, heartbeatIntervalNanos);
     if (!pipeline.isEmpty()) {
       intervalNanos = Math.min(intervalNanos, writeTimeoutNanos / 8);
     }
@@ -341,9 +351,6 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   /** A suspended producer uses all its sessions, since the owner's timer may still be running. */
   private void sendHeartbeat(long nowNanos) {
-    if (heartbeatIntervalNanos == 0) {
-      return;
-    }
     heartbeatNanos = nowNanos;
     ClientMessage heartbeat =
         new ClientMessage.ProducerHeartbeat(route.getStreamId(), pipeline.getProducerEpoch());
@@ -352,7 +359,9 @@ final class ProducerSender implements BrokerSelector.Sessions {
       selector.forEachAttached(broker -> broker.send(heartbeat));
     } else {
       selected.send(heartbeat);
-      renewal.handleHeartbeat(selected, pipeline.getProducerEpoch());
+      if (hasSessionTimeout) {
+        renewal.handleHeartbeat(selected, pipeline.getProducerEpoch());
+      }
     }
   }
 }

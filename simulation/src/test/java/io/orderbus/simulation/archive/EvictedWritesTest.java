@@ -17,6 +17,7 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.SimulatedCluster;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -32,7 +33,7 @@ final class EvictedWritesTest {
           1,
           ClusterConfig.DEFAULT
               .withCacheBytes(1)
-              .withTuning(BrokerTuning.DEFAULT.withMaxProducerCount(ROW_COUNT)));
+              .withTuning(BrokerTuning.DEFAULT.withProducerLimits(ROW_COUNT, Duration.ZERO)));
   private int pageReadCount;
 
   @Test

@@ -5,7 +5,6 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.broker.role.BrokerTuning;
-import io.orderbus.client.AppendResult;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerOptions;
 import io.orderbus.protocol.log.EntryType;
@@ -13,17 +12,12 @@ import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Which open epochs a full producer table of ten rows ends. */
+/** Which silent epochs a full producer table of ten rows ends. Here every epoch is silent. */
 class EvictionOrderTest {
   private static final int ROW_COUNT = 10;
   private static final ProducerOptions WITH_SESSION =
@@ -31,7 +25,8 @@ class EvictionOrderTest {
 
   private final ArchiveCluster venue =
       new ArchiveCluster(
-          ClusterConfig.DEFAULT.withTuning(BrokerTuning.DEFAULT.withMaxProducerCount(ROW_COUNT)));
+          ClusterConfig.DEFAULT.withTuning(
+              BrokerTuning.DEFAULT.withProducerLimits(ROW_COUNT, Duration.ZERO)));
   private final Set<String> endedNames = new TreeSet<>();
 
   @BeforeEach
@@ -67,36 +62,6 @@ class EvictionOrderTest {
     }
 
     assertThat(endedNames).containsExactly("job-0", "job-1");
-  }
-
-  @Test
-  void commitsEveryWriteOfAsManyActiveProducersAsRows() {
-    assertThat(findUncommittedResults(ROW_COUNT)).isEmpty();
-  }
-
-  @Test
-  @ExpectedToFail(
-      value = "Each reopen evicts active producers. See journal/bugs/active-producers-evicted.md.",
-      withExceptions = AssertionError.class)
-  void commitsEveryWriteOfMoreActiveProducersThanRows() {
-    assertThat(findUncommittedResults(ROW_COUNT + 1)).isEmpty();
-  }
-
-  /** The producers append in turn, one every 100 microseconds. */
-  private List<AppendResult> findUncommittedResults(int producerCount) {
-    List<Producer> producers =
-        IntStream.range(0, producerCount)
-            .mapToObj(index -> openProducer("job-" + index, ProducerOptions.DEFAULT))
-            .toList();
-    List<CompletableFuture<AppendResult>> results = new ArrayList<>();
-    for (int index = 0; index < 1000; index++) {
-      results.add(producers.get(index % producerCount).appendRecordAsync(new byte[1]));
-      venue.cluster.runFor(Duration.ofNanos(100_000));
-    }
-    return results.stream()
-        .map(venue::waitForResult)
-        .filter(result -> !(result instanceof AppendResult.Committed))
-        .toList();
   }
 
   private Producer openProducer(String name, ProducerOptions options) {

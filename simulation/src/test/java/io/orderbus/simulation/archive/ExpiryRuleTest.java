@@ -37,7 +37,8 @@ final class ExpiryRuleTest {
 
   private final ArchiveCluster venue =
       new ArchiveCluster(
-          ClusterConfig.DEFAULT.withTuning(BrokerTuning.DEFAULT.withMaxProducerCount(10)));
+          ClusterConfig.DEFAULT.withTuning(
+              BrokerTuning.DEFAULT.withProducerLimits(10, Duration.ZERO)));
 
   @ParameterizedTest
   @ValueSource(ints = {0, 20})

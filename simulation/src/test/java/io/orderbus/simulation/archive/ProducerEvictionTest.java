@@ -25,6 +25,7 @@ import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.scenario.RawConnection;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -36,7 +37,8 @@ class ProducerEvictionTest {
 
   private final ArchiveCluster venue =
       new ArchiveCluster(
-          ClusterConfig.DEFAULT.withTuning(BrokerTuning.DEFAULT.withMaxProducerCount(ROW_COUNT)));
+          ClusterConfig.DEFAULT.withTuning(
+              BrokerTuning.DEFAULT.withProducerLimits(ROW_COUNT, Duration.ZERO)));
   private final List<Request> openRequests = new ArrayList<>();
   private Producer gateway;
   private int jobCount;

@@ -27,7 +27,8 @@ final class HeaderWatermarkTest {
   private final SimulatedCluster cluster =
       new SimulatedCluster(
           1,
-          ClusterConfig.DEFAULT.withTuning(BrokerTuning.DEFAULT.withMaxProducerCount(ROW_COUNT)));
+          ClusterConfig.DEFAULT.withTuning(
+              BrokerTuning.DEFAULT.withProducerLimits(ROW_COUNT, Duration.ZERO)));
   private final StreamHistory stream = cluster.createStream("orders");
   private final ClientHost host = cluster.startClient("a");
   private final OrderbusClient client = host.getClient();

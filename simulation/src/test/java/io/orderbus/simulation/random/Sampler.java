@@ -51,7 +51,7 @@ final class Sampler {
             Duration.ofNanos(drawNanos(200, 3000)));
     if (drawBoolean(0.25)) {
       // Holds the steady producers of a stream, and few of its jobs.
-      tuning = tuning.withMaxProducerCount(drawInt(5, 10));
+      tuning = tuning.withProducerLimits(drawInt(5, 10), Duration.ZERO);
     }
     if (drawBoolean(0.25)) {
       // Every offloaded entry that is not cached then comes from the object store.

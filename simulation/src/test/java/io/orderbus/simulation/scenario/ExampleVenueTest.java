@@ -34,6 +34,7 @@ import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -311,7 +312,7 @@ final class ExampleVenueTest {
 
   @Test
   void evictedMatcherBecomesAStandby() {
-    config = config.withTuning(config.tuning().withMaxProducerCount(10));
+    config = config.withTuning(config.tuning().withProducerLimits(10, Duration.ZERO));
     startVenue(1);
     cluster.runFor(ofSeconds(1));
     traders.forEach(trader -> trader.isSending = false);

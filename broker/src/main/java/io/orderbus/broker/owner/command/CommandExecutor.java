@@ -62,7 +62,8 @@ public final class CommandExecutor {
     this.random = stream.broker().eventLoop().getRandom();
     this.sequencer = sequencer;
     this.producers = new ProducerResolver(stream);
-    this.evictor = new ProducerEvictor(sequencer, stream.broker().tuning().maxProducerCount());
+    this.evictor =
+        new ProducerEvictor(sequencer, stream.broker().tuning(), stream.broker().clock());
     this.outcomes = new OutcomeResolver(stream, producers);
     this.times = new TimeResolver(stream);
     this.epochs = new EpochResolver(stream, producers);
@@ -79,8 +80,10 @@ public final class CommandExecutor {
             open.producerName(),
             sequencer::getProducers,
             row -> {
-              orderOpen(open, row);
-              sequencer.awaitBarrier(() -> answer(open, callback));
+              sequencer.awaitBarrier(
+                  tryOrderOpen(open, row)
+                      ? () -> answer(open, callback)
+                      : () -> callback.accept(evictor.createFailure(open.producerName())));
             },
             callback::accept);
         return;
@@ -147,13 +150,14 @@ public final class CommandExecutor {
         producerName, row -> callback.accept(toResult.apply(row.producer())), callback::accept);
   }
 
-  private void orderOpen(OpenProducer open, Row row) {
+  /** Returns false if the open needs a row, and the table has none. */
+  private boolean tryOrderOpen(OpenProducer open, Row row) {
     Producer previous = row.producer();
     if (open.expectedEpoch() == describeProducer(previous).producerEpoch()) {
-      if (previous == null) {
-        evictor.ensureCapacity();
-      } else if (row.page() != null) {
-        evictor.ensureCapacity();
+      if ((previous == null || row.page() != null) && !evictor.tryEnsureCapacity()) {
+        return false;
+      }
+      if (previous != null && row.page() != null) {
         sequencer.appendPagingChange(new LoadRow(row.page().pageId(), previous.toState()));
       }
       LogPosition position = sequencer.getNextPosition();
@@ -169,6 +173,7 @@ public final class CommandExecutor {
       sequencer.appendProducerState(state);
       timeouts.addProducer(state);
     }
+    return true;
   }
 
   /** Ends {@code producerEpoch} if it is open and has not ordered {@code sequence}. */

@@ -151,6 +151,7 @@ public final class Sequencer {
     flushTask.request();
     batch.copyBatchTo(nextEntry);
     producer.applyBatch(batch, endOffset);
+    producer.recordActivity(clock.getTimeNanos());
     endOffset += batch.getRecordCount();
     pendingRecordCount += batch.getRecordCount();
     if (nextEntry.readableBytes() >= tuning.entryBytes()) {
@@ -162,8 +163,17 @@ public final class Sequencer {
   /** Appends the entry that opens or closes a producer. */
   public void appendProducerState(ProducerState state) {
     producers.applyState(state, getNextPosition());
+    recordActivity(state.getNewestEpoch().producerEpoch());
     ProducerState.CODEC.encode(state, nextEntry);
     appendEntry(state.open() ? EntryType.PRODUCER_OPENED : EntryType.PRODUCER_CLOSED);
+  }
+
+  /** Records that {@code producerEpoch} is alive, if it is open. */
+  public void recordActivity(long producerEpoch) {
+    Producer producer = producers.findOpen(producerEpoch);
+    if (producer != null) {
+      producer.recordActivity(clock.getTimeNanos());
+    }
   }
 
   public void appendPagingChange(PagingChange change) {

@@ -68,6 +68,7 @@ public final class SessionTimeouts {
   }
 
   public void handleHeartbeat(long producerEpoch) {
+    sequencer.recordActivity(producerEpoch);
     Session session = sessionsByEpoch.get(producerEpoch);
     if (session != null) {
       session.recordActivity();
