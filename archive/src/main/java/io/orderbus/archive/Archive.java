@@ -262,6 +262,11 @@ public final class Archive {
     return store.isUnaffectedByOutage(streamId);
   }
 
+  /** Returns whether {@link #isUnaffectedByUploadOutage} can be true for a stream. */
+  public boolean hasSelectiveUploadOutage() {
+    return store.hasSelectiveOutage();
+  }
+
   /** Returns the time since an upload succeeded, or {@link Long#MAX_VALUE} if none has. */
   public long getNanosSinceUpload() {
     return store.getNanosSinceUpload();

@@ -141,11 +141,13 @@ final class MonitoredObjectStore implements ProvingStore {
 
   /** Returns whether puts fail, but only those of the entries or markers of other streams. */
   boolean isUnaffectedByOutage(int streamId) {
-    return puts.isFailing()
-        && isFailureSelective
-        && !lists.isFailing()
+    return hasSelectiveOutage()
         && !failingStreamIds.contains(streamId)
         && !failingMarkerStreamIds.contains(streamId);
+  }
+
+  boolean hasSelectiveOutage() {
+    return puts.isFailing() && isFailureSelective && !lists.isFailing();
   }
 
   long getNanosSinceUpload() {

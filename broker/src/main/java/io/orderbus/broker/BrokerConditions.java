@@ -62,7 +62,11 @@ final class BrokerConditions {
   private static Optional<ReportedProblem> findUnreportedLackOfSpace(
       BrokerContext broker, StreamRegistry streams) {
     List<Integer> streamIds =
-        streams.getOwners().stream().filter(Owner::lacksSpace).map(Owner::getStreamId).toList();
+        streams.listActiveOwners().stream()
+            .filter(Owner::lacksSpace)
+            .map(Owner::getStreamId)
+            .sorted()
+            .toList();
     if (streamIds.isEmpty()
         || broker.targets().getReachableTargetIds().stream()
             .flatMap(targetId -> broker.metadata().findNode(targetId).stream())

@@ -24,7 +24,6 @@ import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
 import io.orderbus.node.Readiness;
-import io.orderbus.node.StallDetector;
 import io.orderbus.node.TickClock;
 import io.orderbus.node.ZoneAdmission;
 import io.orderbus.node.access.AccessPolicy;
@@ -61,6 +60,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -83,6 +83,7 @@ public final class BrokerNode implements Node {
 
   private boolean draining;
   private @Nullable Runnable onDrained;
+  private @Nullable ObjIntConsumer<Runnable> idleScanRunner;
 
   private BrokerNode(
       BrokerConfig config,
@@ -167,9 +168,8 @@ public final class BrokerNode implements Node {
     HistoryScan.startScans(eventLoop, metadata, context.self(), unreadableHistory);
     listener = peers.listen(node.listen(), connections);
     eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);
-    eventLoop.scheduleRepeating(StallDetector.SAMPLE_INTERVAL.toNanos(), streams::sampleProgress);
-    eventLoop.scheduleRepeating(
-        SessionTimeouts.TICK_NANOS, () -> streams.getOwners().forEach(Owner::advanceSessionTimers));
+
+    eventLoop.scheduleRepeating(SessionTimeouts.TICK_NANOS, streams::advanceSessionTimers);
     context.problems().addSource(streams::reportStalls);
     context.problems().addSource(context.controllers().getClock());
     context.problems().addSource(streams::reportFutureTimestamps);
@@ -252,6 +252,14 @@ public final class BrokerNode implements Node {
     streams.collectStatistics(onSlice, onEnd);
   }
 
+  /**
+   * After the next tick, passes to {@code runner} the tick and the id of each stream that has not
+   * requested one. A simulation runs them, and checks that they have no effect.
+   */
+  public void scanIdleStreams(ObjIntConsumer<Runnable> runner) {
+    idleScanRunner = runner;
+  }
+
   @Override
   public void setControllerAddresses(Map<String, Address> addressesById) {
     context.controllers().setAddresses(addressesById);
@@ -276,11 +284,24 @@ public final class BrokerNode implements Node {
         : UploadState.IDLE;
   }
 
+  private List<Integer> listUnaffectedStreamIds() {
+    return context.archive().hasSelectiveUploadOutage()
+        ? streams.getOwners().stream()
+            .map(Owner::getStreamId)
+            .filter(context.archive()::isUnaffectedByUploadOutage)
+            .toList()
+        : List.of();
+  }
+
   private void handleTick() {
     context.clock().tick();
     pathMonitor.handleTick();
     streams.getPeers().handleTick(context.loopMonitor().isSaturated());
-    streams.updateRoles();
+    streams.handleTick();
+    if (idleScanRunner != null) {
+      streams.scanIdleStreams(idleScanRunner);
+      idleScanRunner = null;
+    }
     deletionFences.retryRequests();
     loadReporter.sendReportIfDue();
     checkDrained();
@@ -317,10 +338,7 @@ public final class BrokerNode implements Node {
           streams.getBlockedStreamIds(),
           streams.getPeers().getUnreachableBrokerIds(),
           getUploadState(),
-          streams.getOwners().stream()
-              .map(Owner::getStreamId)
-              .filter(context.archive()::isUnaffectedByUploadOutage)
-              .toList(),
+          listUnaffectedStreamIds(),
           pathMonitor.getStatus());
     }
 
@@ -404,7 +422,7 @@ public final class BrokerNode implements Node {
 
     @Override
     public void handleTargetHealthChange() {
-      streams.getOwners().forEach(Owner::update);
+      streams.updateOwners();
     }
   }
 }

@@ -12,9 +12,11 @@ import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
+import io.orderbus.broker.role.StreamTimer;
+import io.orderbus.broker.role.TickScheduler;
 import io.orderbus.broker.session.ServedStream;
 import io.orderbus.broker.session.StreamClients;
-import io.orderbus.protocol.metadata.Placement;
+import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics;
@@ -22,6 +24,7 @@ import io.orderbus.protocol.statistics.StreamStatistics.Acknowledgements;
 import io.orderbus.transport.EventLoop;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -29,6 +32,9 @@ import org.slf4j.event.Level;
 /** One stream on one broker: its log, its clients, and the broker's role in the current epoch. */
 final class BrokerStream implements ServedStream {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerStream.class);
+
+  /** How long a broker keeps a stream that it does not serve. Exceeds each forwarded command. */
+  private static final long UNUSED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final PeerPool peers;
   private final StreamClients clients;
@@ -43,12 +49,21 @@ final class BrokerStream implements ServedStream {
   /** Whether this broker follows the stream even without clients, as its zone's warm standby. */
   private boolean standby;
 
+  private long useNanos;
+  private boolean used;
+
   /** Creates a stream that has no owner until {@link #setMetadata}. */
-  BrokerStream(BrokerContext broker, PeerPool peers, FetchBudget fetchBudget, int streamId) {
+  BrokerStream(
+      BrokerContext broker,
+      PeerPool peers,
+      FetchBudget fetchBudget,
+      TickScheduler<BrokerStream> ticks,
+      int streamId) {
     this.peers = peers;
     metadata = new StreamMetadata(streamId, "#" + streamId, 0, "", 0, List.of(), 0, 0, 0);
     EventLoop eventLoop = broker.eventLoop();
-    clients = new StreamClients(eventLoop, broker.counters().getFairShareMeter());
+    StreamTimer timer = ticks.createTimer(this);
+    clients = new StreamClients(eventLoop, broker.counters().getFairShareMeter(), timer);
     StreamLog log = new StreamLog(streamId, broker.cache(), eventLoop.getAllocator(), clients);
     LogReader reader =
         new LogReader(
@@ -58,13 +73,18 @@ final class BrokerStream implements ServedStream {
             broker.targets(),
             broker.archive(),
             new GapFinder(
-                log, () -> metadata, broker.metadata(), broker.targets(), broker.controllers()),
+                log,
+                () -> metadata,
+                broker.metadata(),
+                broker.targets(),
+                broker.controllers(),
+                timer::requestTick),
             broker.unreadableHistory(),
             broker.scheduler(),
             fetchBudget,
             broker.tuning().fetchBytes(),
             broker.tuning().readsTrimmedEntries());
-    context = new StreamContext(broker, () -> metadata, log, reader, clients);
+    context = new StreamContext(broker, () -> metadata, log, reader, clients, timer);
     offloadLag = new OffloadLag(log, reader);
     monitor = new StreamMonitor(context);
     role = new Follower(context, peers, this::isFollowerNeeded);
@@ -119,7 +139,40 @@ final class BrokerStream implements ServedStream {
             clients.computeReaderLag(context.log(), nowMicros)));
   }
 
-  void setMetadata(StreamMetadata newMetadata) {
+  /** Requests a tick, and restarts the time after which an unused stream is discarded. */
+  void recordUse() {
+    used = true;
+    context.timer().requestTick();
+  }
+
+  void handleTick() {
+    role.update();
+    clients.updateSubscriptions();
+    monitor.sampleProgress(role instanceof Owner owner && owner.canCommit());
+    if (used) {
+      useNanos = context.broker().clock().getTimeNanos();
+    }
+    used = isNeeded();
+  }
+
+  /** A stream that has acknowledged records stays, so that its counters never fall. */
+  boolean isDiscardable() {
+    return !used
+        && clients.getAcknowledgements().recordCount() == 0
+        && context.timer().hasElapsed(UNUSED_TIMEOUT_NANOS, useNanos);
+  }
+
+  /** Returns the open segment's members, if this broker owns or follows the stream. */
+  List<Member> getUsedMembers() {
+    boolean usesTargets =
+        role instanceof Owner || (role instanceof Follower follower && follower.isFollowing());
+    return usesTargets && !metadata.chain().isEmpty()
+        ? metadata.chain().getLast().ensemble()
+        : List.of();
+  }
+
+  void setMetadata(StreamMetadata newMetadata, boolean isStandby) {
+    recordUse();
     if (newMetadata.offloadedOffset() != metadata.offloadedOffset()) {
       offloadLag.updateLag(
           newMetadata.offloadedOffset(), context.broker().controllers().getClock().getTimeMicros());
@@ -133,9 +186,7 @@ final class BrokerStream implements ServedStream {
     clients.setGapRecorded(metadata.findAttribute(Gap.class).isPresent());
     context.reader().expireFetches();
     BrokerContext broker = context.broker();
-    standby =
-        Placement.findServingBroker(broker.metadata(), metadata, broker.self().zone())
-            .equals(Optional.of(broker.self()));
+    standby = isStandby;
     if (isNewEpoch) {
       boolean isInvolved = role instanceof Owner || metadata.isOwnedBy(broker.self());
       LOG.atLevel(isInvolved ? Level.INFO : Level.DEBUG)
@@ -158,10 +209,15 @@ final class BrokerStream implements ServedStream {
     clients.closeAll();
     offloadLag.close();
     context.log().close();
+    context.timer().close();
   }
 
   private StreamRole createOwnerRole() {
     return metadata.isLossAccepted() ? new LossAssessment(context) : new Owner(context);
+  }
+
+  private boolean isNeeded() {
+    return !(role instanceof Follower) || isFollowerNeeded();
   }
 
   private boolean isFollowerNeeded() {

@@ -34,7 +34,7 @@ final class LoadReporter {
     }
     reportNanos += elapsedNanos;
     List<StreamRate> rates = new ArrayList<>();
-    for (Owner owner : streams.getOwners()) {
+    for (Owner owner : streams.takeRecentOwners()) {
       long byteCount = owner.takeOrderedBytes();
       if (byteCount > 0) {
         rates.add(new StreamRate(owner.getStreamId(), (long) (byteCount * 1e9 / elapsedNanos)));

@@ -15,13 +15,14 @@ final class StreamMonitor {
   private static final Duration OFFLOAD_TIMEOUT = Duration.ofSeconds(15);
 
   private final StreamContext stream;
-  private final StallDetector commits = new StallDetector(StallDetector.DEFAULT_TIMEOUT);
-  private final StallDetector offload;
+  private final ProgressTimer commits;
+  private final ProgressTimer offload;
 
   StreamMonitor(StreamContext stream) {
     this.stream = stream;
+    this.commits = new ProgressTimer(StallDetector.DEFAULT_TIMEOUT);
     this.offload =
-        new StallDetector(stream.broker().tuning().checkpointInterval().plus(OFFLOAD_TIMEOUT));
+        new ProgressTimer(stream.broker().tuning().checkpointInterval().plus(OFFLOAD_TIMEOUT));
   }
 
   /** Samples a follower's watermark too, so that a change of owner does not hide a stall. */
@@ -31,6 +32,10 @@ final class StreamMonitor {
     commits.addSample(log.getCommitIndex(), serving && log.getCommitIndex() < log.getLastIndex());
     offload.addSample(
         metadata.offloadedIndex(), metadata.offloadedOffset() < log.getCommitOffset());
+    // Only active streams are asked for their problems.
+    if (log.isOwned() && (commits.isStalled() || offload.isStalled())) {
+      stream.timer().requestTick();
+    }
   }
 
   void reportProblems(Consumer<ReportedProblem> sink) {
@@ -52,6 +57,34 @@ final class StreamMonitor {
               "owner %s has not advanced the watermark for %d s, so the targets cannot trim."
                   .formatted(ownerId, offload.getTimeoutSeconds()),
               "Offload needs the object store, a readable replica and a controller quorum. If no other problem names the cause, read the owner's log."));
+    }
+  }
+
+  /** Measures on the tick clock for how long work has been pending without progress. */
+  private final class ProgressTimer {
+    private final Duration timeout;
+    private long lastPosition;
+    private long startNanos;
+    private boolean pending;
+
+    ProgressTimer(Duration timeout) {
+      this.timeout = timeout;
+    }
+
+    void addSample(long position, boolean workPending) {
+      if (!pending || position != lastPosition) {
+        startNanos = stream.broker().clock().getTimeNanos();
+      }
+      lastPosition = position;
+      pending = workPending;
+    }
+
+    boolean isStalled() {
+      return pending && stream.timer().hasElapsed(timeout.toNanos(), startNanos);
+    }
+
+    long getTimeoutSeconds() {
+      return timeout.toSeconds();
     }
   }
 }

@@ -9,6 +9,7 @@ import io.orderbus.broker.read.FetchBudget;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.StreamRole;
+import io.orderbus.broker.role.TickScheduler;
 import io.orderbus.broker.session.ServedStream;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.node.ClusterClock;
@@ -25,40 +26,66 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
+import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** All streams of a broker. It passes broker-wide events to the streams that they concern. */
+/**
+ * The streams that a broker owns, follows, or has recently been asked for. It passes broker-wide
+ * events to the streams that they concern. Periodic work visits only the active ones.
+ */
 final class StreamRegistry {
   private static final int STREAMS_PER_SLICE = 32;
 
   private final BrokerContext broker;
   private final PeerPool peers;
+  private final TickScheduler<BrokerStream> ticks;
+  private final StandbyAssignment standbyAssignment;
   private final FetchBudget fetchBudget = new FetchBudget();
   private final IntObjectMap<BrokerStream> streamsById = new IntObjectHashMap<>();
-  private final List<Owner> owners = new ArrayList<>();
-  private final List<LossAssessment> assessments = new ArrayList<>();
+  private final OwnedStreams ownedStreams = new OwnedStreams();
+  private final TargetUsage targetUsage = new TargetUsage();
+
+  private List<Member> preferredEnsemble = List.of();
+  private int sendRoundCount;
+
+  /** No owned stream has a later timestamp. */
+  private long maxTimestampMicros;
 
   StreamRegistry(BrokerContext broker, PeerPool peers) {
     this.broker = broker;
     this.peers = peers;
+    this.standbyAssignment = new StandbyAssignment(broker.metadata(), broker.self());
+    this.ticks =
+        new TickScheduler<>(
+            broker.eventLoop(),
+            broker.clock(),
+            broker.config().getHeartbeatIntervalNanos(),
+            this::runTick);
   }
 
+  /** Returns a stream that is in the metadata, and requests its tick. */
   BrokerStream getOrCreateStream(int streamId) {
-    return streamsById.computeIfAbsent(
-        streamId, _ -> new BrokerStream(broker, peers, fetchBudget, streamId));
+    BrokerStream stream = streamsById.get(streamId);
+    if (stream == null) {
+      return setMetadata(broker.metadata().findStream(streamId).orElseThrow());
+    }
+    stream.recordUse();
+    return stream;
   }
 
+  /** The same for any id. */
   Optional<ServedStream> findStream(int streamId) {
-    return Optional.ofNullable(streamsById.get(streamId));
+    return broker.metadata().findStream(streamId).map(_ -> getOrCreateStream(streamId));
   }
 
   /**
@@ -89,45 +116,67 @@ final class StreamRegistry {
     }
   }
 
+  /** Returns the role that is to handle a message, and requests the stream's tick. */
   @Nullable StreamRole findRole(int streamId) {
     BrokerStream stream = streamsById.get(streamId);
-    return stream == null ? null : stream.getRole();
+    if (stream == null) {
+      return null;
+    }
+    stream.getContext().timer().requestTick();
+    return stream.getRole();
   }
 
   @Nullable Owner findOwner(int streamId) {
     return findRole(streamId) instanceof Owner owner ? owner : null;
   }
 
+  /** The index has an active stream's members only from its next tick on. */
   void handleTargetConnect(Target target) {
-    streamsById.values().forEach(stream -> stream.getRole().handleTargetConnect(target));
+    Set<BrokerStream> streams = new LinkedHashSet<>(targetUsage.getStreams(target.getId()));
+    streams.addAll(ticks.listActiveStreams());
+    for (BrokerStream stream : streams) {
+      stream.getRole().handleTargetConnect(target);
+      stream.getContext().timer().requestTick();
+    }
   }
 
-  List<Owner> getOwners() {
-    return owners;
+  Collection<Owner> getOwners() {
+    return ownedStreams.getOwners();
+  }
+
+  /** Returns the owners that wait for a tick, which includes each one that cannot commit. */
+  List<Owner> listActiveOwners() {
+    return listActiveRoles(Owner.class);
+  }
+
+  /** Returns the owners that have had a tick since the last call. */
+  List<Owner> takeRecentOwners() {
+    return ownedStreams.takeRecentOwners();
   }
 
   PeerPool getPeers() {
     return peers;
   }
 
-  void sampleProgress() {
-    for (BrokerStream stream : streamsById.values()) {
-      stream
-          .getMonitor()
-          .sampleProgress(stream.getRole() instanceof Owner owner && owner.canCommit());
-    }
+  void advanceSessionTimers() {
+    // The broker's tick can be much longer than that of the timers.
+    listActiveOwners().stream()
+        .filter(Owner::hasSessionTimers)
+        .forEach(ownedStreams::recordActivity);
+    ownedStreams.advanceSessionTimers();
   }
 
   void reportStalls(Consumer<ReportedProblem> sink) {
-    for (BrokerStream stream : streamsById.values()) {
+    List<BrokerStream> activeStreams = ticks.listActiveStreams();
+    for (BrokerStream stream : activeStreams) {
       if (stream.getRole() instanceof Owner owner) {
-        owner.reportUnreadableTargets(sink);
+        owner.reportProblems(sink);
         stream.getMonitor().reportProblems(sink);
       } else if (stream.getRole() instanceof LossAssessment assessment) {
         assessment.reportProblems(sink);
       }
     }
-    if (streamsById.values().stream().anyMatch(StreamRegistry::isLaggingFollower)) {
+    if (activeStreams.stream().anyMatch(StreamRegistry::isLaggingFollower)) {
       sink.accept(
           ReportedProblem.ofNode(
               Problem.Kind.BROKER_SLOW,
@@ -138,8 +187,13 @@ final class StreamRegistry {
 
   void reportFutureTimestamps(Consumer<ReportedProblem> sink) {
     ClusterClock clock = broker.controllers().getClock();
+    if (!clock.isInFuture(maxTimestampMicros)) {
+      return;
+    }
+    maxTimestampMicros = 0;
     for (BrokerStream stream : streamsById.values()) {
       long timestampMicros = stream.getContext().log().getCommitTimestampMicros();
+      recordTimestamp(stream);
       if (stream.getRole() instanceof Owner owner && clock.isInFuture(timestampMicros)) {
         sink.accept(
             ReportedProblem.ofStream(
@@ -165,106 +219,170 @@ final class StreamRegistry {
   }
 
   Set<String> getUsedTargetIds() {
-    return Stream.concat(owners.stream().map(Owner::getStreamId), peers.getFollowedStreamIds())
-        .flatMap(
-            streamId ->
-                broker
-                    .metadata()
-                    .findStream(streamId)
-                    .flatMap(StreamMetadata::findOpenSegment)
-                    .stream())
-        .flatMap(segment -> segment.ensemble().stream())
-        .map(Member::targetId)
-        .collect(Collectors.toSet());
+    return targetUsage.getTargetIds();
   }
 
   List<Integer> getServedStreamIds() {
-    return owners.stream().filter(Owner::canCommit).map(Owner::getStreamId).sorted().toList();
+    listActiveOwners().forEach(ownedStreams::recordActivity);
+    return ownedStreams.getServedStreamIds();
   }
 
   List<Integer> getUnavailableStreamIds() {
-    return owners.stream().filter(owner -> !owner.canCommit()).map(Owner::getStreamId).toList();
+    return listActiveOwners().stream()
+        .filter(owner -> !owner.canCommit())
+        .map(Owner::getStreamId)
+        .sorted()
+        .toList();
   }
 
   List<Integer> getBlockedStreamIds() {
     return Stream.concat(
-            owners.stream().filter(Owner::isBlockedByReadErrors).map(Owner::getStreamId),
-            assessments.stream()
+            listActiveOwners().stream()
+                .filter(Owner::isBlockedByReadErrors)
+                .map(Owner::getStreamId),
+            listActiveRoles(LossAssessment.class).stream()
                 .filter(LossAssessment::isBlockedByReadErrors)
                 .map(LossAssessment::getStreamId))
+        .sorted()
         .toList();
   }
 
   List<NodeCondition.Replica> getDamagedReplicas() {
-    return owners.stream()
+    return listActiveOwners().stream()
         .flatMap(
             owner ->
                 owner.getDamagedTargetIds().stream()
                     .map(targetId -> new NodeCondition.Replica(owner.getStreamId(), targetId)))
+        .sorted(Comparator.comparingInt(NodeCondition.Replica::streamId))
         .toList();
   }
 
   void applyUpdate(MetadataUpdate update) {
-    boolean mayChangeOwners = update.streams().stream().anyMatch(this::mayChangeRole);
     update.streams().forEach(this::discardIfEnded);
-    Collection<StreamMetadata> changedStreams = update.streams();
+    List<StreamMetadata> reassignedStreams = List.of();
     if (!update.nodes().isEmpty()) {
       update.nodes().forEach(peers::updateNode);
       broker.targets().updateNodes();
-      // A change of nodes can change which broker is a stream's standby.
-      changedStreams = broker.metadata().getStreams();
+      reassignedStreams = standbyAssignment.updateNodes();
+      requestOwnerTicks();
     }
-    for (StreamMetadata metadata : changedStreams) {
-      if (!metadata.isDeleted()) {
-        getOrCreateStream(metadata.streamId()).setMetadata(metadata);
-      }
-    }
-    if (mayChangeOwners) {
-      collectOwners();
-    }
+    update.streams().forEach(this::updateIfServed);
+    reassignedStreams.forEach(this::updateIfServed);
   }
 
-  private boolean mayChangeRole(StreamMetadata metadata) {
-    BrokerStream stream = streamsById.get(metadata.streamId());
-    return stream == null
-        || hasEnded(stream, metadata)
-        || metadata.epoch() != stream.getContext().getMetadata().epoch();
-  }
-
-  private void collectOwners() {
-    owners.clear();
-    assessments.clear();
-    for (BrokerStream stream : streamsById.values()) {
-      if (stream.getRole() instanceof Owner owner) {
-        owners.add(owner);
-      } else if (stream.getRole() instanceof LossAssessment assessment) {
-        assessments.add(assessment);
-      }
-    }
-  }
-
-  void updateRoles() {
+  void handleTick() {
     peers.updateStandby(this::isBrokerSuspect);
+    List<Member> ensemble = broker.targets().getPreferredEnsemble();
+    if (!ensemble.equals(preferredEnsemble) || hasNearlyFullTarget()) {
+      preferredEnsemble = ensemble;
+      requestOwnerTicks();
+    }
+    broker.unreadableHistory().getStreamIds().forEach(this::findRole);
+    ticks.handleTick();
+  }
+
+  /** See {@link BrokerNode#scanIdleStreams}. */
+  void scanIdleStreams(ObjIntConsumer<Runnable> runner) {
     for (BrokerStream stream : List.copyOf(streamsById.values())) {
-      stream.getRole().update();
-      stream.getClients().updateSubscriptions();
+      if (!stream.getContext().timer().isActive()) {
+        runner.accept(() -> runTick(stream), stream.getContext().getStreamId());
+      }
     }
   }
 
   /**
-   * Lets the owners use a connection that has become writable, with another one first each time.
+   * Lets the owners use a connection that has become writable, with another one first each time. An
+   * owner with unsent entries is active.
    */
   void sendEntries() {
-    Collections.rotate(owners, 1);
+    List<Owner> owners = listActiveOwners();
+    Collections.rotate(owners, ++sendRoundCount);
     owners.forEach(Owner::sendEntries);
+  }
+
+  private <R extends StreamRole> List<R> listActiveRoles(Class<R> type) {
+    List<R> roles = new ArrayList<>();
+    for (BrokerStream stream : ticks.listActiveStreams()) {
+      if (type.isInstance(stream.getRole())) {
+        roles.add(type.cast(stream.getRole()));
+      }
+    }
+    return roles;
+  }
+
+  void updateOwners() {
+    getOwners().forEach(Owner::update);
+    requestOwnerTicks();
+  }
+
+  private void requestOwnerTicks() {
+    getOwners().forEach(owner -> findRole(owner.getStreamId()));
+  }
+
+  /** Owners then order early checkpoints. The free space changes without a change of health. */
+  private boolean hasNearlyFullTarget() {
+    return getUsedTargetIds().stream()
+        .map(broker.targets()::getTarget)
+        .anyMatch(
+            target ->
+                target.isReachable()
+                    && !target.isFull()
+                    && target.getFreeBytes() < broker.tuning().checkpointBytes());
+  }
+
+  private void runTick(BrokerStream stream) {
+    stream.handleTick();
+    targetUsage.setMembers(stream, stream.getUsedMembers());
+    recordTimestamp(stream);
+    if (stream.getRole() instanceof Owner owner) {
+      ownedStreams.recordActivity(owner);
+    } else if (isLaggingFollower(stream)) {
+      stream.getContext().timer().requestTick();
+    } else if (stream.isDiscardable()) {
+      discardStream(stream);
+    }
+  }
+
+  private void recordTimestamp(BrokerStream stream) {
+    if (stream.getRole() instanceof Owner) {
+      maxTimestampMicros =
+          Math.max(maxTimestampMicros, stream.getContext().log().getCommitTimestampMicros());
+    }
+  }
+
+  private void updateIfServed(StreamMetadata metadata) {
+    if (!metadata.isDeleted()
+        && (standbyAssignment.isStandbyFor(metadata)
+            || metadata.isOwnedBy(broker.self())
+            || streamsById.containsKey(metadata.streamId()))) {
+      setMetadata(metadata);
+    }
+  }
+
+  private BrokerStream setMetadata(StreamMetadata metadata) {
+    BrokerStream stream =
+        streamsById.computeIfAbsent(
+            metadata.streamId(),
+            streamId -> new BrokerStream(broker, peers, fetchBudget, ticks, streamId));
+    stream.setMetadata(metadata, standbyAssignment.isStandbyFor(metadata));
+    ownedStreams.setOwner(
+        metadata.streamId(), stream.getRole() instanceof Owner owner ? owner : null);
+    return stream;
+  }
+
+  private void discardStream(BrokerStream stream) {
+    int streamId = stream.getContext().getStreamId();
+    streamsById.remove(streamId);
+    ownedStreams.setOwner(streamId, null);
+    targetUsage.setMembers(stream, List.of());
+    stream.close();
   }
 
   /** Removes a stream that is deleted, or whose log may differ from this broker's after a loss. */
   private void discardIfEnded(StreamMetadata metadata) {
     BrokerStream stream = streamsById.get(metadata.streamId());
     if (stream != null && hasEnded(stream, metadata)) {
-      streamsById.remove(metadata.streamId());
-      stream.close();
+      discardStream(stream);
     }
   }
 

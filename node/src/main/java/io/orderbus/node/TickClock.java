@@ -24,6 +24,14 @@ public final class TickClock {
     return timeNanos / tickNanos;
   }
 
+  /**
+   * Returns the start of the current interval, if intervals follow each other from {@code
+   * sinceNanos}.
+   */
+  public long getIntervalStartNanos(long intervalNanos, long sinceNanos) {
+    return timeNanos - (timeNanos - sinceNanos) % intervalNanos;
+  }
+
   public boolean hasElapsed(long durationNanos, long sinceNanos) {
     return timeNanos - sinceNanos >= durationNanos;
   }

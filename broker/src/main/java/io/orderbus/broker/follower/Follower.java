@@ -39,7 +39,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Follower implements StreamRole {
   /** With the interval of pings, a slower link cannot show within 1 s that entries are missing. */
-  private static final long MAX_LINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+  static final long MAX_LINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final StreamContext stream;
   private final StreamLog log;
@@ -148,6 +148,19 @@ public final class Follower implements StreamRole {
             && owner.getMonitor().getDelayNanos() >= MAX_LINK_DELAY_NANOS
             && (noticeLagMonitor.isLagging(log.getCommitIndex())
                 || !watch.hasTimelyQuorum(MAX_LINK_DELAY_NANOS));
+    if (unconfirmed
+        || (watch != null && (lagMonitor.hasSamples() || noticeLagMonitor.hasSamples()))) {
+      requestTick();
+    }
+  }
+
+  /** Returns whether this broker copies the owner's log. */
+  public boolean isFollowing() {
+    return owner != null;
+  }
+
+  void requestTick() {
+    stream.timer().requestTick();
   }
 
   @Override

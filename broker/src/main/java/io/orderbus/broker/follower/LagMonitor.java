@@ -20,7 +20,9 @@ final class LagMonitor {
    * Records that the stream has reached {@code knownIndex}, and the follower {@code commitIndex}.
    */
   void addSample(long knownIndex, long commitIndex, long nowNanos) {
-    while (!samples.isEmpty() && nowNanos - samples.getFirst().timeNanos() >= MAX_LAG_NANOS) {
+    while (!samples.isEmpty()
+        && (samples.getFirst().index() <= commitIndex
+            || nowNanos - samples.getFirst().timeNanos() >= MAX_LAG_NANOS)) {
       requireIndex(samples.removeFirst().index());
     }
     if (knownIndex > commitIndex) {
@@ -31,6 +33,11 @@ final class LagMonitor {
   /** Makes the follower lag until it has committed {@code index}. */
   void requireIndex(long index) {
     overdueIndex = Math.max(overdueIndex, index);
+  }
+
+  /** Returns whether time alone can make the follower lag. */
+  boolean hasSamples() {
+    return !samples.isEmpty();
   }
 
   boolean isLagging(long commitIndex) {

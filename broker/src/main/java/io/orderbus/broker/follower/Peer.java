@@ -20,7 +20,6 @@ import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
-import java.util.Set;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -91,10 +90,6 @@ final class Peer implements Link.Listener {
     updateStandby(/* isSuspect= */ false);
   }
 
-  Set<Integer> getFollowedStreamIds() {
-    return followersByStreamId.keySet();
-  }
-
   void updateStandby(boolean isSuspect) {
     standby = followersByStreamId.isEmpty() && !isSuspect && !monitor.isSuspect();
     link.setStandby(standby);
@@ -114,7 +109,17 @@ final class Peer implements Link.Listener {
     return true;
   }
 
+  /** Followers need ticks while their link is slow, since it may hide that they lag. */
+  void handleTick(boolean loopSaturated) {
+    comparison.handleTick(loopSaturated);
+    if (monitor.getDelayNanos() >= Follower.MAX_LINK_DELAY_NANOS) {
+      followersByStreamId.values().forEach(Follower::requestTick);
+    }
+  }
+
   void close() {
+    // The update moves each follower to the link that replaces this one.
+    followersByStreamId.values().forEach(Follower::requestTick);
     appends.flush();
     appends.close();
     comparison.stopTest();
@@ -140,6 +145,7 @@ final class Peer implements Link.Listener {
     }
     Follower follower = followersByStreamId.get(replication.streamId());
     if (follower != null) {
+      follower.requestTick();
       follower.handleMessage(replication);
     }
   }

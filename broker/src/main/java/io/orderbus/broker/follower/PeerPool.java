@@ -110,7 +110,7 @@ public final class PeerPool {
   }
 
   public void handleTick(boolean loopSaturated) {
-    peersById.values().forEach(peer -> peer.getComparison().handleTick(loopSaturated));
+    peersById.values().forEach(peer -> peer.handleTick(loopSaturated));
   }
 
   public void handleTestRequest(Command.TestBrokerPath request) {
@@ -130,10 +130,6 @@ public final class PeerPool {
                   .formatted(brokerId, address),
               "Check that broker's advertise address and firewall, and the bandwidth, packet loss and MTU of the network to it."));
     }
-  }
-
-  public Stream<Integer> getFollowedStreamIds() {
-    return peersById.values().stream().flatMap(peer -> peer.getFollowedStreamIds().stream());
   }
 
   /** Puts the links without a follower in standby, except those to suspect brokers. */

@@ -17,11 +17,13 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.EventLoop;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -86,6 +88,11 @@ public final class UnreadableHistory {
   public boolean isWatermarkUnreadable(StreamMetadata stream) {
     Findings findings = findingsByStreamId.get(stream.streamId());
     return findings != null && findings.byEndIndex.containsKey(stream.offloadedIndex() + 1);
+  }
+
+  /** Returns a live view of the streams that have an unreadable range. */
+  public Set<Integer> getStreamIds() {
+    return Collections.unmodifiableSet(findingsByStreamId.keySet());
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {

@@ -107,8 +107,17 @@ public final class Owner implements StreamRole {
     return state instanceof Recovering(LogRecovery recovery) && recovery.isBlockedByReadErrors();
   }
 
+  /** Reports the stream's problems. An owner that has one is active. */
+  public void reportProblems(Consumer<ReportedProblem> sink) {
+    reportUnreadableTargets(sink);
+    chain.reportLackOfSpace(sink);
+    if (state instanceof Serving serving) {
+      serving.repair.reportProblems(sink);
+    }
+  }
+
   /** Reports the running targets that the takeover waits for, which the metadata cannot show. */
-  public void reportUnreadableTargets(Consumer<ReportedProblem> sink) {
+  private void reportUnreadableTargets(Consumer<ReportedProblem> sink) {
     if (state instanceof Recovering(LogRecovery recovery)
         && !recovery.getUnreadableTargetIds().isEmpty()) {
       sink.accept(
@@ -186,6 +195,14 @@ public final class Owner implements StreamRole {
       }
       case Closed _ -> {}
     }
+    if (availability != Availability.AVAILABLE) {
+      stream.timer().requestTick();
+    }
+  }
+
+  /** Returns whether the stream needs {@link #advanceSessionTimers}. */
+  public boolean hasSessionTimers() {
+    return state instanceof Serving serving && serving.timeouts.getSessionCount() > 0;
   }
 
   /** Call it once for each {@link SessionTimeouts#TICK_NANOS}. */
@@ -380,6 +397,7 @@ public final class Owner implements StreamRole {
   private void setAvailability(Availability newAvailability) {
     if (availability != newAvailability) {
       availability = newAvailability;
+      stream.timer().requestTick();
       feeds.values().forEach(feed -> feed.sendAvailability(newAvailability));
       stream.listener().handleAvailabilityChange(newAvailability);
     }

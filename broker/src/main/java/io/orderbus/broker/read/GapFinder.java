@@ -46,6 +46,7 @@ public final class GapFinder {
   private final ClusterMetadata cluster;
   private final TargetPool targets;
   private final ControllerClient controllers;
+  private final Runnable onFound;
   private @Nullable Gap foundGap;
 
   public GapFinder(
@@ -53,7 +54,9 @@ public final class GapFinder {
       Supplier<StreamMetadata> metadata,
       ClusterMetadata cluster,
       TargetPool targets,
-      ControllerClient controllers) {
+      ControllerClient controllers,
+      Runnable onFound) {
+    this.onFound = onFound;
     this.log = log;
     this.metadata = metadata;
     this.cluster = cluster;
@@ -66,6 +69,10 @@ public final class GapFinder {
     Search search = new Search(position, callback);
     search.start();
     return search;
+  }
+
+  public boolean hasFoundGap() {
+    return foundGap != null;
   }
 
   /** Returns the earliest gap that any search has found since the last call. */
@@ -158,6 +165,7 @@ public final class GapFinder {
       if (foundGap == null || position.offset() < foundGap.start().offset()) {
         foundGap = gap;
       }
+      onFound.run();
       finish(new Finding.Missing(gap));
     }
 

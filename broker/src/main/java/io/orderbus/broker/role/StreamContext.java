@@ -18,7 +18,8 @@ public record StreamContext(
     Supplier<StreamMetadata> metadata,
     StreamLog log,
     LogReader reader,
-    StreamRole.Listener listener) {
+    StreamRole.Listener listener,
+    StreamTimer timer) {
 
   public StreamMetadata getMetadata() {
     return metadata.get();

@@ -44,9 +44,7 @@ public interface StreamRole {
   /** Repeats what {@code target} has forgotten or missed with its previous connection. */
   void handleTargetConnect(Target target);
 
-  /**
-   * Re-evaluates timers, metadata and target health. Called at each tick, and when those change.
-   */
+  /** Re-evaluates timers, metadata and target health. {@link StreamTimer} says when it runs. */
   void update();
 
   /** Returns whether the log is too far behind the owner's to serve tail reads. */

@@ -112,6 +112,11 @@ final class DeliveryFilter {
     }
   }
 
+  /** Returns whether {@link #sendProgress} would send something. */
+  boolean hasProgress() {
+    return hasProgress;
+  }
+
   /** Returns whether the subscription requests the events at {@code offset} below {@code index}. */
   private boolean requestsEventsBefore(long index, long offset) {
     return subscribe.producerEvents()

@@ -5,6 +5,7 @@ import io.netty.util.collection.LongObjectMap;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamRole;
+import io.orderbus.broker.role.StreamTimer;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.statistics.StreamStatistics.Acknowledgements;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
@@ -23,6 +24,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   private final TimestampBound uncachedBound = new TimestampBound();
   private final EventLoop eventLoop;
   private final FairShareMeter fairShares;
+  private final StreamTimer timer;
   private Availability availability = Availability.UNAVAILABLE;
   private boolean gapRecorded;
   private long ackedRecordCount;
@@ -34,7 +36,8 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
 
   private long lateAckNanos;
 
-  public StreamClients(EventLoop eventLoop, FairShareMeter fairShares) {
+  public StreamClients(EventLoop eventLoop, FairShareMeter fairShares, StreamTimer timer) {
+    this.timer = timer;
     this.eventLoop = eventLoop;
     this.fairShares = fairShares;
   }
@@ -71,6 +74,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
 
   @Override
   public void handleCommit(boolean producersChanged) {
+    timer.requestTick();
     if (producersChanged) {
       updateOutdatedSessions();
     }
@@ -180,6 +184,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   }
 
   void removeSession(ProducerSession session) {
+    timer.requestTick();
     List<ProducerSession> sessions = new ArrayList<>(getSessions(session.getProducerEpoch()));
     sessions.remove(session);
     if (sessions.isEmpty()) {
@@ -195,6 +200,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
 
   void removeSubscription(Subscription subscription) {
     subscriptions.remove(subscription);
+    timer.requestTick();
   }
 
   private List<ProducerSession> getSessions(long producerEpoch) {

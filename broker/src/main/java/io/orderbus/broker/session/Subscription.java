@@ -111,6 +111,11 @@ final class Subscription implements LogCursor.Visitor {
           new SubscriptionStatus(
               subscriptionId, state, reportedEndOffset, log.getCommitIndex() + 1));
     }
+    if (log.isCommitted(cursor.getPosition())
+        || filter.hasProgress()
+        || (state == SubscriptionState.AVAILABLE && reportedEndOffset < log.getCommitOffset())) {
+      stream.getContext().timer().requestTick();
+    }
   }
 
   /** Returns the number of committed records that are not sent yet. */

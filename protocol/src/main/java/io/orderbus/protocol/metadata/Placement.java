@@ -76,7 +76,13 @@ public final class Placement {
    */
   public static Optional<NodeInfo> findServingBroker(
       ClusterMetadata metadata, StreamMetadata stream, String zone) {
-    return listGroupBrokers(metadata, zone, stream.ownerId()).stream()
+    return findServingBroker(metadata, stream.ownerId(), zone);
+  }
+
+  /** The same for all streams of {@code ownerId}. */
+  public static Optional<NodeInfo> findServingBroker(
+      ClusterMetadata metadata, String ownerId, String zone) {
+    return listGroupBrokers(metadata, zone, ownerId).stream()
         .filter(node -> node.status() == NodeStatus.UP)
         .map(NodeMetadata::info)
         .findFirst();

@@ -194,11 +194,13 @@ public final class ServerHost extends Host {
       case BROKER -> {
         objectStoreClient = cluster.getObjectStore().connect(getEventLoop());
         objectStoreClient.setPartitioned(objectStorePartitioned);
-        yield BrokerNode.start(
-            new BrokerConfig(config, sizes.cacheBytes(), sizes.tuning()),
-            getEventLoop(),
-            network,
-            objectStoreRouter.apply(objectStoreClient));
+        BrokerNode broker =
+            BrokerNode.start(
+                new BrokerConfig(config, sizes.cacheBytes(), sizes.tuning()),
+                getEventLoop(),
+                network,
+                objectStoreRouter.apply(objectStoreClient));
+        yield IdleStreamCheck.startChecks(broker, getEventLoop());
       }
       case STORAGE -> StorageNode.start(createStorageConfig(config), getEventLoop(), network, disk);
       case CONTROLLER ->

@@ -39,6 +39,11 @@ public final class Simulator {
     events.add(new Event(timeNanos + Math.max(0, delayNanos), nextSequence++, task));
   }
 
+  /** Returns the number of calls of {@link #schedule}. */
+  long getScheduledCount() {
+    return nextSequence;
+  }
+
   public void runFor(Duration duration) {
     runUntil(() -> false, duration);
   }

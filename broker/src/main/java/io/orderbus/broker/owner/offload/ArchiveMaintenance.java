@@ -69,11 +69,7 @@ final class ArchiveMaintenance {
     }
     if (confirmation == null) {
       var descriptor = StreamDescriptor.of(stream.broker().config().clusterId(), metadata);
-      confirmation =
-          stream
-              .broker()
-              .archive()
-              .confirmDescriptor(descriptor, () -> isDescriptorConfirmed = true);
+      confirmation = stream.broker().archive().confirmDescriptor(descriptor, this::handleConfirmed);
     }
     return false;
   }
@@ -83,29 +79,44 @@ final class ArchiveMaintenance {
     StreamMetadata metadata = stream.getMetadata();
     LogPosition start = metadata.getRetainedStart();
     if (!start.equals(runStart)) {
-      if (run == null || clock.hasElapsed(RUN_TIMEOUT_NANOS, runNanos)) {
+      if (run == null || stream.timer().hasElapsed(RUN_TIMEOUT_NANOS, runNanos)) {
         repeatBackoff.reset();
         repeatBackoff.increaseDelay();
         startRun(metadata);
       }
     } else if (run == null
         && !start.equals(LogPosition.FIRST)
-        && clock.hasElapsed(
-            Math.min(repeatBackoff.getDelayNanos(), RefreshInterval.computeNanos(metadata)),
-            runNanos)) {
+        && stream
+            .timer()
+            .hasElapsed(
+                Math.min(repeatBackoff.getDelayNanos(), RefreshInterval.computeNanos(metadata)),
+                runNanos)) {
       repeatBackoff.increaseDelay();
       startRun(metadata);
     } else if (refresh == null
-        && clock.hasElapsed(getRefreshIntervalNanos(metadata), refreshNanos)) {
+        && stream.timer().hasElapsed(getRefreshIntervalNanos(metadata), refreshNanos)) {
       // It is independent of the run, which does not end while the bucket refuses a deletion.
       refresh =
-          stream.broker().archive().storeDescriptor(describeStream(metadata), () -> refresh = null);
+          stream
+              .broker()
+              .archive()
+              .storeDescriptor(describeStream(metadata), this::handleRefreshed);
     }
   }
 
   void close() {
     cancelRequests();
     sweeper.close();
+  }
+
+  private void handleConfirmed() {
+    isDescriptorConfirmed = true;
+    stream.timer().requestTick();
+  }
+
+  private void handleRefreshed() {
+    refresh = null;
+    stream.timer().requestTick();
   }
 
   private void cancelRequests() {
@@ -136,6 +147,7 @@ final class ArchiveMaintenance {
   private StreamDescriptor describeStream(StreamMetadata metadata) {
     refreshOffloadedIndex = metadata.offloadedIndex();
     refreshNanos = clock.getTimeNanos();
+    stream.timer().requestTick();
     return StreamDescriptor.of(stream.broker().config().clusterId(), metadata);
   }
 
@@ -149,6 +161,7 @@ final class ArchiveMaintenance {
             () -> {
               run = null;
               hasFinishedRun = true;
+              stream.timer().requestTick();
             });
   }
 }

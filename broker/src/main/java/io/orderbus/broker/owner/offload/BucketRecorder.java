@@ -24,6 +24,7 @@ public final class BucketRecorder {
 
   public void update() {
     if (!isBucketRecorded(stream)) {
+      stream.timer().requestTick();
       stream
           .broker()
           .bucket()

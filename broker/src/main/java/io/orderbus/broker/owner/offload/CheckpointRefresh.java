@@ -5,6 +5,7 @@ import io.orderbus.broker.owner.ordering.Sequencer;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -15,18 +16,19 @@ import java.util.concurrent.TimeUnit;
 final class CheckpointRefresh {
   private final StreamContext stream;
   private final Sequencer sequencer;
-  private long activityNanos;
+
+  /** The time of the last entry on the loop's clock, while all entries are offloaded. */
+  private OptionalLong activityNanos = OptionalLong.empty();
 
   CheckpointRefresh(StreamContext stream, Sequencer sequencer) {
     this.stream = stream;
     this.sequencer = sequencer;
-    this.activityNanos = stream.broker().clock().getTimeNanos();
   }
 
   void update() {
     StreamMetadata metadata = stream.getMetadata();
     if (stream.log().getLastIndex() > metadata.offloadedIndex()) {
-      activityNanos = stream.broker().clock().getTimeNanos();
+      activityNanos = OptionalLong.empty();
     } else if (stream.broker().unreadableHistory().isWatermarkUnreadable(metadata)
         || (metadata.getRetention().maxAgeMillis() != Retention.FOREVER
             && isIdleFor(RefreshInterval.computeNanos(metadata)))) {
@@ -37,10 +39,13 @@ final class CheckpointRefresh {
 
   /** The timestamp covers the time under earlier owners, unless it is in the future. */
   private boolean isIdleFor(long durationNanos) {
-    long ageMicros =
-        stream.broker().controllers().getClock().getTimeMicros()
-            - stream.log().getCommitTimestampMicros();
-    return TimeUnit.MICROSECONDS.toNanos(ageMicros) >= durationNanos
-        || stream.broker().clock().hasElapsed(durationNanos, activityNanos);
+    if (activityNanos.isEmpty()) {
+      long ageMicros =
+          stream.broker().controllers().getClock().getTimeMicros()
+              - stream.log().getCommitTimestampMicros();
+      long ageNanos = Math.clamp(TimeUnit.MICROSECONDS.toNanos(ageMicros), 0, Long.MAX_VALUE / 4);
+      activityNanos = OptionalLong.of(stream.broker().eventLoop().getTimeNanos() - ageNanos);
+    }
+    return stream.timer().hasReached(activityNanos.getAsLong() + durationNanos);
   }
 }

@@ -131,6 +131,9 @@ final class Offloader {
     requestObject();
     confirmStoredObjects();
     proposeWatermark();
+    if (building || !uploads.isEmpty() || !storedEnd.equals(markedEnd)) {
+      stream.timer().requestTick();
+    }
   }
 
   /**
@@ -264,6 +267,7 @@ final class Offloader {
 
   private long startObject() {
     building = true;
+    stream.timer().requestTick();
     objectBytes = 0;
     cursor.resumeLater();
     return 0;

@@ -53,6 +53,9 @@ final class PageCopier {
 
   /** Starts or continues a pass. Call it only for a stream that has a retention. */
   void update() {
+    if (passCheckpoint != null && !pages.isEmpty()) {
+      stream.timer().requestTick();
+    }
     if (pages.isEmpty() || read != null || stream.log().getCommitIndex() < lastCopyIndex) {
       return;
     }
@@ -63,6 +66,7 @@ final class PageCopier {
       }
       // Not the watermark: at a segment header, the entry with that index is no checkpoint.
       passCheckpoint = stream.log().getCheckpointPosition();
+      stream.timer().requestTick();
       passEndIndex = 0;
     }
     if (passEndIndex == 0) {

@@ -61,7 +61,7 @@ public final class RetentionClock {
       return;
     }
     pageCopier.update();
-    if (eventLoop.getTimeNanos() - nextProposalNanos >= 0) {
+    if (stream.timer().hasReached(nextProposalNanos)) {
       proposal = createProposal(log);
       scheduleProposal();
     }

@@ -54,8 +54,9 @@ final class SnapshotRenewal {
     boolean isFull =
         passStart == null
             || heldStart.index() < passStart.index()
-            || clock.hasElapsed(dueAgeNanos, fullPassNanos);
-    if (isFull || clock.hasElapsed(intervalNanos, passNanos)) {
+            || stream.timer().hasElapsed(dueAgeNanos, fullPassNanos);
+    if (isFull || stream.timer().hasElapsed(intervalNanos, passNanos)) {
+      stream.timer().requestTick();
       passStart = heldStart;
       passNanos = clock.getTimeNanos();
       fullPassNanos = isFull ? passNanos : fullPassNanos;

@@ -65,7 +65,7 @@ public final class StreamArchiver {
 
   /** Creates {@code offloader} once the bucket has the stream's descriptor. */
   private void updateMaintenance() {
-    if (!started && stream.broker().clock().hasElapsed(START_DELAY_NANOS, takeoverStartNanos)) {
+    if (!started && stream.timer().hasElapsed(START_DELAY_NANOS, takeoverStartNanos)) {
       stream.broker().scheduler().submitTask(WorkClass.ARCHIVE_START, startTask);
     }
     if (started || !maintenance.isStreamDescribed()) {
@@ -78,6 +78,7 @@ public final class StreamArchiver {
 
   private long startArchiving() {
     started = true;
+    stream.timer().requestTick();
     return BackgroundScheduler.OPERATION_BYTES;
   }
 }

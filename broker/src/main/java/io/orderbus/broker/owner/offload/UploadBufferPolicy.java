@@ -35,9 +35,12 @@ public final class UploadBufferPolicy {
 
   /** Returns whether a stream with {@code uploadCount} uploads may request another buffer. */
   public boolean mayRequestBuffer(int uploadCount) {
+    boolean isHeldDown = backoff.isHeldDown(stream.broker().clock().getTimeNanos());
+    if (isHeldDown) {
+      stream.timer().requestTick();
+    }
     return uploadCount < maxUploadCount
-        && (!backoff.isHeldDown(stream.broker().clock().getTimeNanos())
-            || scheduler.hasFreeBuffer(WorkClass.UPLOAD));
+        && (!isHeldDown || scheduler.hasFreeBuffer(WorkClass.UPLOAD));
   }
 
   /** Returns whether {@code firstUpload} fails while a task other than {@code ownTask} waits. */

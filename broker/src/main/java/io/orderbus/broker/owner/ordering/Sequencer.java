@@ -7,6 +7,7 @@ import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.StreamTimer;
 import io.orderbus.node.ClusterClock;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.InvariantViolationError;
@@ -53,6 +54,7 @@ public final class Sequencer {
   private final ClusterClock clusterClock;
   private final TailCache cache;
   private final TickClock clock;
+  private final StreamTimer timer;
   private final BrokerTuning tuning;
   private final Runnable onAppended;
   private final LongSupplier offloadedIndex;
@@ -93,6 +95,7 @@ public final class Sequencer {
     this.clusterClock = stream.broker().controllers().getClock();
     this.cache = stream.broker().cache();
     this.clock = stream.broker().clock();
+    this.timer = stream.timer();
     this.tuning = stream.broker().tuning();
     this.onAppended = onAppended;
     this.offloadedIndex = () -> stream.getMetadata().offloadedIndex();
@@ -217,7 +220,9 @@ public final class Sequencer {
   }
 
   public void update() {
-    if (clock.hasElapsed(tuning.checkpointInterval().toNanos(), objectEndNanos)) {
+    boolean isIdle =
+        log.getLastIndex() <= objectEndIndex && nextEntry.capacity() == Entry.HEADER_BYTES;
+    if (!isIdle && timer.hasElapsed(tuning.checkpointInterval().toNanos(), objectEndNanos)) {
       orderCheckpoint();
       nextEntry.capacity(Entry.HEADER_BYTES); // An idle stream holds no large buffer.
     }
@@ -286,6 +291,7 @@ public final class Sequencer {
 
   private void endObject() {
     appendCheckpoint();
+    timer.requestTick();
     objectEndIndex = checkpointIndex;
     objectEndOffset = endOffset;
     objectEndNanos = clock.getTimeNanos();
@@ -313,6 +319,12 @@ public final class Sequencer {
   }
 
   private void appendEntry(EntryType type, long entryMicros) {
+    timer.requestTick();
+    if (log.getLastIndex() == objectEndIndex) {
+      // An idle stream has had no tick at the ends of its intervals.
+      objectEndNanos =
+          clock.getIntervalStartNanos(tuning.checkpointInterval().toNanos(), objectEndNanos);
+    }
     long index = log.getLastIndex() + 1;
     long baseOffset = endOffset - pendingRecordCount;
     Entry entry =

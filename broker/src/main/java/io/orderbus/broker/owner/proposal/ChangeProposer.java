@@ -1,6 +1,7 @@
 package io.orderbus.broker.owner.proposal;
 
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.StreamTimer;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
@@ -20,6 +21,7 @@ public final class ChangeProposer {
 
   private final Map<Class<?>, Proposal> lastProposalsByType = new HashMap<>();
   private final TickClock clock;
+  private final StreamTimer timer;
   private final ControllerClient controllers;
   private final int streamId;
   private final int epoch;
@@ -28,6 +30,7 @@ public final class ChangeProposer {
 
   public ChangeProposer(StreamContext stream) {
     clock = stream.broker().clock();
+    timer = stream.timer();
     controllers = stream.broker().controllers();
     streamId = stream.getStreamId();
     epoch = stream.getMetadata().epoch();
@@ -41,6 +44,7 @@ public final class ChangeProposer {
   /** Makes the owner roll to a segment whose id is above all that are allocated now. */
   public void retireSegmentIds() {
     firstActiveSegmentId = Segment.createId(epoch, nextOrdinal);
+    timer.requestTick();
   }
 
   public boolean isRetired(long segmentId) {
@@ -55,13 +59,16 @@ public final class ChangeProposer {
     Proposal last = lastProposalsByType.get(change.getClass());
     if (last == null || !last.change.equals(change)) {
       sendProposal(change, new Backoff(MIN_RETRY_DELAY, MAX_RETRY_DELAY));
-    } else if (clock.hasElapsed(last.backoff.getDelayNanos(), last.sendNanos)
-        && controllers.tryAcquireRepetition()) {
-      sendProposal(change, last.backoff);
+    } else if (timer.hasElapsed(last.backoff.getDelayNanos(), last.sendNanos)) {
+      timer.requestTick();
+      if (controllers.tryAcquireRepetition()) {
+        sendProposal(change, last.backoff);
+      }
     }
   }
 
   private void sendProposal(StreamChange change, Backoff backoff) {
+    timer.requestTick();
     backoff.increaseDelay();
     lastProposalsByType.put(change.getClass(), new Proposal(change, clock.getTimeNanos(), backoff));
     controllers.broadcast(new ProposeChange(streamId, epoch, change));

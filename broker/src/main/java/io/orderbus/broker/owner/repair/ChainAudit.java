@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -62,6 +63,21 @@ final class ChainAudit {
     if (!isUrgent) {
       auditOpenSegment(chain.getLast());
     }
+  }
+
+  /**
+   * Returns whether an audit could find nothing: the chain has no closed segment, and no member has
+   * found damage in any stream. A probe reports such damage as a change of health.
+   */
+  boolean isKnownIntact() {
+    List<Segment> chain = stream.getMetadata().chain();
+    return chain.size() == 1 && chain.getFirst().ensemble().stream().allMatch(this::hasNoDamage);
+  }
+
+  private boolean hasNoDamage(Member member) {
+    return getTarget(member)
+        .findCopyVersion()
+        .equals(Optional.of(new CopyVersion(member.bootId(), 0)));
   }
 
   boolean isRunning() {
@@ -155,6 +171,7 @@ final class ChainAudit {
             Target.REQUEST_TIMEOUT_NANOS,
             result -> {
               pendingCallCount--;
+              stream.timer().requestTick();
               callback.accept(result);
             }));
   }

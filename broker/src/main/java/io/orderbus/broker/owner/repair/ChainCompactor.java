@@ -53,6 +53,9 @@ final class ChainCompactor {
 
   void update() {
     StreamMetadata metadata = stream.getMetadata();
+    if (merge != null || metadata.chain().size() > MAX_SEGMENT_COUNT) {
+      stream.timer().requestTick();
+    }
     if (merge != null) {
       updateMerge(merge, metadata);
     } else if (metadata.chain().size() > MAX_SEGMENT_COUNT

@@ -15,7 +15,6 @@ import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Backoff;
-import io.orderbus.transport.Cancellable;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -52,7 +51,7 @@ public final class ChainRepair {
   private final GapMonitor gapMonitor;
   private final ChainCompactor compactor;
   private final ReplacedDisks replacedDisks = new ReplacedDisks();
-  private final Cancellable problemSource;
+
   private final Backoff urgentAuditBackoff;
 
   /** The segments of the chain whose last audit has found a need for repair. */
@@ -94,11 +93,14 @@ public final class ChainRepair {
   private long plannedHealthChangeCount;
   private boolean urgentAuditPlanned;
 
+  /** Whether the last tick needed no periodic audit, so that no tick ends the audit intervals. */
+  private boolean auditsSuspended;
+
   public ChainRepair(StreamContext stream, ChangeProposer proposer) {
     this.audit = new ChainAudit(stream, new AuditListener());
     this.gapMonitor = new GapMonitor(stream, proposer);
     this.compactor = new ChainCompactor(stream, proposer);
-    this.problemSource = stream.broker().problems().addSource(this::reportProblems);
+
     this.stream = stream;
     this.targets = stream.broker().targets();
     this.proposer = proposer;
@@ -121,7 +123,11 @@ public final class ChainRepair {
     if (copy == null) {
       updateAudits();
     } else {
+      stream.timer().requestTick();
       updateCopy(copy);
+    }
+    if (!deficientSegmentIds.isEmpty()) {
+      stream.timer().requestTick();
     }
   }
 
@@ -133,7 +139,7 @@ public final class ChainRepair {
   }
 
   public void cancel() {
-    problemSource.cancel();
+
     audit.cancel();
     gapMonitor.cancel();
     compactor.cancel();
@@ -216,7 +222,7 @@ public final class ChainRepair {
     if (isPeriodicAuditDue()) {
       auditChain(/* isUrgent= */ false);
     } else if (urgentAuditPlanned
-        && clock.hasElapsed(urgentAuditBackoff.getDelayNanos(), urgentAuditNanos)) {
+        && stream.timer().hasElapsed(urgentAuditBackoff.getDelayNanos(), urgentAuditNanos)) {
       urgentAuditPlanned = !audit.isChainConfirmed();
       urgentAuditNanos = clock.getTimeNanos();
       urgentAuditBackoff.increaseDelay();
@@ -226,7 +232,18 @@ public final class ChainRepair {
 
   private boolean isPeriodicAuditDue() {
     long intervalNanos = stream.broker().tuning().auditInterval().toNanos();
-    return clock.hasElapsed(intervalNanos, auditNanos)
+    if (auditsSuspended) {
+      auditNanos = clock.getIntervalStartNanos(intervalNanos, auditNanos);
+    }
+    auditsSuspended = audit.isKnownIntact();
+    if (auditsSuspended) {
+      auditOverdue = false;
+      return false;
+    }
+    if (auditOverdue) {
+      stream.timer().requestTick();
+    }
+    return stream.timer().hasElapsed(intervalNanos, auditNanos)
         || (auditOverdue
             && clock.hasElapsed(intervalNanos / URGENT_DELAY_DIVISOR, auditNanos)
             && !(hasSeveralLostDisks() && hasRecentDisk()));
@@ -264,6 +281,7 @@ public final class ChainRepair {
   }
 
   private void auditChain(boolean isUrgent) {
+    stream.timer().requestTick();
     auditUrgent = isUrgent;
     if (!isUrgent) {
       auditOverdue = false;
@@ -272,7 +290,7 @@ public final class ChainRepair {
     audit.start(isUrgent);
   }
 
-  private void reportProblems(Consumer<ReportedProblem> sink) {
+  public void reportProblems(Consumer<ReportedProblem> sink) {
     if (!deficientSegmentIds.isEmpty()) {
       sink.accept(
           ReportedProblem.ofStream(

@@ -4,7 +4,6 @@ import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.read.GapFinder;
 import io.orderbus.broker.read.GapFinder.Finding;
 import io.orderbus.broker.role.StreamContext;
-import io.orderbus.node.TickClock;
 import io.orderbus.protocol.message.StreamChange.ClearGapIfUnchanged;
 import io.orderbus.protocol.message.StreamChange.RecordGapIfUnchanged;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
@@ -34,12 +33,13 @@ final class GapMonitor {
   }
 
   void update() {
-    TickClock clock = stream.broker().clock();
-    if (searching || !clock.hasElapsed(INTERVAL_NANOS, checkNanos)) {
+    GapFinder finder = stream.reader().getGapFinder();
+    if (searching
+        || (!finder.hasFoundGap() && findRecordedGap().isEmpty())
+        || !stream.timer().hasElapsed(INTERVAL_NANOS, checkNanos)) {
       return;
     }
-    checkNanos = clock.getTimeNanos();
-    GapFinder finder = stream.reader().getGapFinder();
+    checkNanos = stream.broker().clock().getTimeNanos();
     Optional<Gap> earliest =
         Stream.concat(findRecordedGap().stream(), finder.takeFoundGap().stream())
             .min(Comparator.comparingLong(gap -> gap.start().offset()));
@@ -55,6 +55,7 @@ final class GapMonitor {
 
   private void handleFinding(Finding finding) {
     searching = false;
+    stream.timer().requestTick();
     Optional<Gap> recorded = findRecordedGap();
     long streamVersion = stream.getMetadata().version();
     if (finding instanceof Finding.Missing(Gap gap) && !recorded.equals(Optional.of(gap))) {

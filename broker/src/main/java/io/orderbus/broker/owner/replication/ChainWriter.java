@@ -20,7 +20,6 @@ import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Backoff;
-import io.orderbus.transport.Cancellable;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -60,7 +59,6 @@ public final class ChainWriter {
   private final StreamLog log;
   private final ChangeProposer proposer;
   private final TickClock clock;
-  private final Cancellable problemSource;
 
   private final ReplacedDisks replacedDisks = new ReplacedDisks();
   private final BackgroundScheduler.Task rollTask = this::startRollIfDue;
@@ -106,7 +104,7 @@ public final class ChainWriter {
     this.log = stream.log();
     this.proposer = proposer;
     this.clock = stream.broker().clock();
-    this.problemSource = stream.broker().problems().addSource(this::reportLackOfSpace);
+
     this.rollStartNanos = clock.getTimeNanos() - rollBackoff.computeDelayNanos(0);
   }
 
@@ -209,6 +207,9 @@ public final class ChainWriter {
   /** Completes, repeats, abandons or starts a roll, as the metadata and target health require. */
   public void update() {
     Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::checkProgress);
+    if (next != null) {
+      stream.timer().requestTick();
+    }
     if (next != null && phase == Phase.PROPOSED) {
       if (stream.getMetadata().getOpenSegmentId() == next.getSegmentId()) {
         completeRoll(next);
@@ -251,14 +252,14 @@ public final class ChainWriter {
   }
 
   public void close() {
-    problemSource.cancel();
+
     stream.broker().scheduler().cancelTask(WorkClass.ROLL, rollTask);
     Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::close);
     closePartialRoll();
   }
 
   /** Each failed attempt is discarded at once, so the targets rarely report themselves as full. */
-  private void reportLackOfSpace(Consumer<ReportedProblem> sink) {
+  public void reportLackOfSpace(Consumer<ReportedProblem> sink) {
     if (current == null && consecutiveRollCount > 1) {
       sink.accept(
           ReportedProblem.ofStream(
@@ -298,9 +299,11 @@ public final class ChainWriter {
         && (current == null
             || proposer.isRetired(current.getSegmentId())
             || !current.isHealthyOn(ensemble))
-        && clock.hasElapsed(
-            rollBackoff.computeDelayNanos(rollLackedSpace ? consecutiveRollCount : 0),
-            rollStartNanos);
+        && stream
+            .timer()
+            .hasElapsed(
+                rollBackoff.computeDelayNanos(rollLackedSpace ? consecutiveRollCount : 0),
+                rollStartNanos);
   }
 
   private long startRollIfDue() {
@@ -329,6 +332,7 @@ public final class ChainWriter {
   }
 
   private void startRoll(List<Member> ensemble) {
+    stream.timer().requestTick();
     if (isPartialRollDue()) {
       partialRoll =
           PartialRoll.startIfUseful(stream, proposer, ensemble, replicatedIndex, partialRollCount);

@@ -3,6 +3,7 @@ package io.orderbus.broker.owner.replication;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
+import io.orderbus.broker.role.StreamTimer;
 import io.orderbus.node.ClusterClock;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.log.Entry;
@@ -18,7 +19,11 @@ public final class FollowerFeed {
   /** A new follower with a larger lag gets the entries only if the scheduler permits it. */
   private static final int MAX_UNPACED_ENTRIES = 64;
 
+  /** A shorter commit delay does not affect the follower's timeouts, so it need not decay. */
+  private static final int NEGLIGIBLE_DELAY_MICROS = 1000;
+
   private final Connection connection;
+  private final StreamTimer timer;
   private final StreamLog log;
   private final ClusterClock clusterClock;
   private final int epoch;
@@ -34,6 +39,7 @@ public final class FollowerFeed {
   public FollowerFeed(
       Connection connection, StreamContext stream, Follow follow, boolean isNewFollower) {
     this.connection = connection;
+    this.timer = stream.timer();
     this.log = stream.log();
     this.clusterClock = stream.broker().controllers().getClock();
     this.maxLagEntries = stream.broker().tuning().maxLagEntries();
@@ -89,6 +95,10 @@ public final class FollowerFeed {
         oldest == null ? 0 : clusterClock.getTimeMicros() - oldest.getTimestampMicros();
     commitDelayMicros = Math.clamp(ageMicros, commitDelayMicros / 8 * 7, Integer.MAX_VALUE);
     sendCommitIndex();
+    if (commitDelayMicros >= NEGLIGIBLE_DELAY_MICROS
+        || (!relayed && nextIndex <= log.getLastIndex())) {
+      timer.requestTick();
+    }
   }
 
   private void sendCommitIndex() {

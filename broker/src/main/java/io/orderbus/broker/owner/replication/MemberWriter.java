@@ -39,6 +39,9 @@ final class MemberWriter {
   /** Whether the member has not answered since a reconnection, so a fence may have been missed. */
   private boolean resuming;
 
+  /** Whether the member had nothing to sync at the last tick, after which no tick may follow. */
+  private boolean idle;
+
   /** When the member last synced something, or had nothing to sync. */
   private long progressNanos;
 
@@ -87,7 +90,7 @@ final class MemberWriter {
         && !resuming
         && target.getLink().isConnected()
         && target.isReachableAs(member)
-        && !clock.hasElapsed(timeouts.failedNanos(), progressNanos);
+        && (idle || !clock.hasElapsed(timeouts.failedNanos(), progressNanos));
   }
 
   /** Sends the entries that the member lacks, as far as its link takes them. */
@@ -170,8 +173,13 @@ final class MemberWriter {
   /** Reports the target if it stays behind the quorum. */
   void checkProgress() {
     long nowNanos = clock.getTimeNanos();
-    if (syncedIndex == stream.log().getLastIndex()) {
+    boolean wasIdle = idle;
+    idle = syncedIndex == stream.log().getLastIndex();
+    if (idle || wasIdle) {
       progressNanos = nowNanos;
+    }
+    if (!idle) {
+      stream.timer().requestTick();
     }
     if (syncedIndex >= lagIndex) {
       lagIndex = stream.log().getCommitIndex();

@@ -150,6 +150,7 @@ public final class LossAssessment implements StreamRole {
 
   @Override
   public void update() {
+    stream.timer().requestTick();
     bucketRecorder.update();
     releaseBuffersIfFailing();
     if (adoption != null) {
