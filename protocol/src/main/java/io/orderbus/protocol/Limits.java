@@ -20,7 +20,10 @@ public final class Limits {
   public static final int MAX_FRAME_BYTES = 16 << 20;
 
   /** Most streams of a cluster. */
-  public static final int MAX_STREAMS = 4096;
+  public static final int MAX_STREAMS = 65_536;
+
+  /** Most streams of a cluster at feature level 3, whose release would refuse to replay more. */
+  public static final int MAX_STREAMS_AT_LEVEL_3 = 4096;
 
   /** Most rows of a stream's producer table. Their checkpoint fits in one entry. */
   public static final int MAX_PRODUCERS_PER_STREAM = 10_000;

@@ -22,6 +22,9 @@ public final class ChainBudget {
   /** A chain of up to this size may always grow, so that one open segment blocks no takeover. */
   private static final int RESERVED_BYTES_PER_STREAM = 2 << 10;
 
+  /** More than 16,384 streams share this reserve equally. */
+  private static final int MAX_RESERVED_BYTES = 32 << 20;
+
   private static final int SEGMENT_BYTES = 3 * Long.BYTES + Integer.BYTES;
   private static final int MEMBER_BYTES = 2 * Long.BYTES + 2 * Integer.BYTES;
 
@@ -33,7 +36,7 @@ public final class ChainBudget {
     return totalBytes < MAX_BYTES
         || !(change instanceof Change.UpdateStream(ProposeChange proposal))
         || !(proposal.change() instanceof OpenSegment || proposal.change() instanceof PrepareRoll)
-        || bytesByStreamId.getOrDefault(proposal.streamId(), 0) <= RESERVED_BYTES_PER_STREAM;
+        || bytesByStreamId.getOrDefault(proposal.streamId(), 0) <= getReservedBytes();
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
@@ -57,5 +60,12 @@ public final class ChainBudget {
     }
     totalBytes += byteCount - bytesByStreamId.getOrDefault(stream.streamId(), 0);
     bytesByStreamId.put(stream.streamId(), byteCount);
+    if (stream.isDeleted() && byteCount == 0) {
+      bytesByStreamId.remove(stream.streamId());
+    }
+  }
+
+  private int getReservedBytes() {
+    return Math.min(RESERVED_BYTES_PER_STREAM, MAX_RESERVED_BYTES / bytesByStreamId.size());
   }
 }

@@ -27,10 +27,6 @@ import java.util.stream.Stream;
 
 /** The committed state of the cluster. Each effective change increments the metadata version. */
 public final class ClusterState {
-  /**
-   * With the {@link ChainBudget}, keeps the whole metadata and a snapshot within a server's frame.
-   */
-  public static final int MAX_STREAMS = Limits.MAX_STREAMS;
 
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final List<Long> creationNonces = new ArrayList<>();
@@ -40,7 +36,7 @@ public final class ClusterState {
   private final ChainBudget chainBudget = new ChainBudget();
   private final NodeTransitions nodeTransitions = new NodeTransitions(metadata);
   private final OperatorTransitions operatorTransitions =
-      new OperatorTransitions(metadata, this::decideCreation);
+      new OperatorTransitions(metadata, this::decideCreation, this::getStreamLimit);
 
   private long incarnation = Incarnation.UNKNOWN;
   private long lastCommandVersion;
@@ -110,6 +106,8 @@ public final class ClusterState {
                 recordCommand(command);
               } else if (change instanceof Change.ApplyCommand(OperatorCommand command)) {
                 recordCommand(command);
+              } else if (change instanceof Change.RaiseFeatureLevel(int level) && level == 4) {
+                commandHistory.setLevel4Version(update.version());
               }
               if (change instanceof AddStream add) {
                 creationNonces.add(add.command().nonce());
@@ -153,8 +151,9 @@ public final class ClusterState {
           new Failure(
               ErrorCode.STREAM_EXISTS, "stream \"%s\" already exists".formatted(command.name())));
     }
-    if (metadata.getStreams().size() >= MAX_STREAMS) {
-      return Optional.of(OperatorTransitions.createStreamLimitFailure(command.name()));
+    int streamLimit = getStreamLimit(metadata.getVersion());
+    if (metadata.getStreams().size() >= streamLimit) {
+      return Optional.of(OperatorTransitions.createStreamLimitFailure(command.name(), streamLimit));
     }
     return Optional.empty();
   }
@@ -182,6 +181,13 @@ public final class ClusterState {
     snapshot.skips().forEach(history::addSkip);
     diskHistory.setDisks(snapshot.replacedDisks());
     commandHistory.installSnapshot(snapshot.commands());
+  }
+
+  /** Returns the limit at {@code version}, so that a refused creation stays refused. */
+  private int getStreamLimit(long version) {
+    return metadata.getFeatureLevel() >= 4 && version >= commandHistory.getLevel4Version()
+        ? Limits.MAX_STREAMS
+        : Limits.MAX_STREAMS_AT_LEVEL_3;
   }
 
   /** Precedes the update of the metadata to {@code node}. */

@@ -1,5 +1,6 @@
 package io.orderbus.controller.state;
 
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.message.Command.AcceptLoss;
 import io.orderbus.protocol.message.Command.MoveStream;
 import io.orderbus.protocol.message.Command.OperatorCommand;
@@ -26,14 +27,16 @@ public final class CommandHistory {
    *
    * @param appliedCommands oldest first
    * @param forgottenVersion an applied command with a lower base version may be missing
+   * @param level4Version the version that raised the feature level to 4, or 0 if none did
    */
   public record Snapshot(
       List<OperatorCommand> appliedCommands,
       long forgottenVersion,
-      List<Registration> registrations) {
+      List<Registration> registrations,
+      @Since(4) long level4Version) {
     /** Returns a history that knows nothing of the changes up to {@code version}. */
     public static Snapshot createEmpty(long version) {
-      return new Snapshot(List.of(), version, List.of());
+      return new Snapshot(List.of(), version, List.of(), 0);
     }
   }
 
@@ -45,6 +48,7 @@ public final class CommandHistory {
   private final SequencedSet<OperatorCommand> appliedCommands = new LinkedHashSet<>();
   private final Map<String, Registration> registrationsByNodeId = new TreeMap<>();
   private long forgottenVersion;
+  private long level4Version;
 
   /** Streams and tombstones show every creation and deletion, and snapshots have their own ids. */
   static boolean isTracked(OperatorCommand command) {
@@ -91,17 +95,27 @@ public final class CommandHistory {
     forgottenVersion = Math.max(forgottenVersion, version);
   }
 
+  long getLevel4Version() {
+    return level4Version;
+  }
+
+  void setLevel4Version(long version) {
+    level4Version = version;
+  }
+
   Snapshot createSnapshot() {
     return new Snapshot(
         List.copyOf(appliedCommands),
         forgottenVersion,
-        List.copyOf(registrationsByNodeId.values()));
+        List.copyOf(registrationsByNodeId.values()),
+        level4Version);
   }
 
   void installSnapshot(Snapshot snapshot) {
     appliedCommands.clear();
     appliedCommands.addAll(snapshot.appliedCommands);
     forgottenVersion = snapshot.forgottenVersion;
+    level4Version = snapshot.level4Version;
     snapshot.registrations.forEach(this::addRegistration);
   }
 

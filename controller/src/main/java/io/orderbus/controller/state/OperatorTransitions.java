@@ -1,6 +1,7 @@
 package io.orderbus.controller.state;
 
 import io.orderbus.controller.state.Decision.PutStream;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command.AcceptLoss;
 import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
@@ -35,6 +36,7 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.LongToIntFunction;
 import java.util.stream.Stream;
 
 /**
@@ -48,8 +50,14 @@ final class OperatorTransitions {
   private final ClusterMetadata metadata;
   private final BiFunction<CreateStream, Long, Decision> creationDecider;
 
+  /** Returns the stream limit at a metadata version. */
+  private final LongToIntFunction streamLimits;
+
   OperatorTransitions(
-      ClusterMetadata metadata, BiFunction<CreateStream, Long, Decision> creationDecider) {
+      ClusterMetadata metadata,
+      BiFunction<CreateStream, Long, Decision> creationDecider,
+      LongToIntFunction streamLimits) {
+    this.streamLimits = streamLimits;
     this.metadata = metadata;
     this.creationDecider = creationDecider;
   }
@@ -100,11 +108,14 @@ final class OperatorTransitions {
     };
   }
 
-  static Result createStreamLimitFailure(String streamName) {
+  static Result createStreamLimitFailure(String streamName, int streamLimit) {
     return new Result.Failure(
         ErrorCode.LIMIT_EXCEEDED,
-        "cannot create stream \"%s\": the cluster has its limit of %d streams"
-            .formatted(streamName, ClusterState.MAX_STREAMS));
+        "cannot create stream \"%s\": the cluster has its limit of %d streams%s"
+            .formatted(
+                streamName,
+                streamLimit,
+                streamLimit < Limits.MAX_STREAMS ? " until its upgrade is finalized" : ""));
   }
 
   /** Each reason for a refusal outlasts a deletion, so that no delayed copy applies. */
@@ -120,8 +131,9 @@ final class OperatorTransitions {
           ErrorCode.STREAM_EXISTS,
           "stream \"%s\" existed during this command, and was deleted meanwhile".formatted(name));
     }
-    return metadata.getStreams().size() + deletedNames.size() >= ClusterState.MAX_STREAMS
-        ? new Decision.Answer(createStreamLimitFailure(name))
+    int streamLimit = streamLimits.applyAsInt(command.baseVersion());
+    return metadata.getStreams().size() + deletedNames.size() >= streamLimit
+        ? new Decision.Answer(createStreamLimitFailure(name, streamLimit))
         : decision;
   }
 

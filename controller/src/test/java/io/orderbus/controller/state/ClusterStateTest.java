@@ -117,14 +117,16 @@ class ClusterStateTest {
     assertThat(getChainIds()).containsExactly(expectedIds.split(","));
   }
 
-  @Test
-  void refusesStreamBeyondLimit() {
-    for (int index = 1; index < ClusterState.MAX_STREAMS; index++) {
+  @ParameterizedTest
+  @CsvSource({"3, 4096", "4, 65536"})
+  void refusesStreamBeyondLimit(int featureLevel, int streamLimit) {
+    state.applyChange(new Change.RaiseFeatureLevel(featureLevel));
+    for (int index = 1; index < streamLimit; index++) {
       state.applyChange(new AddStream(new CreateStream("stream-" + index, 1)));
     }
     CreateStream excess = new CreateStream("excess", 1);
     assertIgnored(new AddStream(excess));
-    assertThat(state.getMetadata().getStreams()).hasSize(ClusterState.MAX_STREAMS);
+    assertThat(state.getMetadata().getStreams()).hasSize(streamLimit);
     assertThat(state.findResult(excess).orElseThrow())
         .isInstanceOfSatisfying(
             Failure.class,

@@ -7,6 +7,7 @@ import io.orderbus.controller.state.Change.ApplyCommandInOrder;
 import io.orderbus.controller.state.Change.AssignOwner;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
 import io.orderbus.protocol.message.Command.CreateStream;
@@ -71,7 +72,7 @@ class OperatorCommandTest {
 
   @Test
   void refusesCopyOfCreationBeyondLimitAfterDeletion() {
-    for (int index = 1; index < ClusterState.MAX_STREAMS; index++) {
+    for (int index = 1; index < Limits.MAX_STREAMS_AT_LEVEL_3; index++) {
       state.applyChange(new AddStream(new CreateStream("stream-" + index, 1)));
     }
     var excess = new CreateStreamInOrder(getVersion(), new CreateStream("excess", 1));
@@ -84,6 +85,24 @@ class OperatorCommandTest {
             state.isEffective(
                 new ApplyCommandInOrder(new CreateStreamInOrder(getVersion(), excess.creation()))))
         .isTrue();
+  }
+
+  @Test
+  void refusesCopyOfCreationBeyondLimitAfterFinalization() {
+    for (int index = 1; index < Limits.MAX_STREAMS_AT_LEVEL_3; index++) {
+      state.applyChange(new AddStream(new CreateStream("stream-" + index, 1)));
+    }
+    var excess = new CreateStreamInOrder(getVersion(), new CreateStream("excess", 1));
+    assertFailure(excess, ErrorCode.LIMIT_EXCEEDED);
+
+    state.applyChange(new Change.RaiseFeatureLevel(4));
+    var restored = new ClusterState();
+    restored.installSnapshot(state.createSnapshot());
+
+    assertFailure(excess, ErrorCode.LIMIT_EXCEEDED);
+    assertThat(restored.isEffective(new ApplyCommandInOrder(excess))).isFalse();
+    var repeated = new CreateStreamInOrder(getVersion(), excess.creation());
+    assertThat(restored.isEffective(new ApplyCommandInOrder(repeated))).isTrue();
   }
 
   @Test
