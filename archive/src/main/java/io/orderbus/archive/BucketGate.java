@@ -12,7 +12,6 @@ import io.orderbus.protocol.message.StreamChange.RecordBucket;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
-import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.RateLimitedLog;
 import java.util.ArrayList;
@@ -503,9 +502,7 @@ public final class BucketGate implements ProvingStore {
   private boolean isRecorded() {
     return acceptedIdentity.filter(identity -> !identity.locations().isEmpty()).isPresent()
         || metadata.getStreams().isEmpty()
-        || metadata.getStreams().stream()
-            .flatMap(stream -> stream.findAttribute(RecordedBucket.class).stream())
-            .anyMatch(bucket -> bucket.location().equals(getLocation()));
+        || metadata.getBucketIndex().getLocations().contains(getLocation());
   }
 
   private void awaitCheck(Request request) {

@@ -1,5 +1,6 @@
 package io.orderbus.archive;
 
+import io.orderbus.protocol.metadata.BucketIndex;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
@@ -37,18 +38,9 @@ record BucketIdentity(
     OptionalInt claimedStreamId,
     BucketGeneration generation) {
   static BucketIdentity of(ClusterMetadata metadata) {
-    NavigableSet<String> locations = new TreeSet<>();
-    StreamMetadata latestStream = null;
-    long latestVersion = 0;
-    for (StreamMetadata stream : metadata.getStreams()) {
-      var bucket = stream.findAttribute(RecordedBucket.class);
-      bucket.map(RecordedBucket::location).ifPresent(locations::add);
-      long version = bucket.map(RecordedBucket::offloadVersion).orElse(0L);
-      if (version >= latestVersion && hasObjectAtWatermark(stream)) {
-        latestStream = stream;
-        latestVersion = version;
-      }
-    }
+    BucketIndex index = metadata.getBucketIndex();
+    NavigableSet<String> locations = new TreeSet<>(index.getLocations());
+    StreamMetadata latestStream = index.findLatestStream().orElse(null);
     if (locations.isEmpty()) {
       metadata.getDeletedStreams().stream()
           .flatMap(stream -> stream.findAttribute(RecordedBucket.class).stream())
@@ -58,14 +50,13 @@ record BucketIdentity(
     return new BucketIdentity(
         locations,
         latestStream,
-        latestVersion,
+        latestStream == null ? 0 : BucketIndex.getOffloadVersion(latestStream),
         listVoterIds(metadata),
-        metadata.getStreams().stream().anyMatch(BucketIdentity::hasEverOffloaded),
-        Stream.concat(metadata.getStreams().stream(), metadata.getDeletedStreams().stream())
-            .flatMap(stream -> stream.findAttribute(RecordedBucket.class).stream())
-            .mapToLong(RecordedBucket::offloadVersion)
-            .max()
-            .orElse(0),
+        latestStream != null
+            || (index.getMaxOffloadVersion() > 0
+                && metadata.getStreams().stream()
+                    .anyMatch(stream -> BucketIndex.getOffloadVersion(stream) > 0)),
+        index.getMaxOffloadVersion(),
         Stream.concat(Stream.ofNullable(latestStream), metadata.getStreams().stream())
             .filter(BucketIdentity::isClaimed)
             .mapToInt(StreamMetadata::streamId)
@@ -91,20 +82,5 @@ record BucketIdentity(
     return stream.findAttribute(RecordedBucket.class).isPresent()
         || stream.getOrigins().stream()
             .anyMatch(origin -> origin.end().offset() == stream.offloadedOffset());
-  }
-
-  private static boolean hasEverOffloaded(StreamMetadata stream) {
-    return hasObjectAtWatermark(stream)
-        || stream
-            .findAttribute(RecordedBucket.class)
-            .filter(bucket -> bucket.offloadVersion() > 0)
-            .isPresent();
-  }
-
-  /** An accepted loss moves the watermark to an origin's end, without an offload. */
-  private static boolean hasObjectAtWatermark(StreamMetadata stream) {
-    return stream.offloadedIndex() > 0
-        && stream.getOrigins().stream()
-            .allMatch(origin -> origin.end().index() <= stream.offloadedIndex());
   }
 }

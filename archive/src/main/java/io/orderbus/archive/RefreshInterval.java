@@ -18,16 +18,19 @@ public final class RefreshInterval {
   private RefreshInterval() {}
 
   public static long computeNanos(StreamMetadata stream) {
-    long maxAgeMillis = stream.getRetention().maxAgeMillis();
-    return maxAgeMillis == Retention.FOREVER
-        ? MAX_NANOS
-        : Math.clamp(TimeUnit.MILLISECONDS.toNanos(maxAgeMillis) / 2, MIN_NANOS, MAX_NANOS);
+    return computeNanos(stream.getRetention().maxAgeMillis());
   }
 
   static long computeNanos(ClusterMetadata metadata) {
-    return metadata.getStreams().stream()
+    return metadata.getBucketIndex().getMaxAgesMillis().stream()
         .mapToLong(RefreshInterval::computeNanos)
         .min()
         .orElse(MAX_NANOS);
+  }
+
+  private static long computeNanos(long maxAgeMillis) {
+    return maxAgeMillis == Retention.FOREVER
+        ? MAX_NANOS
+        : Math.clamp(TimeUnit.MILLISECONDS.toNanos(maxAgeMillis) / 2, MIN_NANOS, MAX_NANOS);
   }
 }

@@ -306,7 +306,7 @@ final class SegmentStore implements Closeable {
     List<StreamMetadata> streams = update.streams();
     streams.forEach(reserve::applyMetadata);
     streams.forEach(stream -> sessionReserve.applyMetadata(stream, targetId));
-    streams.forEach(index::applyMetadata);
+    streams.forEach(stream -> index.applyMetadata(stream, targetId));
     index.deleteLostStreams();
     reclaimFiles();
   }

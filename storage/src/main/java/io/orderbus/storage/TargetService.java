@@ -81,7 +81,7 @@ final class TargetService implements ConnectionHandler {
           store.discardSegment(streamId, segmentId);
       case ReserveSessions request -> store.reserveSessions(request);
       case WatchStream(int streamId, WatchLevel level) ->
-          store.getIndex().getOrCreateStream(streamId).setWatchLevel(connection, level);
+          store.getIndex().setWatchLevel(connection, streamId, level);
       case Request(long requestId, ProbeTarget _) ->
           store
               .getWriter()

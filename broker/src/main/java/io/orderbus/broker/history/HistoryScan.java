@@ -9,12 +9,9 @@ import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.EventLoop;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
-import java.util.stream.Stream;
 
 /**
  * Checks the retained objects of the broker's streams in an endless cycle. The streams take turns,
@@ -28,7 +25,8 @@ public final class HistoryScan {
   private static final long CONTENT_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private final EventLoop loop;
-  private final Supplier<Stream<StreamMetadata>> ownedStreams;
+  private final ClusterMetadata metadata;
+  private final NodeInfo broker;
   private final UnreadableHistory history;
   private final Depth depth;
   private final Map<Integer, LogPosition> positionsByStreamId = new HashMap<>();
@@ -36,11 +34,13 @@ public final class HistoryScan {
 
   private HistoryScan(
       EventLoop loop,
-      Supplier<Stream<StreamMetadata>> ownedStreams,
+      ClusterMetadata metadata,
+      NodeInfo broker,
       UnreadableHistory history,
       Depth depth) {
     this.loop = loop;
-    this.ownedStreams = ownedStreams;
+    this.metadata = metadata;
+    this.broker = broker;
     this.history = history;
     this.depth = depth;
   }
@@ -53,12 +53,7 @@ public final class HistoryScan {
       EventLoop loop, ClusterMetadata metadata, NodeInfo broker, UnreadableHistory history) {
     new MarkedRangeScan(loop, metadata, broker, history).scheduleCycle();
     for (Depth depth : Depth.values()) {
-      new HistoryScan(
-              loop,
-              () -> metadata.getStreams().stream().filter(stream -> stream.isOwnedBy(broker)),
-              history,
-              depth)
-          .scheduleCheck();
+      new HistoryScan(loop, metadata, broker, history, depth).scheduleCheck();
     }
   }
 
@@ -68,12 +63,9 @@ public final class HistoryScan {
   }
 
   private void checkNextStream() {
-    ownedStreams
-        .get()
-        .filter(stream -> stream.offloadedIndex() > 0)
-        .min(
-            Comparator.comparing((StreamMetadata stream) -> stream.streamId() <= lastStreamId)
-                .thenComparingInt(StreamMetadata::streamId))
+    metadata
+        .findNextStream(
+            lastStreamId, stream -> stream.offloadedIndex() > 0 && stream.isOwnedBy(broker))
         .ifPresentOrElse(this::checkStream, this::scheduleCheck);
   }
 

@@ -38,6 +38,7 @@ public final class StreamLog {
 
   private final int streamId;
   private final TailCache cache;
+  private final TailCache.Slot cacheSlot;
   private final ByteBufAllocator allocator;
   private final Listener listener;
   private final EntryRing entries;
@@ -59,6 +60,7 @@ public final class StreamLog {
   public StreamLog(int streamId, TailCache cache, ByteBufAllocator allocator, Listener listener) {
     this.streamId = streamId;
     this.cache = cache;
+    this.cacheSlot = cache.createSlot(this);
     this.allocator = allocator;
     this.listener = listener;
     this.entries = new EntryRing(allocator);
@@ -230,11 +232,13 @@ public final class StreamLog {
   public void setOwned(boolean owned) {
     discardUncommitted();
     this.owned = owned;
+    cache.updateSlot(cacheSlot);
   }
 
   /** Sets the watermark, above which the cache prefers to keep an owner's entries. */
   public void setOffloadedIndex(long index) {
     offloadedIndex = index;
+    cache.updateSlot(cacheSlot);
   }
 
   public boolean isOwned() {
@@ -315,11 +319,7 @@ public final class StreamLog {
         entries.getFirstIndex() > commitIndex
             ? 0
             : entries.getMemoryBytes() - uncommittedBytes - uncommittedSlotBytes;
-    if (oldBytes == 0 && committedBytes > 0) {
-      cache.addLog(this);
-    } else if (oldBytes > 0 && committedBytes == 0) {
-      cache.removeLog(this);
-    }
+    cache.updateSlot(cacheSlot);
     cache.addBytes(committedBytes - oldBytes, owned ? uncommittedDelta : 0);
   }
 

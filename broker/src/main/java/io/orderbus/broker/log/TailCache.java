@@ -1,9 +1,10 @@
 package io.orderbus.broker.log;
 
+import java.util.Comparator;
 import java.util.LinkedHashSet;
-import java.util.Objects;
+import java.util.NavigableSet;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
+import java.util.TreeSet;
 
 /** The memory budget that the logs of all of a broker's streams share. */
 public final class TailCache {
@@ -16,8 +17,38 @@ public final class TailCache {
 
   private final long capacityBytes;
 
-  /** The logs that hold committed entries. */
-  private final Set<StreamLog> logs = new LinkedHashSet<>();
+  /** A log's position in the order of eviction, as of its last change. */
+  static final class Slot {
+    private final StreamLog log;
+    private final long sequence;
+    private boolean holdsEntries;
+    private boolean isEvictable;
+
+    /** Whether the log is within the reserve for unoffloaded entries, and so evicted last. */
+    private boolean isDeferred;
+
+    private long timestampMicros;
+
+    private Slot(StreamLog log, long sequence) {
+      this.log = log;
+      this.sequence = sequence;
+    }
+  }
+
+  /** The slots of the logs that hold committed entries. */
+  private final Set<Slot> slots = new LinkedHashSet<>();
+
+  /** Those of them that exceed their part of the reserved half, in the order of eviction. */
+  private final NavigableSet<Slot> evictableSlots =
+      new TreeSet<>(
+          Comparator.<Slot, Boolean>comparing(slot -> slot.isDeferred)
+              .thenComparingLong(slot -> slot.timestampMicros)
+              .thenComparingLong(slot -> slot.sequence));
+
+  private long createdSlotCount;
+
+  /** The least size of {@code slots} since all of them were ranked. */
+  private int rankedSlotCount;
 
   private final BatchIndex batchIndex;
   private long committedBytes;
@@ -44,12 +75,41 @@ public final class TailCache {
     return orderedBytes;
   }
 
-  void addLog(StreamLog log) {
-    logs.add(log);
+  Slot createSlot(StreamLog log) {
+    return new Slot(log, createdSlotCount++);
   }
 
-  void removeLog(StreamLog log) {
-    logs.remove(log);
+  /** Ranks a log after a change of its entries, its watermark or its role. */
+  void updateSlot(Slot slot) {
+    StreamLog log = slot.log;
+    long byteCount = log.getCommittedBytes();
+    if (slot.holdsEntries != (byteCount > 0)) {
+      slot.holdsEntries = byteCount > 0;
+      if (slot.holdsEntries) {
+        slots.add(slot);
+      } else {
+        slots.remove(slot);
+      }
+      rankedSlotCount = Math.min(rankedSlotCount, slots.size());
+    }
+    boolean isEvictable = exceedsReserve(log);
+    boolean isDeferred =
+        byteCount <= capacityBytes / UNOFFLOADED_RESERVE_DIVISOR
+            && log.isFirstEntryAwaitingOffload();
+    long timestampMicros = log.getFirstCachedTimestampMicros();
+    if (isEvictable != slot.isEvictable
+        || isDeferred != slot.isDeferred
+        || timestampMicros != slot.timestampMicros) {
+      if (slot.isEvictable) {
+        evictableSlots.remove(slot);
+      }
+      slot.isEvictable = isEvictable;
+      slot.isDeferred = isDeferred;
+      slot.timestampMicros = timestampMicros;
+      if (isEvictable) {
+        evictableSlots.add(slot);
+      }
+    }
   }
 
   void addBytes(long committedDelta, long uncommittedDelta) {
@@ -65,30 +125,22 @@ public final class TailCache {
    */
   void evictExcess() {
     while (committedBytes > capacityBytes) {
-      long reservedBytes = capacityBytes / 2 / logs.size();
-      StreamLog oldest = findOldestLog(reservedBytes, capacityBytes / UNOFFLOADED_RESERVE_DIVISOR);
-      if (oldest == null) {
-        oldest = findOldestLog(reservedBytes, 0);
+      // Each further log shrinks the others' parts. An eighth more of them is worth a scan.
+      if (slots.size() > rankedSlotCount + rankedSlotCount / 8) {
+        slots.forEach(this::updateSlot);
+        rankedSlotCount = slots.size();
       }
-      // A step is large enough to make the search for the oldest log rare, and small enough not to
-      // delay an acknowledgement.
-      Objects.requireNonNull(oldest).evict(capacityBytes / 2048);
+      Slot oldest = evictableSlots.first();
+      if (exceedsReserve(oldest.log)) {
+        // A step is small enough not to delay an acknowledgement.
+        oldest.log.evict(capacityBytes / 2048);
+      } else {
+        updateSlot(oldest);
+      }
     }
   }
 
-  /**
-   * Skips the logs within {@code reservedBytes}, or {@code unoffloadedBytes} if offload needs them.
-   */
-  private @Nullable StreamLog findOldestLog(long reservedBytes, long unoffloadedBytes) {
-    StreamLog oldest = null;
-    for (StreamLog log : logs) {
-      if (log.getCommittedBytes() > reservedBytes
-          && (log.getCommittedBytes() > unoffloadedBytes || !log.isFirstEntryAwaitingOffload())
-          && (oldest == null
-              || log.getFirstCachedTimestampMicros() < oldest.getFirstCachedTimestampMicros())) {
-        oldest = log;
-      }
-    }
-    return oldest;
+  private boolean exceedsReserve(StreamLog log) {
+    return log.getCommittedBytes() * slots.size() > capacityBytes / 2;
   }
 }

@@ -116,9 +116,8 @@ final class StreamTransitions {
     Optional<RecordedBucket> recorded = stream.findAttribute(RecordedBucket.class);
     boolean isSecondBucket =
         change.isFirst()
-            && metadata.getStreams().stream()
-                .flatMap(other -> other.findAttribute(RecordedBucket.class).stream())
-                .anyMatch(bucket -> !bucket.location().equals(change.location()));
+            && metadata.getBucketIndex().getLocations().stream()
+                .anyMatch(location -> !location.equals(change.location()));
     if (isSecondBucket
         || recorded.map(RecordedBucket::location).equals(Optional.of(change.location()))) {
       return Optional.empty();

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -60,6 +61,7 @@ public final class ClusterMetadata {
   private final Map<String, Set<Integer>> deletedStreamIdsByName = new HashMap<>();
   private final Set<Integer> deletingStreamIds = new HashSet<>();
 
+  private final BucketIndex bucketIndex = new BucketIndex(streamsById.values());
   private long version;
   private int featureLevel = SchemaVersions.OLDEST;
   private BucketGeneration bucketGeneration = BucketGeneration.NONE;
@@ -117,6 +119,10 @@ public final class ClusterMetadata {
   /** Does nothing if {@code level} is below the current one. */
   public void raiseFeatureLevel(int level) {
     featureLevel = Math.max(featureLevel, level);
+  }
+
+  public BucketIndex getBucketIndex() {
+    return bucketIndex;
   }
 
   public BucketGeneration getBucketGeneration() {
@@ -187,6 +193,19 @@ public final class ClusterMetadata {
       page.add(streams.next());
     }
     return page;
+  }
+
+  /** Returns the first match after {@code streamId}, in an order of ids that wraps around. */
+  public Optional<StreamMetadata> findNextStream(int streamId, Predicate<StreamMetadata> filter) {
+    for (var part :
+        List.of(streamsById.tailMap(streamId, false), streamsById.headMap(streamId, true))) {
+      for (StreamMetadata stream : part.values()) {
+        if (filter.test(stream)) {
+          return Optional.of(stream);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   /** Returns how many streams are being deleted. */
@@ -326,6 +345,7 @@ public final class ClusterMetadata {
   }
 
   private void putStream(StreamMetadata stream) {
+    bucketIndex.putStream(hashedStreamsById.get(stream.streamId()), stream);
     findStream(stream.streamId())
         .or(() -> findDeletedStream(stream.streamId()))
         .ifPresent(

@@ -14,8 +14,10 @@ import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -24,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** All streams that this target knows. */
+/** The streams that this target stores, or that a broker has named in a message. */
 public final class SegmentIndex {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentIndex.class);
 
@@ -33,6 +35,8 @@ public final class SegmentIndex {
   private final List<StoredSegment> corruptSegments = new ArrayList<>();
   private final Set<StoredSegment> unreadableSegments = new HashSet<>();
   private final List<UnindexedRange> unindexedRanges = new ArrayList<>();
+  private final IntObjectMap<StreamMetadata> metadataByStreamId = new IntObjectHashMap<>();
+  private final Map<Connection, Set<StoredStream>> streamsByWatcher = new HashMap<>();
   private final BitSet knownStreamIds = new BitSet();
   private int checkedStreamId;
   private boolean hasMetadata;
@@ -48,13 +52,20 @@ public final class SegmentIndex {
     if (stream == null) {
       stream = new StoredStream(streamId);
       streams.put(streamId, stream);
+      StreamMetadata metadata = metadataByStreamId.get(streamId);
+      if (metadata != null) {
+        stream.applyMetadata(metadata);
+      }
     }
     return stream;
   }
 
   /** Fences and trims as {@code metadata} allows. */
-  public void applyMetadata(StreamMetadata metadata) {
-    getOrCreateStream(metadata.streamId()).applyMetadata(metadata);
+  public void applyMetadata(StreamMetadata metadata, String targetId) {
+    metadataByStreamId.put(metadata.streamId(), metadata);
+    if (streams.containsKey(metadata.streamId()) || metadata.isStoredOn(targetId)) {
+      getOrCreateStream(metadata.streamId()).applyMetadata(metadata);
+    }
     catalog.getDamageTable().removeSegments(metadata.streamId(), metadata::isObsolete);
     knownStreamIds.set(metadata.streamId());
   }
@@ -107,8 +118,17 @@ public final class SegmentIndex {
     return corruptionCount;
   }
 
+  public void setWatchLevel(Connection connection, int streamId, WatchLevel level) {
+    StoredStream stream = getOrCreateStream(streamId);
+    stream.setWatchLevel(connection, level);
+    streamsByWatcher.computeIfAbsent(connection, _ -> new HashSet<>()).add(stream);
+  }
+
   public void removeWatcher(Connection connection) {
-    streams.values().forEach(stream -> stream.setWatchLevel(connection, WatchLevel.NONE));
+    Set<StoredStream> watchedStreams = streamsByWatcher.remove(connection);
+    if (watchedStreams != null) {
+      watchedStreams.forEach(stream -> stream.setWatchLevel(connection, WatchLevel.NONE));
+    }
   }
 
   /** Returns whether no known corruption can have cost a needed entry of {@code segmentId}. */
@@ -157,8 +177,9 @@ public final class SegmentIndex {
 
   /** Returns whether a failed read may be the reason that an entry is not in the index. */
   public boolean mayHaveUnindexedEntries(int streamId, long segmentId) {
-    StoredStream stream = streams.get(streamId);
-    return mayHaveUnindexedEntries(stream == null ? new StoredStream(streamId) : stream, segmentId);
+    boolean isKnown = streams.containsKey(streamId) || metadataByStreamId.containsKey(streamId);
+    return mayHaveUnindexedEntries(
+        isKnown ? getOrCreateStream(streamId) : new StoredStream(streamId), segmentId);
   }
 
   private boolean mayHaveUnindexedEntries(StoredStream stream, long segmentId) {

@@ -37,7 +37,7 @@ public final class StoredStream {
     return fenceEpoch;
   }
 
-  public void setWatchLevel(Connection connection, WatchLevel level) {
+  void setWatchLevel(Connection connection, WatchLevel level) {
     if (level == WatchLevel.NONE) {
       watchers.remove(connection);
     } else {
