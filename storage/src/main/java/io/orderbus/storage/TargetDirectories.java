@@ -105,7 +105,7 @@ final class TargetDirectories implements Closeable {
           "wal_size=%d bytes exceeds the %d bytes of its file system. Lower wal_size."
               .formatted(config.walBytes(), totalBytes));
     }
-    files.reserveSpace(config.walBytes() / config.walFileBytes());
+    files.reserveSpace(config.walBytes() / config.walFileBytes(), config.walFileBytes());
   }
 
   /** Returns whether {@link #openCatalog} has found the operator's acceptance. */

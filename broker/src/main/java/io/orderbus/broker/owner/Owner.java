@@ -208,8 +208,12 @@ public final class Owner implements StreamRole {
   /** Call it once for each {@link SessionTimeouts#TICK_NANOS}. */
   public void advanceSessionTimers() {
     if (state instanceof Serving serving && serving.timeouts.getSessionCount() > 0) {
+      int sessionCount = serving.timeouts.getSessionCount();
       serving.timeouts.handleTick(
           inboundMonitor.checkFailoverExpected(feeds.keySet()) || !hasResponsiveQuorum());
+      if (serving.timeouts.getSessionCount() != sessionCount) {
+        stream.timer().requestTick();
+      }
     }
   }
 

@@ -200,7 +200,8 @@ public final class ServerHost extends Host {
                 getEventLoop(),
                 network,
                 objectStoreRouter.apply(objectStoreClient));
-        yield IdleStreamCheck.startChecks(broker, getEventLoop());
+        MissedTickCheck.startChecks(broker, getEventLoop(), cluster.getSimulator());
+        yield broker;
       }
       case STORAGE -> StorageNode.start(createStorageConfig(config), getEventLoop(), network, disk);
       case CONTROLLER ->

@@ -150,15 +150,18 @@ public final class ManifestFiles {
   /**
    * Extends both copies, so that {@code walFileCount} more records and the watermarks of all
    * streams fit without free space. Follows {@link #writeFirst}.
+   *
+   * @param walFileBytes limits the space for watermarks, which matters only in a scaled-down target
    */
-  public void reserveSpace(long walFileCount) {
+  public void reserveSpace(long walFileCount, int walFileBytes) {
+    long watermarkBytes =
+        (long) (Limits.MAX_STREAMS - recordedWatermarks.size()) * WatermarkTable.WATERMARK_BYTES;
     int reservedBytes =
         Blocks.roundUp(
             Math.toIntExact(
                 buffer.limit()
                     + walFileCount * WAL_RECORD_BYTES
-                    + (long) (Limits.MAX_STREAMS - recordedWatermarks.size())
-                        * WatermarkTable.WATERMARK_BYTES));
+                    + Math.min(watermarkBytes, walFileBytes)));
     for (Path copy : copies) {
       try (DiskFile file = disk.open(copy, Disk.Mode.DIRECT_SYNC)) {
         int sizeBytes = Blocks.roundUp((int) file.getSize());

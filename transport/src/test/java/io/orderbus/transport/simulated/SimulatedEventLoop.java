@@ -28,7 +28,6 @@ public final class SimulatedEventLoop implements EventLoop {
   private long busyEndNanos;
   private long cpuNanos;
   private long iterationCount;
-  private long operationCount;
   private long unreadRequestsIteration = Long.MIN_VALUE;
   private long longestIterationNanos;
   private LongSupplier cpuClock = () -> 0;
@@ -103,7 +102,7 @@ public final class SimulatedEventLoop implements EventLoop {
   }
 
   void chargeMessage(int byteCount) {
-    operationCount++;
+    simulator.recordEffect();
     chargeCpuNanos(
         cpuCost == null
             ? (long) (byteCount * cpuNanosPerByte)
@@ -127,11 +126,6 @@ public final class SimulatedEventLoop implements EventLoop {
    */
   public long getAllocatedBytes() {
     return allocator.getAllocatedBytes();
-  }
-
-  /** Returns a number that grows with each message, task, timer and request of any kind. */
-  public long getOperationCount() {
-    return operationCount + simulator.getScheduledCount();
   }
 
   /** Returns whether the caller runs in a task of this loop. */
@@ -190,7 +184,7 @@ public final class SimulatedEventLoop implements EventLoop {
 
   private void addTask(Queue<Runnable> queue, Runnable task) {
     if (!stopped) {
-      operationCount++;
+      simulator.recordEffect();
       queue.add(task);
       scheduleIteration();
     }

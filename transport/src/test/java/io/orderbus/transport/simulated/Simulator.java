@@ -17,10 +17,13 @@ public final class Simulator {
     }
   }
 
+  private static final Runnable NO_OBSERVER = () -> {};
+
   private final Queue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private long timeNanos;
   private long nextSequence;
+  private Runnable effectObserver = NO_OBSERVER;
 
   public Simulator(long seed) {
     this.random = new SplittableRandom(seed);
@@ -36,12 +39,24 @@ public final class Simulator {
 
   /** Runs {@code task} after {@code delayNanos}. Events of one instant run in scheduling order. */
   public void schedule(long delayNanos, Runnable task) {
+    recordEffect();
     events.add(new Event(timeNanos + Math.max(0, delayNanos), nextSequence++, task));
   }
 
-  /** Returns the number of calls of {@link #schedule}. */
-  long getScheduledCount() {
-    return nextSequence;
+  /**
+   * Runs {@code task}, and calls {@code onEffect} at each message, task or timer that it starts.
+   */
+  public void observeEffects(Runnable task, Runnable onEffect) {
+    effectObserver = onEffect;
+    try {
+      task.run();
+    } finally {
+      effectObserver = NO_OBSERVER;
+    }
+  }
+
+  void recordEffect() {
+    effectObserver.run();
   }
 
   public void runFor(Duration duration) {
