@@ -17,13 +17,11 @@ public final class Simulator {
     }
   }
 
-  private static final Runnable NO_OBSERVER = () -> {};
-
   private final Queue<Event> events = new PriorityQueue<>();
   private final SplittableRandom random;
   private long timeNanos;
   private long nextSequence;
-  private Runnable effectObserver = NO_OBSERVER;
+  private Runnable effectObserver = () -> {};
 
   public Simulator(long seed) {
     this.random = new SplittableRandom(seed);
@@ -51,7 +49,7 @@ public final class Simulator {
     try {
       task.run();
     } finally {
-      effectObserver = NO_OBSERVER;
+      effectObserver = () -> {};
     }
   }
 
