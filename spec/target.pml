@@ -6,15 +6,33 @@
 /* The only index that the target accepts: the header's, or the one after its last entry. */
 #define NEXT_INDEX(segment) MAX(STORED_END(segment), segments[segment].startIndex - 1)
 
+#define PASSES_BOOT_ID_CHECK(segment, rule) \
+    (MEMBERSHIP(segment) == SAME_BOOT || (!ENFORCES(rule) && MEMBERSHIP(segment) == NEW_BOOT))
+
 /* Accepts, syncs and acknowledges one entry. */
+inline store_next_entry(segment) {
+    STORED_END(segment) = NEXT_INDEX(segment) + 1;
+    segments[segment].acknowledgedEnd[targetId] = MAX(segments[segment].acknowledgedEnd[targetId], STORED_END(segment))
+}
+
 inline accept_append(segment) {
     d_step {
-        (MEMBERSHIP(segment) == SAME_BOOT || (!ENFORCES(APPEND_CHECKS_BOOT_ID) && MEMBERSHIP(segment) == NEW_BOOT)) &&
-            segments[segment].epoch >= fencedEpoch[targetId] &&
+        PASSES_BOOT_ID_CHECK(segment, APPEND_CHECKS_BOOT_ID) && segments[segment].epoch >= fencedEpoch[targetId] &&
             NEXT_INDEX(segment) <= segments[segment].sentIndex;
-        STORED_END(segment) = NEXT_INDEX(segment) + 1;
-        segments[segment].acknowledgedEnd[targetId] =
-            MAX(segments[segment].acknowledgedEnd[targetId], STORED_END(segment))
+        store_next_entry(segment)
+    }
+}
+
+/*
+ * Another member forwards an entry as it arrives, whatever its own fence and disk say. So the copy can come at any
+ * time after the owner's send. It never creates a segment, and only its receiver acknowledges it.
+ */
+inline accept_forwarded_append(segment) {
+    d_step {
+        STORED_END(segment) > 0 && PASSES_BOOT_ID_CHECK(segment, FORWARDED_CHECKS_BOOT_ID) &&
+            (segments[segment].epoch >= fencedEpoch[targetId] || !ENFORCES(FORWARDED_CHECKS_FENCE)) &&
+            NEXT_INDEX(segment) <= segments[segment].sentIndex;
+        store_next_entry(segment)
     }
 }
 
@@ -94,6 +112,7 @@ proctype Target(byte targetId) {
     :: atomic {
         if
         :: FOR_ANY_SEGMENT(accept_append)
+        :: FOR_ANY_SEGMENT(accept_forwarded_append)
         :: restart_with_intact_disk()
         :: restart_with_empty_disk()
         :: restart_with_old_disk()

@@ -14,6 +14,7 @@ import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.snapshot.SnapshotSweeper;
+import io.orderbus.broker.targets.ForwardingPolicy;
 import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
@@ -39,6 +40,7 @@ import io.orderbus.protocol.message.ControllerMessage.RelayVersion;
 import io.orderbus.protocol.message.ControllerMessage.RequestReport;
 import io.orderbus.protocol.message.ControllerMessage.StreamReport;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
+import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -119,7 +121,11 @@ public final class BrokerNode implements Node {
                 metadata.findStream(streamId).map(StreamMetadata::getOrigins).orElse(List.of()));
     var unreadableHistory = new UnreadableHistory(eventLoop, metadata, controllers, archive);
     var clock = new TickClock(node.getHeartbeatIntervalNanos());
-    var targets = new TargetPool(node, eventLoop, peers, clock, metadata, events);
+    var loopMonitor = new LoopMonitor(node, eventLoop);
+    var forwardingPolicy =
+        new ForwardingPolicy(
+            node, eventLoop, clock, loopMonitor, config.tuning().forwardingBytesPerSecond());
+    var targets = new TargetPool(node, eventLoop, peers, clock, metadata, forwardingPolicy, events);
     var cache = new TailCache(config.cacheBytes());
     context =
         new BrokerContext(
@@ -140,7 +146,7 @@ public final class BrokerNode implements Node {
                 targets::getSyncDelayNanos,
                 cache::getOrderedBytes),
             clock,
-            new LoopMonitor(node, eventLoop),
+            loopMonitor,
             new BrokerCounters(),
             new NodeProblems());
     streams = new StreamRegistry(context, new PeerPool(node, eventLoop, peers, clock));
@@ -407,6 +413,14 @@ public final class BrokerNode implements Node {
       Owner owner = streams.findOwner(rejected.streamId());
       if (owner != null) {
         owner.handleStoreRejected(target, rejected);
+      }
+    }
+
+    @Override
+    public void handleForwardingStatus(Target target, ForwardingStatus status) {
+      Owner owner = streams.findOwner(status.streamId());
+      if (owner != null) {
+        owner.handleForwardingStatus(target, status);
       }
     }
 

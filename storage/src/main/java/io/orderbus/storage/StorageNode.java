@@ -72,8 +72,10 @@ public final class StorageNode implements Node, AutoCloseable {
     problems.addSource(store::reportCorruption);
     problems.addSource(store::reportSlowSpill);
     this.info = config.createNodeInfo(Role.STORAGE, store.getDiskId(), eventLoop.getRandom());
+    var forwarder = new EntryForwarder(eventLoop, network, metadata);
     this.listener =
-        network.listen(config.listen(), new TargetService(eventLoop, store, info.bootId()));
+        network.listen(
+            config.listen(), new TargetService(eventLoop, store, forwarder, info.bootId()));
     this.controllers =
         new ControllerClient(config, eventLoop, network, metadata, new ControllerListener());
     // The controllers confirm a command only after that heartbeat.

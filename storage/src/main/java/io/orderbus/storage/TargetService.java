@@ -20,14 +20,17 @@ import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.DiscardSegment;
+import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.ReserveSessions;
 import io.orderbus.protocol.message.TargetMessage.ResumeSegment;
+import io.orderbus.protocol.message.TargetMessage.SetForwarding;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.message.TargetMessage.WatchStream;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.storage.index.StoredSegment;
 import io.orderbus.storage.index.StoredStream;
@@ -46,13 +49,15 @@ final class TargetService implements ConnectionHandler {
   private static final Logger LOG = LoggerFactory.getLogger(TargetService.class);
 
   private final SegmentStore store;
+  private final EntryForwarder forwarder;
   private final DeferredEntries deferredEntries;
   private final long bootId;
   private final EventLoop eventLoop;
   private final long startNanos;
   private boolean hadSpace = true;
 
-  TargetService(EventLoop eventLoop, SegmentStore store, long bootId) {
+  TargetService(EventLoop eventLoop, SegmentStore store, EntryForwarder forwarder, long bootId) {
+    this.forwarder = forwarder;
     this.store = store;
     this.bootId = bootId;
     this.eventLoop = eventLoop;
@@ -72,8 +77,11 @@ final class TargetService implements ConnectionHandler {
     switch (message) {
       case StoreEntry request -> {
         checkEntry(request);
+        // The other members need not wait for this one's disk, or share its lack of space.
+        forwarder.forwardEntry(connection, request);
         deferredEntries.submitEntry(connection, request);
       }
+      case SetForwarding request -> forwarder.setDestinations(connection, request);
       case ResumeSegment request -> resumeSegment(connection, request);
       case Request(long requestId, PingTarget _) ->
           createResponder(connection, requestId, this::getTargetStatus).handleCompletion(true);
@@ -128,6 +136,7 @@ final class TargetService implements ConnectionHandler {
   public void handleClose(Connection connection, String reason, boolean timedOut) {
     LOG.debug("A connection closed: {}", reason);
     deferredEntries.dropEntries(connection);
+    forwarder.removeOwner(connection);
     store.getIndex().removeWatcher(connection);
     store.getReadQueue(true).cancelReads(connection);
     store.getReadQueue(false).cancelReads(connection);
@@ -155,12 +164,46 @@ final class TargetService implements ConnectionHandler {
   }
 
   private void handleEntry(Connection connection, StoreEntry request) {
+    if (connection.getPeer().role() == Role.STORAGE) {
+      storeForwardedEntry(request);
+      return;
+    }
     RejectReason reason = storeEntry(connection, request);
     if (reason != null) {
       connection.send(new StoreRejected(request.streamId(), request.segmentId(), reason));
     } else if (store.getSpaceLevel() != SpaceLevel.AVAILABLE) {
       connection.send(new SpaceLow(store.getSpaceLevel()));
     }
+  }
+
+  /**
+   * Drops an entry that it cannot store. The owner then sends its own copy, and learns the reason.
+   * So a target can neither raise a fence nor create a segment on another.
+   */
+  private void storeForwardedEntry(StoreEntry request) {
+    StoredStream stream = store.getIndex().getOrCreateStream(request.streamId());
+    StoredSegment segment = stream.findSegment(request.segmentId());
+    if (segment == null
+        || segment.getAcceptedIndex() == StoredSegment.NO_INDEX
+        || request.targetBootId() != bootId
+        || Segment.getEpoch(request.segmentId()) < stream.getFenceEpoch()
+        || findDefect(segment) != null) {
+      return;
+    }
+    long index = request.entry().getIndex();
+    if (index != segment.getAcceptedIndex() + 1) {
+      reportForwarding(segment, index, /* contiguous= */ index <= segment.getAcceptedIndex());
+    } else if (acceptEntry(stream, segment, request) == null) {
+      segment.setForwardedIndex(index);
+      if (store.getSpaceLevel() != SpaceLevel.AVAILABLE) {
+        segment.sendToWriter(new SpaceLow(store.getSpaceLevel()));
+      }
+    }
+  }
+
+  private static void reportForwarding(StoredSegment segment, long index, boolean contiguous) {
+    segment.sendToWriter(
+        new ForwardingStatus(segment.getStreamId(), segment.getSegmentId(), index, contiguous));
   }
 
   /** Returns null if the entry is queued or was accepted before, and otherwise why it is not. */
@@ -186,12 +229,9 @@ final class TargetService implements ConnectionHandler {
 
   private @Nullable RejectReason appendEntry(
       Connection connection, StoredStream stream, StoredSegment segment, StoreEntry request) {
-    if (segment.getRunNumber() != store.getRunNumber()) {
-      return RejectReason.WRONG_BOOT_ID;
-    }
-    // A corrupt replica cannot prove the segment's end to a takeover, so its owner must roll.
-    if (segment.isWriteFailed() || segment.isCorrupt()) {
-      return RejectReason.DISK_FAILED;
+    RejectReason defect = findDefect(segment);
+    if (defect != null) {
+      return defect;
     }
     long index = request.entry().getIndex();
     long nextIndex =
@@ -203,12 +243,29 @@ final class TargetService implements ConnectionHandler {
     }
     segment.setConnection(connection);
     if (index < nextIndex) {
+      if (index <= segment.getForwardedIndex()) {
+        reportForwarding(segment, index, /* contiguous= */ true);
+      }
       segment.reportSyncedIndex();
       return null;
     }
+    return acceptEntry(stream, segment, request);
+  }
+
+  /** Returns why {@code segment} can take no entry at all, or null. */
+  private @Nullable RejectReason findDefect(StoredSegment segment) {
+    if (segment.getRunNumber() != store.getRunNumber()) {
+      return RejectReason.WRONG_BOOT_ID;
+    }
+    // A corrupt replica cannot prove the segment's end to a takeover, so its owner must roll.
+    return segment.isWriteFailed() || segment.isCorrupt() ? RejectReason.DISK_FAILED : null;
+  }
+
+  private @Nullable RejectReason acceptEntry(
+      StoredStream stream, StoredSegment segment, StoreEntry request) {
     RejectReason reason = store.appendEntry(segment, request);
     if (reason == null) {
-      segment.setAcceptedIndex(index);
+      segment.setAcceptedIndex(request.entry().getIndex());
       stream.relayEntry(request);
     }
     return reason;

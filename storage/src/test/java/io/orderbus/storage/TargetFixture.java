@@ -178,6 +178,14 @@ final class TargetFixture {
     link.send(message);
   }
 
+  /** Returns a connected link from another target, which expects no message. */
+  Link connectOtherTarget() {
+    SimulatedEventLoop loop = createEventLoop();
+    Link other = new Link(loop, createNetwork("other", Role.STORAGE, loop), TARGET_ADDRESS);
+    waitUntil(other::isConnected);
+    return other;
+  }
+
   void sendEntries(TestSegment segment, long firstIndex, long lastIndex) {
     for (long index = firstIndex; index <= lastIndex; index++) {
       send(segment.createMessage(getBootId(), segment.createEntry(index)));

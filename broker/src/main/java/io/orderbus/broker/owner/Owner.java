@@ -27,6 +27,7 @@ import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Segment;
@@ -237,6 +238,10 @@ public final class Owner implements StreamRole {
     } else if (state instanceof Serving serving) {
       serving.repair.handleSynced(target, synced);
     }
+  }
+
+  public void handleForwardingStatus(Target target, ForwardingStatus status) {
+    chain.handleForwardingStatus(target, status);
   }
 
   public void handleStoreRejected(Target target, StoreRejected rejected) {

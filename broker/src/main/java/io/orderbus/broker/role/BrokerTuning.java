@@ -20,6 +20,8 @@ import java.time.Duration;
  * @param producerIdleTimeout the silence after which an open epoch may be evicted
  * @param readsTrimmedEntries whether a read of offloaded entries asks the targets first. Without
  *     it, a short stream is read from the object store as a long one is.
+ * @param forwardingBytesPerSecond the rate of the broker's entries from which it has the target in
+ *     its zone forward them
  */
 public record BrokerTuning(
     int entryBytes,
@@ -31,7 +33,8 @@ public record BrokerTuning(
     Duration auditInterval,
     int maxProducerCount,
     Duration producerIdleTimeout,
-    boolean readsTrimmedEntries) {
+    boolean readsTrimmedEntries,
+    long forwardingBytesPerSecond) {
   public static final BrokerTuning DEFAULT =
       new BrokerTuning(
           256 << 10,
@@ -42,7 +45,7 @@ public record BrokerTuning(
           256 << 10,
           Duration.ofSeconds(10));
 
-  /** Uses the default producer limits and {@code readsTrimmedEntries}. */
+  /** Uses the default values of the other components. */
   public BrokerTuning(
       int entryBytes,
       int checkpointBytes,
@@ -61,7 +64,8 @@ public record BrokerTuning(
         auditInterval,
         Limits.MAX_PRODUCERS_PER_STREAM,
         Limits.PRODUCER_IDLE_TIMEOUT,
-        /* readsTrimmedEntries= */ true);
+        /* readsTrimmedEntries= */ true,
+        /* forwardingBytesPerSecond= */ 10_000_000);
   }
 
   /** Returns the size of a step of background work. */
@@ -80,7 +84,8 @@ public record BrokerTuning(
         auditInterval,
         rowCount,
         idleTimeout,
-        readsTrimmedEntries);
+        readsTrimmedEntries,
+        forwardingBytesPerSecond);
   }
 
   public BrokerTuning withoutTrimmedReads() {
@@ -94,6 +99,22 @@ public record BrokerTuning(
         auditInterval,
         maxProducerCount,
         producerIdleTimeout,
-        /* readsTrimmedEntries= */ false);
+        /* readsTrimmedEntries= */ false,
+        forwardingBytesPerSecond);
+  }
+
+  public BrokerTuning withForwardingFrom(long bytesPerSecond) {
+    return new BrokerTuning(
+        entryBytes,
+        checkpointBytes,
+        checkpointInterval,
+        uncommittedBytes,
+        maxLagEntries,
+        fetchBytes,
+        auditInterval,
+        maxProducerCount,
+        producerIdleTimeout,
+        readsTrimmedEntries,
+        bytesPerSecond);
   }
 }

@@ -10,6 +10,7 @@ import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.TargetStatus;
 import io.orderbus.protocol.message.SpaceLevel;
+import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
@@ -417,6 +418,8 @@ public final class Target {
         }
         case StoreEntry relayed -> listener.handleRelayedEntry(relayed);
         case StoreRejected rejected -> listener.handleStoreRejected(Target.this, rejected);
+        case ForwardingStatus forwarding ->
+            listener.handleForwardingStatus(Target.this, forwarding);
         case SpaceLow(SpaceLevel level) -> setSpaceLevel(level);
         default -> throw MalformedDataException.createUnexpected(message);
       }

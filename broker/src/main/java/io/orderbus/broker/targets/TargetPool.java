@@ -4,6 +4,7 @@ import io.orderbus.node.NodeConfig;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -36,6 +37,8 @@ public final class TargetPool {
 
     void handleStoreRejected(Target target, StoreRejected rejected);
 
+    void handleForwardingStatus(Target target, ForwardingStatus status);
+
     void handleTargetConnect(Target target);
 
     /** Some target's link has drained its send queue. */
@@ -57,6 +60,7 @@ public final class TargetPool {
   private final Map<String, Target> targetsById = new TreeMap<>();
   private final EnsembleSelector ensembleSelector = new EnsembleSelector();
   private final ProbeScheduler probeScheduler = new ProbeScheduler();
+  private final ForwardingPolicy forwardingPolicy;
 
   /** For each zone, its targets in this broker's order of preference. */
   private List<List<Target>> rankedTargets = List.of();
@@ -70,6 +74,7 @@ public final class TargetPool {
       Network network,
       TickClock clock,
       ClusterMetadata metadata,
+      ForwardingPolicy forwardingPolicy,
       Listener listener) {
     this.config = config;
     this.eventLoop = eventLoop;
@@ -77,6 +82,7 @@ public final class TargetPool {
     this.clock = clock;
     this.metadata = metadata;
     this.listener = listener;
+    this.forwardingPolicy = forwardingPolicy;
     eventLoop.scheduleRepeating(SyncTimeouts.of(config).congestedNanos(), this::probeTargets);
   }
 
@@ -111,6 +117,10 @@ public final class TargetPool {
                 .thenComparing(Target::isSlowToRead)
                 .thenComparingInt(getLoad))
         .toList();
+  }
+
+  public ForwardingPolicy getForwardingPolicy() {
+    return forwardingPolicy;
   }
 
   public List<String> getReachableTargetIds() {
@@ -235,6 +245,7 @@ public final class TargetPool {
   }
 
   private void probeTargets() {
+    forwardingPolicy.updateRate();
     Set<String> usedIds = listener.getUsedTargetIds();
     probeScheduler.sendProbes(
         rankedTargets, target -> usedIds.contains(target.getId()) || getMembers().contains(target));

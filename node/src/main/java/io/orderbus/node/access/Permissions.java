@@ -106,10 +106,11 @@ public final class Permissions {
 
   private static Permission getForTargetMessage(TargetMessage message) {
     return switch (message) {
-      // A target relays it to followers.
+      // A target relays it to followers, and forwards it to other targets.
       case TargetMessage.StoreEntry _ -> Sender.BROKER_OR_TARGET;
       case TargetMessage.DiscardSegment _, TargetMessage.ReserveSessions _ -> Sender.BROKER;
-      case TargetMessage.Synced _ -> Sender.TARGET;
+      case TargetMessage.SetForwarding _ -> Sender.BROKER;
+      case TargetMessage.Synced _, TargetMessage.ForwardingStatus _ -> Sender.TARGET;
       case TargetMessage.StoreRejected _, TargetMessage.SpaceLow _ -> Sender.TARGET;
       case TargetMessage.WatchStream _, TargetMessage.ResumeSegment _ -> Sender.BROKER;
     };

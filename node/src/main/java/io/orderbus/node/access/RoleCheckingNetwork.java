@@ -46,7 +46,7 @@ public final class RoleCheckingNetwork implements Network {
         switch (localRole) {
           // Only brokers check the rights of clients.
           case BROKER -> EnumSet.of(Role.CLIENT, Role.BROKER);
-          case STORAGE -> EnumSet.of(Role.BROKER);
+          case STORAGE -> EnumSet.of(Role.BROKER, Role.STORAGE);
           case CONTROLLER -> EnumSet.of(Role.BROKER, Role.STORAGE, Role.CONTROLLER);
           case CLIENT -> throw new IllegalStateException("a client does not listen");
         };

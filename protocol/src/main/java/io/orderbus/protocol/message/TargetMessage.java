@@ -1,7 +1,10 @@
 package io.orderbus.protocol.message;
 
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.metadata.Member;
+import java.util.List;
 
 /** The append path between a stream's owner and a storage target. */
 public sealed interface TargetMessage extends Message {
@@ -10,7 +13,9 @@ public sealed interface TargetMessage extends Message {
    * Owner to target: stores the next entry of a segment. The entry at {@code firstIndex} creates
    * the segment. An entry that the target already has is not stored again, and is answered with the
    * segment's synced index, if any: an owner resends after it reconnects. The target relays a new
-   * entry, in this message, to the followers that watch the entries of its stream.
+   * entry, in this message, to the followers that watch the entries of its stream. From another
+   * target (see {@link SetForwarding}), it only extends a segment that the owner has created, and
+   * is dropped instead of rejected.
    *
    * @param targetBootId the target's boot id in the ensemble; the target rejects any other
    * @param commitIndex the owner's commit index, which may be above the entry's index
@@ -28,7 +33,20 @@ public sealed interface TargetMessage extends Message {
       long checkpointIndex,
       boolean soleSegment,
       Entry entry)
-      implements TargetMessage {}
+      implements TargetMessage {
+    /** Returns the message for another member. It shares the entry's buffer. */
+    public StoreEntry withTargetBootId(long bootId) {
+      return new StoreEntry(
+          streamId,
+          segmentId,
+          bootId,
+          firstIndex,
+          commitIndex,
+          checkpointIndex,
+          soleSegment,
+          entry);
+    }
+  }
 
   /**
    * Target to the connection that last wrote to the segment, and to those that watch its stream:
@@ -77,6 +95,28 @@ public sealed interface TargetMessage extends Message {
    */
   @TypeId(140)
   record ReserveSessions(int streamId, long segmentId, int sessionCount) implements TargetMessage {}
+
+  /**
+   * Owner to the member in its zone: sends each later {@link StoreEntry} of the segment on this
+   * connection to {@code destinations} too, unless the link to one is down or congested. It
+   * replaces the stream's earlier destinations, and an empty list ends the forwarding.
+   */
+  @Since(4)
+  @TypeId(180)
+  record SetForwarding(int streamId, long segmentId, List<Member> destinations)
+      implements TargetMessage {}
+
+  /**
+   * Target to owner: another target has forwarded the entry at {@code index}, and either the owner
+   * has sent it too, or it was dropped because of a gap.
+   *
+   * @param contiguous whether the target had all earlier entries, so that it can store the next
+   *     forwarded entry without the owner's copies
+   */
+  @Since(4)
+  @TypeId(181)
+  record ForwardingStatus(int streamId, long segmentId, long index, boolean contiguous)
+      implements TargetMessage {}
 
   /** The messages of a stream that a follower gets from a target. */
   enum WatchLevel {

@@ -208,13 +208,14 @@ final class LoopbackCluster implements AutoCloseable {
     BrokerTuning defaults = BrokerTuning.DEFAULT;
     BrokerTuning tuning =
         new BrokerTuning(
-            defaults.entryBytes(),
-            CHECKPOINT_BYTES,
-            defaults.checkpointInterval(),
-            defaults.uncommittedBytes(),
-            defaults.maxLagEntries(),
-            defaults.fetchBytes(),
-            defaults.auditInterval());
+                defaults.entryBytes(),
+                CHECKPOINT_BYTES,
+                defaults.checkpointInterval(),
+                defaults.uncommittedBytes(),
+                defaults.maxLagEntries(),
+                defaults.fetchBytes(),
+                defaults.auditInterval())
+            .withForwardingFrom(0);
     AccessPolicy policy =
         options.usesTls()
             ? AccessPolicy.create(Map.of(CLIENT_NAME, ClientRights.ALL))

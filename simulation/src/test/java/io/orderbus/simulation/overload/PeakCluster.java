@@ -117,12 +117,13 @@ final class PeakCluster {
 
   private static BrokerTuning scaleTuning(BrokerTuning tuning) {
     return new BrokerTuning(
-        tuning.entryBytes() / BYTE_SCALE,
-        tuning.checkpointBytes() / BYTE_SCALE,
-        tuning.checkpointInterval(),
-        tuning.uncommittedBytes() / BYTE_SCALE,
-        tuning.maxLagEntries(),
-        tuning.fetchBytes() / BYTE_SCALE,
-        tuning.auditInterval());
+            tuning.entryBytes() / BYTE_SCALE,
+            tuning.checkpointBytes() / BYTE_SCALE,
+            tuning.checkpointInterval(),
+            tuning.uncommittedBytes() / BYTE_SCALE,
+            tuning.maxLagEntries(),
+            tuning.fetchBytes() / BYTE_SCALE,
+            tuning.auditInterval())
+        .withForwardingFrom(tuning.forwardingBytesPerSecond() / BYTE_SCALE);
   }
 }

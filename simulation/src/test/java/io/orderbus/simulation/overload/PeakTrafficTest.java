@@ -33,7 +33,9 @@ final class PeakTrafficTest {
           new Budget(CLIENT, BROKER, 1, 1.1),
           // The producers of two zones in three reach the owner through a follower.
           new Budget(BROKER, BROKER, 2.0 / 3, 1.3),
-          new Budget(BROKER, STORAGE, 3, 3.1),
+          // The owner's local target forwards each entry to the two others.
+          new Budget(BROKER, STORAGE, 1, 1.1),
+          new Budget(STORAGE, STORAGE, 2, 2.0),
           // Two relays, and a notice from each target to each of three brokers.
           new Budget(STORAGE, BROKER, 2, 10.5),
           // Two readers, and an acknowledgement.

@@ -73,6 +73,7 @@ final class FaultInjector {
       case ZONE_CUT -> network.isolateHosts(zone);
       case LINK_CUT -> cutLinks(host, sampler.drawElement(hosts)::equals);
       case ROLE_CUT -> cutLinks(host, drawRole());
+      case FORWARDING_PATH -> breakForwardingPath();
       case CONTROLLER_CUT -> cutLinks(getBroker(host), peer -> peer.getRole() == Role.CONTROLLER);
       case BLOCKED_LISTEN_PORT -> network.blockListenPort(_ -> true, host::equals);
       case INBOUND_MTU -> network.dropLargePackets(_ -> true, getBroker(host)::equals);
@@ -197,6 +198,27 @@ final class FaultInjector {
       case 0 -> network.cutOneWay(host::equals, peers);
       case 1 -> network.cutOneWay(peers, host::equals);
       default -> network.cutBothWays(host::equals, peers);
+    };
+  }
+
+  private Cancellable breakForwardingPath() {
+    List<ServerHost> targets = cluster.getServers(Role.STORAGE);
+    Predicate<Host> forwarder = sampler.drawElement(targets)::equals;
+    Predicate<Host> destinations =
+        sampler.drawBoolean(0.5) ? targets::contains : sampler.drawElement(targets)::equals;
+    return switch (sampler.drawInt(0, 3)) {
+      case 0 -> network.cutOneWay(forwarder, destinations);
+      // The copies then arrive after the owner's, and after a fence or a roll.
+      case 1 ->
+          network.addDelay(
+              forwarder,
+              destinations,
+              () -> sampler.drawBoolean(0.1) ? sampler.drawNanos(1, 150) : 0);
+      case 2 -> network.limitListenPort(forwarder, destinations, drawBandwidth());
+      default -> {
+        network.resetConnections(forwarder, destinations);
+        yield Cancellable.NONE;
+      }
     };
   }
 

@@ -14,6 +14,8 @@ enum FaultKind {
   LINK_CUT,
   /** The host loses its links to all hosts of one role, in one direction or both. */
   ROLE_CUT,
+  /** What one target sends to the other targets is lost, delayed, slow or reset. */
+  FORWARDING_PATH,
   /** A broker loses its links to all controllers. */
   CONTROLLER_CUT,
   /** Packets to the host's listen port are dropped. The connections that it opens work. */

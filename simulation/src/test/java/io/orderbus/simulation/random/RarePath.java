@@ -23,6 +23,7 @@ enum RarePath {
   OVERLOAD,
   NO_SPACE,
   STORE_REJECTED,
+  FORWARDING_GAP,
   CORRUPTION_REPORTED,
   WRITE_NOT_COMMITTED,
   PRODUCER_PAGING,
@@ -42,6 +43,7 @@ enum RarePath {
           case TargetMessage.StoreEntry store
               when store.entry().getType() == EntryType.PRODUCER_PAGING ->
               PRODUCER_PAGING;
+          case TargetMessage.ForwardingStatus status when !status.contiguous() -> FORWARDING_GAP;
           case TargetMessage.StoreRejected _ -> STORE_REJECTED;
           case Response(_, SegmentStatus status) when !status.intact() -> CORRUPTION_REPORTED;
           case Response(_, Result.WriteNotCommitted _) -> WRITE_NOT_COMMITTED;

@@ -57,6 +57,10 @@ final class Sampler {
       // Every offloaded entry that is not cached then comes from the object store.
       tuning = tuning.withoutTrimmedReads();
     }
+    if (drawBoolean(0.7)) {
+      // The load is always above the first rate, and can cross the second in both directions.
+      tuning = tuning.withForwardingFrom(drawBoolean(0.7) ? 0 : drawLogUniform(10_000, 1_000_000));
+    }
     return new ClusterConfig(
         drawBoolean(0.15) ? 2 : 1,
         drawBoolean(0.2) ? 2 : 1,

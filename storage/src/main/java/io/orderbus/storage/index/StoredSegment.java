@@ -3,6 +3,7 @@ package io.orderbus.storage.index;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.SpaceLevel;
+import io.orderbus.protocol.message.TargetMessage;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
@@ -35,6 +36,7 @@ public final class StoredSegment {
   private @Nullable Extent lastExtent;
   private @Nullable Connection connection;
   private long acceptedIndex = NO_INDEX;
+  private long forwardedIndex = NO_INDEX;
   private long syncedIndex = NO_INDEX;
   private long reportedIndex = NO_INDEX;
   private long commitIndex = NO_INDEX;
@@ -76,6 +78,15 @@ public final class StoredSegment {
 
   public void setAcceptedIndex(long index) {
     acceptedIndex = index;
+  }
+
+  /** Returns the last accepted entry whose first copy came from another target. */
+  public long getForwardedIndex() {
+    return forwardedIndex;
+  }
+
+  public void setForwardedIndex(long index) {
+    forwardedIndex = index;
   }
 
   public long getSyncedIndex() {
@@ -138,9 +149,7 @@ public final class StoredSegment {
 
   /** Tells the segment's writer that one more WAL file would make the level {@code LOW}. */
   public void reportWalNearlyFull() {
-    if (connection != null) {
-      connection.send(new SpaceLow(SpaceLevel.AVAILABLE));
-    }
+    sendToWriter(new SpaceLow(SpaceLevel.AVAILABLE));
   }
 
   /** Notes that accepted entries were not synced, and tells the segment's writer once. */
@@ -153,8 +162,13 @@ public final class StoredSegment {
 
   /** Tells the segment's writer that the segment accepts no more entries. */
   void reportRejection(RejectReason reason) {
+    sendToWriter(new StoreRejected(streamId, segmentId, reason));
+  }
+
+  /** Sends {@code message} on the connection that receives the sync notices, if there is one. */
+  public void sendToWriter(TargetMessage message) {
     if (connection != null) {
-      connection.send(new StoreRejected(streamId, segmentId, reason));
+      connection.send(message);
     }
   }
 

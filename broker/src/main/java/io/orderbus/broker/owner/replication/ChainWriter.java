@@ -14,6 +14,7 @@ import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
 import io.orderbus.protocol.message.StreamChange.PrepareRoll;
+import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
@@ -173,11 +174,12 @@ public final class ChainWriter {
   }
 
   public void handleSynced(Target target, Synced synced) {
-    MemberWriter member = findMember(target, synced.segmentId());
-    if (member != null) {
+    SegmentWriter writer = findWriter(synced.segmentId());
+    MemberWriter member = writer == null ? null : writer.findMember(target);
+    if (writer != null && member != null) {
       long previousIndex = member.getSyncedIndex();
-      member.handleSynced(synced.syncedIndex());
-      if (!target.getZone().equals(stream.broker().config().zone())) {
+      writer.handleSynced(member, synced.syncedIndex());
+      if (!member.isLocal()) {
         stream
             .broker()
             .counters()
@@ -192,8 +194,16 @@ public final class ChainWriter {
     }
   }
 
+  public void handleForwardingStatus(Target target, ForwardingStatus status) {
+    SegmentWriter writer = findWriter(status.segmentId());
+    if (writer != null) {
+      writer.handleForwardingStatus(target, status);
+    }
+  }
+
   public void handleRejected(Target target, StoreRejected rejected) {
-    MemberWriter member = findMember(target, rejected.segmentId());
+    SegmentWriter writer = findWriter(rejected.segmentId());
+    MemberWriter member = writer == null ? null : writer.findMember(target);
     if (member != null) {
       member.handleRejected(rejected.reason());
       // During a roll, this owner's next segment can also be what fences the current one.
@@ -344,7 +354,7 @@ public final class ChainWriter {
     }
     rollWasPaced = rollLackedSpace;
     consecutiveRollCount = rollLackedSpace ? consecutiveRollCount + 1 : 1;
-    next = new SegmentWriter(stream, proposer.allocateSegmentId(), ensemble);
+    next = new SegmentWriter(stream, proposer.allocateSegmentId(), ensemble, this::sendEntries);
     if (rollLackedSpace) {
       // A target's queue must fit in its free WAL files, although spill may have more space.
       next.paceEntries(log.getLastIndex());
@@ -423,13 +433,13 @@ public final class ChainWriter {
     advanceCommitIndex();
   }
 
-  private @Nullable MemberWriter findMember(Target target, long segmentId) {
+  private @Nullable SegmentWriter findWriter(long segmentId) {
     if (partialRoll != null && partialRoll.getWriter().getSegmentId() == segmentId) {
-      return partialRoll.getWriter().findMember(target);
+      return partialRoll.getWriter();
     }
     if (current != null && current.getSegmentId() == segmentId) {
-      return current.findMember(target);
+      return current;
     }
-    return next != null && next.getSegmentId() == segmentId ? next.findMember(target) : null;
+    return next != null && next.getSegmentId() == segmentId ? next : null;
   }
 }

@@ -23,6 +23,7 @@ final class MemberWriter {
   private final Segment segment;
   private final Member member;
   private final Target target;
+  private final boolean local;
   private final Entry header;
   private final long headerIndex;
   private final TickClock clock;
@@ -35,6 +36,9 @@ final class MemberWriter {
   private long maxIndex = Long.MAX_VALUE;
   private int reservedSessionCount = UNKNOWN_COUNT;
   private boolean failed;
+
+  /** Whether another member forwards the entries, so that {@code nextIndex} is out of date. */
+  private boolean suspended;
 
   /** Whether the member has not answered since a reconnection, so a fence may have been missed. */
   private boolean resuming;
@@ -54,6 +58,7 @@ final class MemberWriter {
     this.stream = stream;
     this.segment = segment;
     this.member = member;
+    this.local = member.zone().equals(stream.broker().config().zone());
     this.header = header;
     this.headerIndex = header.getIndex();
     this.target = stream.broker().targets().getTarget(member.targetId());
@@ -104,6 +109,7 @@ final class MemberWriter {
     }
     StreamLog log = stream.log();
     while (!failed
+        && !suspended
         && nextIndex <= Math.min(log.getLastIndex(), maxIndex)
         && target.getLink().isWritable()
         && !isWindowFull()) {
@@ -125,6 +131,36 @@ final class MemberWriter {
                   soleSegment,
                   entry));
       nextIndex++;
+      if (local) {
+        stream.broker().targets().getForwardingPolicy().recordLocalBytes(entry.getLength());
+      }
+    }
+  }
+
+  /** Returns whether the member is in the owner's zone. */
+  boolean isLocal() {
+    return local;
+  }
+
+  /** Returns whether the member has synced the header. */
+  boolean hasSegment() {
+    return syncedIndex >= headerIndex;
+  }
+
+  long getNextIndex() {
+    return nextIndex;
+  }
+
+  /** Stops sending entries, because another member forwards them. */
+  void suspendEntries() {
+    suspended = true;
+  }
+
+  /** Sends entries again. Any that the member has not synced may have been dropped on the way. */
+  void resumeEntries() {
+    if (suspended) {
+      suspended = false;
+      nextIndex = Math.max(nextIndex, syncedIndex + 1);
     }
   }
 

@@ -44,7 +44,7 @@ final class PartialRoll {
     this.stream = stream;
     this.proposer = proposer;
     this.prefixEndIndex = prefixEndIndex;
-    writer = new SegmentWriter(stream, proposer.allocateSegmentId(), ensemble);
+    writer = new SegmentWriter(stream, proposer.allocateSegmentId(), ensemble, () -> {});
     segment = writer.getSegment().toPartial();
     tailHolder = Objects.requireNonNull(writer.findMember(getTarget(stream, holder)));
     writer.paceEntries(stream.log().getLastIndex());

@@ -5,6 +5,7 @@ import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.SpaceLevel;
+import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import java.util.Arrays;
@@ -18,8 +19,17 @@ final class SegmentWriter {
   private final Entry header;
   private final MemberWriter[] members;
 
-  /** Starts a segment after the log's commit index. */
-  SegmentWriter(StreamContext stream, long segmentId, List<Member> ensemble) {
+  /** Null if no member is in the owner's zone. */
+  private final @Nullable SegmentForwarding forwarding;
+
+  /**
+   * Starts a segment after the log's commit index.
+   *
+   * @param onForwardingStop must call {@link #sendEntries}. It runs only for a segment that has
+   *     been the sole one.
+   */
+  SegmentWriter(
+      StreamContext stream, long segmentId, List<Member> ensemble, Runnable onForwardingStop) {
     StreamLog log = stream.log();
     segment = new Segment(segmentId, log.getCommitIndex() + 1, log.getCommitOffset(), ensemble);
     header = log.createCheckpoint();
@@ -27,6 +37,15 @@ final class SegmentWriter {
         ensemble.stream()
             .map(member -> new MemberWriter(stream, segment, member, header))
             .toArray(MemberWriter[]::new);
+    forwarding =
+        Arrays.stream(members)
+            .filter(MemberWriter::isLocal)
+            .findFirst()
+            .map(
+                local ->
+                    new SegmentForwarding(
+                        stream, segmentId, local, List.of(members), onForwardingStop))
+            .orElse(null);
   }
 
   Segment getSegment() {
@@ -94,7 +113,25 @@ final class SegmentWriter {
         >= Segment.QUORUM;
   }
 
+  void handleSynced(MemberWriter member, long syncedIndex) {
+    member.handleSynced(syncedIndex);
+    if (forwarding != null) {
+      forwarding.handleSynced(member);
+    }
+  }
+
+  void handleForwardingStatus(Target target, ForwardingStatus status) {
+    MemberWriter member = findMember(target);
+    if (forwarding != null && member != null) {
+      forwarding.handleStatus(member, status);
+    }
+  }
+
   void sendEntries(boolean soleSegment) {
+    if (forwarding != null) {
+      // A segment that is not in the chain yet can be paced, limited or discarded.
+      forwarding.prepareRoutes(/* mayStart= */ soleSegment);
+    }
     for (MemberWriter member : members) {
       member.sendEntries(soleSegment);
     }
@@ -129,6 +166,9 @@ final class SegmentWriter {
 
   void close() {
     header.bytes().release();
+    if (forwarding != null) {
+      forwarding.close();
+    }
   }
 
   private long countMembers(Predicate<MemberWriter> predicate) {
