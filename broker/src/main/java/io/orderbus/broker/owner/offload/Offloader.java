@@ -96,7 +96,12 @@ final class Offloader {
   private OffloadConfirmation confirmation;
   private WatermarkWriter markerWriter;
 
-  Offloader(StreamContext stream, ChangeProposer proposer, ArchiveMaintenance maintenance) {
+  /** Starts at {@code earlierEnd}, up to which the bucket has unconfirmed objects. */
+  Offloader(
+      StreamContext stream,
+      ChangeProposer proposer,
+      ArchiveMaintenance maintenance,
+      LogPosition earlierEnd) {
     this.maintenance = maintenance;
     this.stream = stream;
     this.proposer = proposer;
@@ -104,12 +109,14 @@ final class Offloader {
     this.bufferPolicy = new UploadBufferPolicy(stream);
     this.allocator = stream.broker().eventLoop().getAllocator();
     StreamMetadata metadata = stream.getMetadata();
-    storedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
-    confirmedEnd = storedEnd;
-    candidateEnd = storedEnd;
-    markedEnd = storedEnd;
+    confirmedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
+    candidateEnd = confirmedEnd;
+    markedEnd = confirmedEnd;
+    storedEnd = earlierEnd.index() > confirmedEnd.index() ? earlierEnd : confirmedEnd;
     objectStart = storedEnd;
     confirmation = createConfirmation();
+    confirmation.addObjects(
+        storedEnd, stream.log().countCachedBytes(confirmedEnd.index(), storedEnd.index() - 1));
     markerWriter = startMarkerWriter();
     searchEndIndex = stream.log().getCommitIndex();
     repeatedIndex = searchEndIndex > metadata.offloadedIndex() ? searchEndIndex : 0;
@@ -168,7 +175,7 @@ final class Offloader {
             .broker()
             .archive()
             .createWatermarkWriter(stream.getStreamId(), this::handleMarkerStored);
-    writer.storeMarker(storedEnd);
+    writer.storeMarker(confirmedEnd);
     return writer;
   }
 

@@ -15,11 +15,15 @@ public final class StreamArchiver {
   /** Leaves the event loop to the takeover and the producers' backlog. */
   private static final long START_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
 
+  /** After this long, offload starts without the {@link EarlierUploads}. */
+  private static final long LISTING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final StreamContext stream;
   private final ChangeProposer proposer;
   private final ArchiveMaintenance maintenance;
   private final long takeoverStartNanos;
   private final BackgroundScheduler.Task startTask = this::startArchiving;
+  private @Nullable EarlierUploads earlierUploads;
   private @Nullable Offloader offloader;
   private boolean started;
 
@@ -58,6 +62,9 @@ public final class StreamArchiver {
   public void close() {
     stream.broker().scheduler().cancelTask(WorkClass.ARCHIVE_START, startTask);
     maintenance.close();
+    if (earlierUploads != null) {
+      earlierUploads.cancel();
+    }
     if (offloader != null) {
       offloader.close();
     }
@@ -65,14 +72,22 @@ public final class StreamArchiver {
 
   /** Creates {@code offloader} once the bucket has the stream's descriptor. */
   private void updateMaintenance() {
+    if (earlierUploads == null) {
+      earlierUploads = new EarlierUploads(stream);
+    }
     if (!started && stream.timer().hasElapsed(START_DELAY_NANOS, takeoverStartNanos)) {
       stream.broker().scheduler().submitTask(WorkClass.ARCHIVE_START, startTask);
     }
     if (started || !maintenance.isStreamDescribed()) {
       maintenance.update();
     }
-    if (offloader == null && started && maintenance.isStreamDescribed()) {
-      offloader = new Offloader(stream, proposer, maintenance);
+    if (offloader == null
+        && started
+        && maintenance.isStreamDescribed()
+        && (!earlierUploads.isPending()
+            || stream.timer().hasElapsed(LISTING_TIMEOUT_NANOS, takeoverStartNanos))) {
+      earlierUploads.cancel();
+      offloader = new Offloader(stream, proposer, maintenance, earlierUploads.getEnd());
     }
   }
 
