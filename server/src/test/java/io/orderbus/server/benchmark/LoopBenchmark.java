@@ -39,7 +39,10 @@ final class LoopBenchmark implements Callable<Integer> {
   @Option(names = "--period-micros", description = "The time between two iterations of a loop.")
   private long periodMicros = 1000;
 
-  @Option(names = "--rate-factors", split = ",", description = "Multiples of the venue's peak.")
+  @Option(names = "--mix", description = "The streams and their rates: ${COMPLETION-CANDIDATES}.")
+  private PeakLoad.Mix mix = PeakLoad.Mix.VENUE;
+
+  @Option(names = "--rate-factors", split = ",", description = "Multiples of the mix's rates.")
   private double[] rateFactors = {1};
 
   @Option(names = "--warm-up-rounds", description = "Rounds before the first measurement.")
@@ -58,7 +61,7 @@ final class LoopBenchmark implements Callable<Integer> {
     System.out.println("huge_page_heap_bytes=" + HugePages.collapseHeap());
     Duration period = Duration.ofNanos(periodMicros * 1000);
     var cluster = new SteppedCluster(period, Path.of(System.getProperty("java.io.tmpdir")));
-    PeakLoad load = new PeakLoad(cluster);
+    PeakLoad load = new PeakLoad(cluster, mix);
     for (int round = 0; round < warmUpRoundCount; round += WINDOW_ROUND_COUNT) {
       runWindow(
           cluster,

@@ -17,16 +17,40 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.DoubleStream;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
- * The traffic of {@code workloads/venue-peak.yaml}, without its bursts. Each of 12 gateways sends
+ * The traffic of a workload, without its bursts. Each of 12 gateways sends
  * orders to all streams. A stream's matcher answers each order, and its standby only reads.
  */
 final class PeakLoad {
-  private static final int STREAM_COUNT = 48;
-  private static final double HOT_ORDERS_PER_SECOND = 200_000;
-  private static final double OTHER_ORDERS_PER_SECOND = 550_000;
+  /** The order rates of the streams. */
+  enum Mix {
+    /** The 48 streams of {@code workloads/venue-peak.yaml}. */
+    VENUE,
+    /** The 512 busy streams of {@code workloads/instruments.yaml}. */
+    INSTRUMENTS;
+
+    double[] computeOrderRates() {
+      return switch (this) {
+        case VENUE ->
+            DoubleStream.concat(DoubleStream.of(200_000), splitRate(550_000, 47, 1)).toArray();
+        case INSTRUMENTS -> splitRate(365_000, 512, 0.8).toArray();
+      };
+    }
+
+    private static DoubleStream splitRate(double rate, int streamCount, double zipfExponent) {
+      double[] weights =
+          IntStream.rangeClosed(1, streamCount)
+              .mapToDouble(rank -> Math.pow(rank, -zipfExponent))
+              .toArray();
+      double weightSum = DoubleStream.of(weights).sum();
+      return DoubleStream.of(weights).map(weight -> rate * weight / weightSum);
+    }
+  }
+
   private static final int RECORD_BYTES = 200;
   private static final byte ORDER = 0;
   private static final byte OUTPUT = 1;
@@ -54,34 +78,48 @@ final class PeakLoad {
   private long readRecordCount;
   private long refusedWriteCount;
 
-  PeakLoad(SteppedCluster cluster) throws InterruptedException {
+  PeakLoad(SteppedCluster cluster, Mix mix) throws InterruptedException {
     Admin admin = cluster.getClients(ZONES.getFirst()).getFirst().getAdmin();
-    double weightSum = IntStream.range(1, STREAM_COUNT).mapToDouble(rank -> 1.0 / rank).sum();
-    for (int index = 0; index < STREAM_COUNT; index++) {
-      String name = "orders-" + index;
-      cluster.awaitResults(List.of(admin.createStreamAsync(name)));
-      List<CompletableFuture<Producer>> gateways = new ArrayList<>();
-      for (String zone : ZONES) {
-        List<OrderbusClient> clients = cluster.getClients(zone);
-        for (OrderbusClient client : clients.subList(1, clients.size())) {
-          gateways.add(client.openProducerAsync(name, "gateway-" + gateways.size(), LISTENER));
-        }
-      }
-      OrderbusClient matcher = cluster.getClients(ZONES.get(index % ZONES.size())).getFirst();
-      OrderbusClient standby = cluster.getClients(ZONES.get((index + 1) % ZONES.size())).getFirst();
-      List<StreamReader> readers =
+    double[] orderRates = mix.computeOrderRates();
+    // A larger mix opens several streams at a time, to start within a minute.
+    int groupSize = Math.ceilDiv(orderRates.length, 16);
+    for (int start = 0; start < orderRates.length; start += groupSize) {
+      List<Integer> indexes =
+          IntStream.range(start, Math.min(start + groupSize, orderRates.length)).boxed().toList();
+      cluster.awaitResults(
+          indexes.stream().map(index -> admin.createStreamAsync("orders-" + index)).toList());
+      streams.addAll(
           cluster.awaitResults(
-              List.of(matcher.openReaderAsync(name, 0), standby.openReaderAsync(name, 0)));
-      streams.add(
-          new StreamLoad(
-              index == 0 ? HOT_ORDERS_PER_SECOND : OTHER_ORDERS_PER_SECOND / weightSum / index,
-              cluster.awaitResults(gateways),
-              cluster
-                  .awaitResults(List.of(matcher.openProducerAsync(name, "matcher", LISTENER)))
-                  .getFirst(),
-              readers.getFirst(),
-              readers.getLast()));
+              indexes.stream().map(index -> openStream(cluster, index, orderRates[index])).toList()));
     }
+  }
+
+  private static CompletableFuture<StreamLoad> openStream(
+      SteppedCluster cluster, int index, double ordersPerSecond) {
+    String name = "orders-" + index;
+    List<CompletableFuture<Producer>> gateways = new ArrayList<>();
+    for (String zone : ZONES) {
+      List<OrderbusClient> clients = cluster.getClients(zone);
+      for (OrderbusClient client : clients.subList(1, clients.size())) {
+        gateways.add(client.openProducerAsync(name, "gateway-" + gateways.size(), LISTENER));
+      }
+    }
+    OrderbusClient matcher = cluster.getClients(ZONES.get(index % ZONES.size())).getFirst();
+    OrderbusClient standby = cluster.getClients(ZONES.get((index + 1) % ZONES.size())).getFirst();
+    var producer = matcher.openProducerAsync(name, "matcher", LISTENER);
+    var matcherReader = matcher.openReaderAsync(name, 0);
+    var standbyReader = standby.openReaderAsync(name, 0);
+    return CompletableFuture.allOf(
+            Stream.concat(gateways.stream(), Stream.of(producer, matcherReader, standbyReader))
+                .toArray(CompletableFuture<?>[]::new))
+        .thenApply(
+            _ ->
+                new StreamLoad(
+                    ordersPerSecond,
+                    gateways.stream().map(CompletableFuture::join).toList(),
+                    producer.join(),
+                    matcherReader.join(),
+                    standbyReader.join()));
   }
 
   /** Sends the orders of {@code period}, and handles what the readers have received. */
