@@ -40,7 +40,7 @@ class DeliveryFilterTest {
     ByteBuf batch = Unpooled.buffer();
     BatchWriter writer = new BatchWriter();
     writer.begin(batch, 1, 1, 1);
-    writer.addEncodedRecords(Unpooled.wrappedBuffer(records), 0, length);
+    writer.addEncodedRecords(records, 0, length);
     writer.finish();
     return batch;
   }

@@ -1,6 +1,6 @@
 package io.orderbus.client.internal;
 
-import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.log.BatchWriter;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
@@ -51,6 +51,7 @@ final class BrokerLink {
   private final DeliveryMonitor deliveries;
   private final long creationNanos;
   private final MessageBatcher appends;
+  private final BatchWriter batchWriter = new BatchWriter();
   private final Set<DeferredTask> blockedTasks = new LinkedHashSet<>();
   private UploadMonitor uploads = new UploadMonitor();
   private ClientMessage.@Nullable FairShare fairShare;
@@ -184,10 +185,11 @@ final class BrokerLink {
     blockedTasks.add(task);
   }
 
-  /** Adds whole batches to this iteration's append. */
-  void addBatches(ByteBuf source, int index, int length) {
+  /** Starts a batch of {@code length} bytes in this iteration's append. The caller finishes it. */
+  BatchWriter beginBatch(int streamId, long producerEpoch, long baseSequence, int length) {
     uploads.recordSend(length);
-    appends.startItem().writeBytes(source.internalNioBuffer(index, length));
+    batchWriter.begin(appends.startItem(), streamId, producerEpoch, baseSequence);
+    return batchWriter;
   }
 
   /** Sends {@code message} after the batches added so far. */

@@ -1,23 +1,26 @@
 package io.orderbus.client.internal;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.orderbus.client.ProducerPosition;
 import io.orderbus.client.RejectReason;
-import io.orderbus.client.internal.write.ChunkQueue;
+import io.orderbus.client.internal.write.WriteCursor;
+import io.orderbus.client.internal.write.WriteQueue;
 import io.orderbus.client.internal.write.ProducerGate;
 import io.orderbus.client.internal.write.ResultReporter;
 import io.orderbus.client.internal.write.SendWindow;
 import io.orderbus.client.internal.write.TransmittedWrites;
 import io.orderbus.client.internal.write.WriteFormat;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.log.BatchFormat;
 import io.orderbus.protocol.log.BatchWriter;
 import java.nio.ByteBuffer;
 
 /**
  * A producer's writes that have no final outcome, in send order: first the transmitted ones, then
  * the queued ones. It turns queued writes into batches, and reports every result.
+ *
+ * <p>A write stays in one place until its outcome. Each transmission encodes its batch from there, so an
+ * acknowledgement reads only the writes' headers.
  */
 final class WritePipeline {
   private final ByteBufAllocator allocator;
@@ -25,17 +28,16 @@ final class WritePipeline {
   private final ProducerGate gate;
   private final ResultReporter reporter;
   private final SendWindow window = new SendWindow();
-  private final BatchWriter batchWriter = new BatchWriter();
-  private final BatchReader batchReader = new BatchReader();
+  private final WriteQueue writes;
 
-  /** Writes in {@link WriteFormat}. Those of one chunk become one batch. */
-  private final ChunkQueue queuedWrites;
+  /** After the last transmitted write, if there is one; see {@link #getQueuedStart}. */
+  private final WriteCursor queuedStart = new WriteCursor();
 
-  private final ChunkQueue transmittedBatches;
+  /** After the last batch that the session was sent, while that is unacknowledged. */
+  private final WriteCursor sentEnd = new WriteCursor();
 
-  /** The writes in {@link #transmittedBatches}. */
+  private long sentSequence;
   private TransmittedWrites transmittedWrites;
-
   private int unacknowledgedBytes;
 
   // These count writes in WriteFormat, as the gate does.
@@ -51,16 +53,15 @@ final class WritePipeline {
     this.streamId = streamId;
     this.gate = gate;
     this.reporter = reporter;
-    this.queuedWrites = new ChunkQueue(allocator);
-    this.transmittedWrites = new TransmittedWrites(allocator, reporter, 0, 0);
-    this.transmittedBatches = new ChunkQueue(allocator);
+    this.writes = new WriteQueue(allocator);
+    this.transmittedWrites = new TransmittedWrites(writes, reporter, 0, 0);
   }
 
   /** Starts an epoch. The previous one has no transmitted write left. */
   void beginEpoch(ProducerPosition position) {
     transmittedWrites =
         new TransmittedWrites(
-            allocator, reporter, position.producerEpoch(), position.lastSequence());
+            writes, reporter, position.producerEpoch(), position.lastSequence());
     unknownReported = false;
   }
 
@@ -73,7 +74,7 @@ final class WritePipeline {
   }
 
   boolean isEmpty() {
-    return queuedWrites.isEmpty() && transmittedWrites.isEmpty();
+    return writes.isEmpty();
   }
 
   /** Returns whether a transmitted write has no result at all yet. */
@@ -88,14 +89,8 @@ final class WritePipeline {
 
   /** Returns the time until the oldest write without a result is due, or {@link Long#MAX_VALUE}. */
   long getRemainingNanos(long timeNanos) {
-    if (!hasUnansweredTransmission() && queuedWrites.isEmpty()) {
-      return Long.MAX_VALUE;
-    }
-    ByteBuf chunk =
-        hasUnansweredTransmission()
-            ? transmittedWrites.getFirstChunk()
-            : queuedWrites.getFirstChunk();
-    return chunk.getLong(chunk.readerIndex() + WriteFormat.DEADLINE) - timeNanos;
+    WriteCursor oldest = unknownReported ? getQueuedStart() : writes.getFirst();
+    return oldest.findWrite() ? oldest.getDeadlineNanos() - timeNanos : Long.MAX_VALUE;
   }
 
   /** Returns the total length of the writes that were acknowledged as their first result. */
@@ -109,10 +104,7 @@ final class WritePipeline {
 
   /** Returns the length of the oldest unacknowledged batch, or 0. */
   int getOldestBatchLength() {
-    return !transmittedBatches.isEmpty()
-            && batchReader.reset(transmittedBatches.getFirstChunk()).nextBatch()
-        ? batchReader.getLength()
-        : 0;
+    return transmittedWrites.isEmpty() ? 0 : writes.getFirst().getBatchLength();
   }
 
   SendWindow getWindow() {
@@ -120,7 +112,7 @@ final class WritePipeline {
   }
 
   void addWrite(ByteBuffer write) {
-    queuedWrites.reserve(write.remaining()).writeBytes(write);
+    writes.addWrite(write);
   }
 
   /** Rejects a write instead of adding it. */
@@ -134,71 +126,77 @@ final class WritePipeline {
   }
 
   boolean canTransmit() {
-    return window.hasCapacity() && (needsRetransmission() || !queuedWrites.isEmpty());
+    return window.hasCapacity() && (needsRetransmission() || getQueuedStart().findWrite());
   }
 
   /** Transmits the next batches that the session lacks. Requires {@link #canTransmit}. */
   void transmitNext(BrokerLink broker) {
-    if (needsRetransmission()) {
-      retransmitChunk(broker);
-    } else {
-      transmitBatch(broker);
+    if (window.getSentBytes() == 0) {
+      sentEnd.moveTo(writes.getFirst());
+      sentSequence = getAckedSequence();
     }
+    sentEnd.findWrite();
+    if (!needsRetransmission()) {
+      createBatch();
+    }
+    int length = 0;
+    do {
+      length += sendBatch(broker);
+    } while (sentSequence < transmittedWrites.getLastSequence() && !sentEnd.isAtChunkEnd());
+    window.handleSent(length, broker.getUploadMonitor().getSentBytes());
   }
 
   private boolean needsRetransmission() {
     return window.getSentBytes() < unacknowledgedBytes;
   }
 
-  /** Coalesces the oldest queued writes into a batch with the next sequences, and transmits it. */
-  private void transmitBatch(BrokerLink broker) {
-    ByteBuf writes = queuedWrites.getFirstChunk();
-    int writeBytes = writes.readableBytes();
-    // One write's header is as long as a batch's header and cursor, so the batch is no longer.
-    ByteBuf output = transmittedBatches.reserve(writeBytes);
-    int batchIndex = output.writerIndex();
-    batchWriter.begin(
-        output, streamId, getProducerEpoch(), transmittedWrites.getLastSequence() + 1);
-    int cursorIndex = -1;
-    for (int index = writes.readerIndex(); index < writes.writerIndex(); ) {
-      int end = index + writes.getInt(index + WriteFormat.LENGTH);
-      batchWriter.addEncodedRecords(writes, index + WriteFormat.HEADER_BYTES, end);
-      if ((WriteFormat.getFlags(writes, index) & WriteFormat.CURSOR_FLAG) != 0) {
-        cursorIndex = index + WriteFormat.CURSOR;
-      }
-      transmittedWrites.addWrite(writes, index);
-      index = end;
+  private WriteCursor getQueuedStart() {
+    if (transmittedWrites.isEmpty()) {
+      queuedStart.moveTo(writes.getFirst());
     }
-    if (cursorIndex < 0) {
-      batchWriter.finish();
-    } else {
-      batchWriter.finish(writes.getLong(cursorIndex));
+    return queuedStart;
+  }
+
+  /** Coalesces the queued writes from {@link #sentEnd} to the end of their chunk into a batch. */
+  private void createBatch() {
+    int batchLength = BatchFormat.HEADER_BYTES;
+    int writeBytes = 0;
+    boolean hasCursor = false;
+    for (queuedStart.moveTo(sentEnd); !queuedStart.isAtChunkEnd(); queuedStart.skipWrite()) {
+      batchLength += queuedStart.getLength() - WriteFormat.HEADER_BYTES;
+      writeBytes += queuedStart.getLength();
+      hasCursor |= queuedStart.hasCursor();
+      transmittedWrites.addWrite(queuedStart);
     }
-    queuedWrites.removeBytes(writeBytes);
+    batchLength += hasCursor ? BatchFormat.CURSOR_BYTES : 0;
+    sentEnd.setBatch(batchLength, (int) (transmittedWrites.getLastSequence() - sentSequence));
     transmittedWriteBytes += writeBytes;
-    gate.setTransmittedBytes(transmittedWriteBytes);
-    gate.releaseBytes(writeBytes);
-    int batchLength = output.writerIndex() - batchIndex;
+    gate.markTransmitted(writeBytes);
     unacknowledgedBytes += batchLength;
-    sendBatches(broker, output, batchIndex, batchLength);
   }
 
-  /** Transmits the first unsent batches again, unchanged, up to the end of their chunk. */
-  private void retransmitChunk(BrokerLink broker) {
-    int skippedBytes = window.getSentBytes();
-    for (ByteBuf chunk : transmittedBatches.getChunks()) {
-      int length = chunk.readableBytes() - skippedBytes;
-      if (length > 0) {
-        sendBatches(broker, chunk, chunk.readerIndex() + skippedBytes, length);
-        return;
+  /** Sends the batch at {@link #sentEnd}, with the same bytes each time. Returns its length. */
+  private int sendBatch(BrokerLink broker) {
+    int length = sentEnd.getBatchLength();
+    BatchWriter batch = broker.beginBatch(streamId, getProducerEpoch(), sentSequence + 1, length);
+    boolean hasCursor = false;
+    long cursor = 0;
+    for (long lastSequence = sentSequence + sentEnd.getBatchRecordCount();
+        sentSequence < lastSequence;
+        sentEnd.skipWrite()) {
+      sentEnd.copyRecordsTo(batch);
+      sentSequence += sentEnd.getRecordCount();
+      if (sentEnd.hasCursor()) {
+        hasCursor = true;
+        cursor = sentEnd.getCursor();
       }
-      skippedBytes = -length;
     }
-  }
-
-  private void sendBatches(BrokerLink broker, ByteBuf source, int index, int length) {
-    broker.addBatches(source, index, length);
-    window.handleSent(length, broker.getUploadMonitor().getSentBytes());
+    if (hasCursor) {
+      batch.finish(cursor);
+    } else {
+      batch.finish();
+    }
+    return length;
   }
 
   /**
@@ -210,13 +208,12 @@ final class WritePipeline {
     if (!transmittedWrites.isNewAck(baseSequence, recordCount)) {
       return false;
     }
-    if (!batchReader.reset(transmittedBatches.getFirstChunk()).nextBatch()
-        || batchReader.getRecordCount() != recordCount) {
+    if (writes.getFirst().getBatchRecordCount() != recordCount) {
       throw transmittedWrites.createAckError(baseSequence, recordCount);
     }
-    unacknowledgedBytes -= batchReader.getLength();
-    window.handleAck(batchReader.getLength());
-    transmittedBatches.removeBytes(batchReader.getLength());
+    int batchLength = writes.getFirst().getBatchLength();
+    unacknowledgedBytes -= batchLength;
+    window.handleAck(batchLength);
     int writeBytes = transmittedWrites.commitWrites(recordCount, baseOffset);
     ackedWriteBytes += unknownReported ? 0 : writeBytes;
     transmittedWriteBytes -= writeBytes;
@@ -249,34 +246,27 @@ final class WritePipeline {
    * @param lastSequence the last sequence that the producer has committed
    */
   TransmittedWrites takeTransmittedWrites(long lastSequence) {
-    TransmittedWrites writes = transmittedWrites;
-    transmittedWrites =
-        new TransmittedWrites(allocator, reporter, getProducerEpoch(), lastSequence);
-    transmittedBatches.clear();
+    TransmittedWrites taken = transmittedWrites.takeHeaders(allocator);
+    transmittedWrites = new TransmittedWrites(writes, reporter, getProducerEpoch(), lastSequence);
     unacknowledgedBytes = 0;
     transmittedWriteBytes = 0;
     gate.setTransmittedBytes(0);
     window.rewind();
-    return writes;
+    return taken;
   }
 
   void rejectQueuedWrites(RejectReason reason) {
-    while (!queuedWrites.isEmpty()) {
-      ByteBuf writes = queuedWrites.getFirstChunk();
-      int index = writes.readerIndex();
-      int length = writes.getInt(index + WriteFormat.LENGTH);
-      gate.releaseBytes(length);
-      reporter.reportRejected(
-          WriteFormat.getCorrelationId(writes, index), WriteFormat.getFlags(writes, index), reason);
-      queuedWrites.removeBytes(length);
+    WriteCursor write = new WriteCursor();
+    for (write.moveTo(getQueuedStart()); write.findWrite(); write.skipWrite()) {
+      gate.releaseBytes(write.getLength());
+      reporter.reportRejected(write.getCorrelationId(), write.getFlags(), reason);
     }
+    writes.removeFrom(getQueuedStart());
   }
 
   /** Releases all memory, and forgets any write that is left. */
   void clear() {
-    queuedWrites.clear();
     transmittedWrites.clear();
-    transmittedBatches.clear();
     transmittedWriteBytes = 0;
     gate.setTransmittedBytes(0);
   }

@@ -1,6 +1,5 @@
 package io.orderbus.protocol.log;
 
-import io.netty.buffer.ByteBuf;
 import java.nio.ByteBuffer;
 
 /**
@@ -50,7 +49,7 @@ public final class BatchFormat {
   }
 
   /** Returns the encoded length of the valid record at {@code index}. */
-  public static int getRecordBytes(ByteBuf records, int index) {
+  public static int getRecordBytes(ByteBuffer records, int index) {
     int header = records.getInt(index);
     return RECORD_HEADER_BYTES + ((header & TAG_BIT) == 0 ? 0 : Long.BYTES) + (header & ~TAG_BIT);
   }

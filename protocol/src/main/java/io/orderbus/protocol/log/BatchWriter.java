@@ -1,5 +1,6 @@
 package io.orderbus.protocol.log;
 
+import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Limits;
@@ -31,15 +32,19 @@ public final class BatchWriter {
     recordCount++;
   }
 
-  /** Adds the valid, encoded records from {@code index} to {@code endIndex}, exclusive. */
-  public void addEncodedRecords(ByteBuf records, int index, int endIndex) {
+  /**
+   * Adds the valid, encoded records from {@code index} to {@code endIndex}, exclusive. Clears the
+   * position and the limit of {@code records}.
+   */
+  public void addEncodedRecords(ByteBuffer records, int index, int endIndex) {
     for (int next = index; next < endIndex; next += BatchFormat.getRecordBytes(records, next)) {
       if ((records.getInt(next) & BatchFormat.TAG_BIT) != 0) {
         output.setByte(start + BatchFormat.VERSION, BatchFormat.TAGGED_VERSION);
       }
       recordCount++;
     }
-    output.writeBytes(records.internalNioBuffer(index, endIndex - index));
+    output.writeBytes(records.limit(endIndex).position(index));
+    records.clear();
   }
 
   /** Completes the batch with a cursor. */

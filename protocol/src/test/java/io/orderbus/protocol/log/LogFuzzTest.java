@@ -79,7 +79,7 @@ class LogFuzzTest {
     while (reader.nextRecord()) {
       int index = reader.getRecordIndex();
       writer.addEncodedRecords(
-          batches,
+          batches.nioBuffer(0, batches.writerIndex()).slice(),
           index - BatchFormat.getRecordBytes(reader.getRecordTag(), 0),
           index + reader.getRecordLength());
     }

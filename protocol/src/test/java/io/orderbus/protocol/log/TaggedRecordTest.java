@@ -51,7 +51,7 @@ class TaggedRecordTest {
     ByteBuf batch = Bytes.createBuffer();
     BatchWriter writer = new BatchWriter();
     writer.begin(batch, 7, 8, 9);
-    writer.addEncodedRecords(Unpooled.wrappedBuffer(records), 0, 18);
+    writer.addEncodedRecords(records, 0, 18);
     writer.finish();
 
     assertThat(batch).isEqualTo(Bytes.setLengthAndChecksum(Bytes.parseHex(BATCH_HEX)));

@@ -1,6 +1,5 @@
 package io.orderbus.client.internal.write;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.nio.ByteBuffer;
 import java.util.concurrent.locks.ReentrantLock;
@@ -16,16 +15,16 @@ final class OverflowQueue {
   private final ReentrantLock lock = new ReentrantLock(/* fair= */ true);
 
   /** Guarded by {@link #lock}. */
-  private ChunkQueue addedWrites;
+  private WriteQueue addedWrites;
 
   /** Confined to the event loop. These precede every write that is in the ring. */
-  private ChunkQueue takenWrites;
+  private WriteQueue takenWrites;
 
   private volatile boolean active;
 
   OverflowQueue(ByteBufAllocator allocator) {
-    this.addedWrites = new ChunkQueue(allocator);
-    this.takenWrites = new ChunkQueue(allocator);
+    this.addedWrites = new WriteQueue(allocator);
+    this.takenWrites = new WriteQueue(allocator);
   }
 
   /** Returns whether a new write must use this queue to stay in order. Thread-safe. */
@@ -38,10 +37,7 @@ final class OverflowQueue {
     lock.lock();
     try {
       active = true;
-      ByteBuf chunk = addedWrites.reserve(length);
-      int index = chunk.writerIndex();
-      encoder.accept(chunk.nioBuffer(index, length).slice());
-      chunk.setInt(index + WriteFormat.LENGTH, length).writerIndex(index + length);
+      addedWrites.addWrite(length, encoder);
     } finally {
       lock.unlock();
     }
@@ -52,7 +48,7 @@ final class OverflowQueue {
     lock.lock();
     try {
       if (isRingEmpty.getAsBoolean()) {
-        ChunkQueue emptyQueue = takenWrites;
+        WriteQueue emptyQueue = takenWrites;
         takenWrites = addedWrites;
         addedWrites = emptyQueue;
         active = false;
@@ -65,14 +61,9 @@ final class OverflowQueue {
   /** Passes the taken writes to {@code handler}, and releases their memory. */
   void drainTakenWrites(Consumer<ByteBuffer> handler) {
     while (!takenWrites.isEmpty()) {
-      ByteBuf chunk = takenWrites.getFirstChunk();
-      int length = 0;
-      // An encoder that has thrown can leave an empty chunk.
-      if (chunk.isReadable()) {
-        length = chunk.getInt(chunk.readerIndex() + WriteFormat.LENGTH);
-        handler.accept(chunk.internalNioBuffer(chunk.readerIndex(), length));
-      }
-      takenWrites.removeBytes(length);
+      WriteCursor write = takenWrites.getFirst();
+      handler.accept(write.slice(write.getLength()));
+      takenWrites.removeFirst();
     }
     takenWrites.clear();
   }

@@ -137,6 +137,13 @@ public final class ProducerGate {
     backlogLimitBytes = limitBytes;
   }
 
+  /** Moves {@code byteCount} from the queued bytes to the transmitted ones. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the event loop writes.
+  public void markTransmitted(int byteCount) {
+    transmittedBytes += byteCount;
+    queuedBytes.addAndGet(-byteCount);
+  }
+
   /** Sets the bytes of the transmitted writes that have no outcome. */
   public void setTransmittedBytes(long byteCount) {
     budget.addUsedBytes(byteCount - transmittedBytes);

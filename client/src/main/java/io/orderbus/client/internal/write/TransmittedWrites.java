@@ -1,6 +1,5 @@
 package io.orderbus.client.internal.write;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.orderbus.client.RejectReason;
 import io.orderbus.protocol.InvariantViolationError;
@@ -8,7 +7,7 @@ import io.orderbus.protocol.MalformedDataException;
 
 /**
  * The transmitted writes of one epoch that have no final outcome: the sequences above {@code
- * ackedSequence}, up to {@code lastSequence} inclusive. It holds no payload.
+ * ackedSequence}, up to {@code lastSequence} inclusive.
  */
 public final class TransmittedWrites {
   private interface Visitor {
@@ -18,17 +17,17 @@ public final class TransmittedWrites {
   private final ResultReporter reporter;
   private final long producerEpoch;
 
-  /** In {@link WriteFormat}. Those above {@link #lastSequence} have been rejected. */
-  private final ChunkQueue headers;
+  /** Starts with the transmitted writes. Those above {@link #lastSequence} are queued or rejected. */
+  private final WriteQueue writes;
 
   private long ackedSequence;
   private long lastSequence;
 
   public TransmittedWrites(
-      ByteBufAllocator allocator, ResultReporter reporter, long producerEpoch, long ackedSequence) {
+      WriteQueue writes, ResultReporter reporter, long producerEpoch, long ackedSequence) {
     this.reporter = reporter;
     this.producerEpoch = producerEpoch;
-    this.headers = new ChunkQueue(allocator);
+    this.writes = writes;
     this.ackedSequence = ackedSequence;
     this.lastSequence = ackedSequence;
   }
@@ -49,22 +48,25 @@ public final class TransmittedWrites {
     return ackedSequence == lastSequence;
   }
 
-  /** Returns the chunk whose reader index is at the header of the oldest write. */
-  public ByteBuf getFirstChunk() {
-    return headers.getFirstChunk();
+  /** Assigns the next sequences to {@code write}, which is the oldest one without any. */
+  public void addWrite(WriteCursor write) {
+    reporter.reportTransmit(
+        write.getCorrelationId(), write.getFlags(), producerEpoch, lastSequence + 1);
+    lastSequence += write.getRecordCount();
   }
 
-  /** Assigns the next sequences to the write at {@code index} of {@code writes}. */
-  public void addWrite(ByteBuf writes, int index) {
-    headers
-        .reserve(WriteFormat.HEADER_BYTES)
-        .writeBytes(writes.internalNioBuffer(index, WriteFormat.HEADER_BYTES));
-    reporter.reportTransmit(
-        WriteFormat.getCorrelationId(writes, index),
-        WriteFormat.getFlags(writes, index),
-        producerEpoch,
-        lastSequence + 1);
-    lastSequence += WriteFormat.getRecordCount(writes, index);
+  /** Removes these writes from their queue, and returns a copy of them without their records. */
+  public TransmittedWrites takeHeaders(ByteBufAllocator allocator) {
+    var headers = new WriteQueue(allocator);
+    var taken = new TransmittedWrites(headers, reporter, producerEpoch, ackedSequence);
+    taken.lastSequence = lastSequence;
+    while (!isEmpty()) {
+      WriteCursor write = writes.getFirst();
+      headers.addWrite(WriteFormat.HEADER_BYTES, target -> target.put(write.slice(WriteFormat.HEADER_BYTES)));
+      lastSequence -= write.getRecordCount();
+      writes.removeFirst();
+    }
+    return taken;
   }
 
   /**
@@ -96,14 +98,12 @@ public final class TransmittedWrites {
   public int commitWrites(int recordCount, long baseOffset) {
     int writeBytes = 0;
     for (long offset = baseOffset; offset < baseOffset + recordCount; ) {
-      ByteBuf chunk = headers.getFirstChunk();
-      int index = chunk.readerIndex();
-      int writeRecordCount = WriteFormat.getRecordCount(chunk, index);
+      WriteCursor write = writes.getFirst();
+      int writeRecordCount = write.getRecordCount();
       ackedSequence += writeRecordCount;
-      writeBytes += chunk.getInt(index + WriteFormat.LENGTH);
-      reporter.reportCommitted(
-          WriteFormat.getCorrelationId(chunk, index), WriteFormat.getFlags(chunk, index), offset);
-      headers.removeBytes(WriteFormat.HEADER_BYTES);
+      writeBytes += write.getLength();
+      reporter.reportCommitted(write.getCorrelationId(), write.getFlags(), offset);
+      writes.removeFirst();
       offset += writeRecordCount;
     }
     return writeBytes;
@@ -134,7 +134,7 @@ public final class TransmittedWrites {
         });
     lastSequence = finalSequence;
     if (isEmpty()) {
-      headers.clear();
+      writes.clear();
     }
   }
 
@@ -149,22 +149,18 @@ public final class TransmittedWrites {
 
   /** Releases all memory, and forgets any write that is left. */
   public void clear() {
-    headers.clear();
+    writes.clear();
     lastSequence = ackedSequence;
   }
 
   private void visitWrites(Visitor visitor) {
-    long sequence = ackedSequence + 1;
-    for (ByteBuf chunk : headers.getChunks()) {
-      for (int index = chunk.readerIndex();
-          index < chunk.writerIndex() && sequence <= lastSequence;
-          index += WriteFormat.HEADER_BYTES) {
-        visitor.visit(
-            WriteFormat.getCorrelationId(chunk, index),
-            WriteFormat.getFlags(chunk, index),
-            sequence);
-        sequence += WriteFormat.getRecordCount(chunk, index);
-      }
+    WriteCursor write = new WriteCursor();
+    write.moveTo(writes.getFirst());
+    for (long sequence = ackedSequence + 1;
+        sequence <= lastSequence && write.findWrite();
+        write.skipWrite()) {
+      visitor.visit(write.getCorrelationId(), write.getFlags(), sequence);
+      sequence += write.getRecordCount();
     }
   }
 }

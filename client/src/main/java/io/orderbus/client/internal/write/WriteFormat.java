@@ -1,9 +1,8 @@
 package io.orderbus.client.internal.write;
 
-import io.netty.buffer.ByteBuf;
 
 /**
- * The layout of a write inside the client, from the {@link WriteRing} to its transmission.
+ * The layout of a write inside the client, from the {@link WriteRing} to its outcome.
  *
  * <pre>
  *  0  int32  length of the whole write
@@ -16,6 +15,9 @@ import io.netty.buffer.ByteBuf;
  * 38  uint16 recordCount
  * 40         the records, as in a batch
  * </pre>
+ *
+ * In the first write of a transmitted batch, the length and the record count of that batch replace
+ * {@code producerId} and {@code generation}.
  */
 public final class WriteFormat {
   public static final int LENGTH = 0;
@@ -26,6 +28,8 @@ public final class WriteFormat {
   public static final int GENERATION = 32;
   public static final int FLAGS = 36;
   public static final int RECORD_COUNT = 38;
+  static final int BATCH_LENGTH = PRODUCER_ID;
+  static final int BATCH_RECORD_COUNT = GENERATION;
   public static final int HEADER_BYTES = 40;
 
   public static final int CURSOR_FLAG = 1;
@@ -34,16 +38,4 @@ public final class WriteFormat {
   public static final int FUTURE_FLAG = 2;
 
   private WriteFormat() {}
-
-  public static long getCorrelationId(ByteBuf writes, int index) {
-    return writes.getLong(index + CORRELATION_ID);
-  }
-
-  public static int getFlags(ByteBuf writes, int index) {
-    return writes.getUnsignedShort(index + FLAGS);
-  }
-
-  public static int getRecordCount(ByteBuf writes, int index) {
-    return writes.getUnsignedShort(index + RECORD_COUNT);
-  }
 }
