@@ -1,5 +1,6 @@
 package io.orderbus.broker.follower;
 
+import java.util.stream.LongStream;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
@@ -17,7 +18,11 @@ import io.orderbus.protocol.metadata.Segment;
 final class EnsembleWatch {
   private final StreamContext stream;
   private final Segment segment;
-  private final long[] syncedIndexes;
+  private final long segmentId;
+
+  /** The boot id and the synced index of each member. A notice reads no other object. */
+  private final long[] memberStates;
+
   private long quorumIndex;
 
   /** The last entry that the owner sent with {@link StoreEntry#soleSegment}. */
@@ -26,12 +31,16 @@ final class EnsembleWatch {
   EnsembleWatch(StreamContext stream, Segment segment) {
     this.stream = stream;
     this.segment = segment;
-    this.syncedIndexes = new long[segment.ensemble().size()];
+    this.segmentId = segment.segmentId();
+    this.memberStates =
+        segment.ensemble().stream()
+            .flatMapToLong(member -> LongStream.of(member.bootId(), 0))
+            .toArray();
     segment.ensemble().forEach(this::subscribe);
   }
 
   long getSegmentId() {
-    return segment.segmentId();
+    return segmentId;
   }
 
   /** Returns an index that is committed, or 0. */
@@ -50,8 +59,7 @@ final class EnsembleWatch {
    */
   long findRemoteLatencyNanos() {
     long minLatencyNanos = 0;
-    for (int memberIndex = 0; memberIndex < syncedIndexes.length; memberIndex++) {
-      Member member = segment.ensemble().get(memberIndex);
+    for (Member member : segment.ensemble()) {
       long latencyNanos = getTarget(member).getProbeLatencyNanos();
       if (!isLocal(member) && (minLatencyNanos == 0 || latencyNanos < minLatencyNanos)) {
         minLatencyNanos = latencyNanos;
@@ -85,19 +93,21 @@ final class EnsembleWatch {
   }
 
   void handleRelayedEntry(StoreEntry relayed) {
-    if (relayed.soleSegment() && relayed.segmentId() == segment.segmentId()) {
+    if (relayed.soleSegment() && relayed.segmentId() == segmentId) {
       soleSegmentIndex = Math.max(soleSegmentIndex, relayed.entry().getIndex());
     }
   }
 
   /** Handles a notice that names the watched segment. */
   void handleSynced(Target target, Synced synced) {
-    for (int memberIndex = 0; memberIndex < syncedIndexes.length; memberIndex++) {
-      if (target.isReachableAs(segment.ensemble().get(memberIndex))) {
-        syncedIndexes[memberIndex] = synced.syncedIndex();
+    for (int index = 0; index < memberStates.length; index += 2) {
+      if (target.isReachableAs(memberStates[index])) {
+        memberStates[index + 1] = synced.syncedIndex();
       }
     }
-    quorumIndex = segment.getQuorumIndex(memberIndex -> syncedIndexes[memberIndex]);
+    quorumIndex =
+        Segment.getQuorumIndex(
+            memberStates.length / 2, memberIndex -> memberStates[2 * memberIndex + 1]);
   }
 
   void close() {

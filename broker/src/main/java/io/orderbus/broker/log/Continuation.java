@@ -72,7 +72,7 @@ public record Continuation(
 
   private static final class SilentListener implements StreamLog.Listener {
     @Override
-    public void handleCommittedBatch(BatchReader batch, long baseOffset) {}
+    public void handleCommittedBatch(Producer producer, BatchReader batch, long baseOffset) {}
 
     @Override
     public void handleCommit(boolean producersChanged) {}

@@ -21,16 +21,19 @@ final class EntryRing {
 
   private final ByteBufAllocator allocator;
 
-  // One slot per entry. Each slot holds a reference count of its chunk.
+  // One slot per entry. Each run of slots with the same chunk holds one reference count of it, so
+  // most entries need no atomic operation.
   private ByteBuf[] chunks = {Unpooled.EMPTY_BUFFER};
-  private int[] starts = new int[1];
-  private int[] lengths = new int[1];
+
+  /** An entry's index in its chunk in the high half, and its length in the low half. */
+  private long[] ranges = new long[1];
 
   private ByteBuf openChunk = Unpooled.EMPTY_BUFFER;
   private long firstIndex = 1;
   private long nextIndex = 1;
   private long chunkBytes;
   private long firstTimestampMicros;
+  private boolean hasFirstTimestamp;
 
   EntryRing(ByteBufAllocator allocator) {
     this.allocator = allocator;
@@ -48,11 +51,15 @@ final class EntryRing {
   /** Returns a view that is valid until the entry is removed. */
   Entry get(long index) {
     int slot = getSlot(index);
-    return new Entry(chunks[slot].slice(starts[slot], lengths[slot]));
+    return new Entry(chunks[slot].slice((int) (ranges[slot] >>> Integer.SIZE), (int) ranges[slot]));
   }
 
-  /** Returns the timestamp of the first entry, which must exist. Allocates nothing. */
+  /** Returns the timestamp of the first entry, which must exist. Only the first call reads it. */
   long getFirstTimestampMicros() {
+    if (!hasFirstTimestamp) {
+      hasFirstTimestamp = true;
+      firstTimestampMicros = get(firstIndex).getTimestampMicros();
+    }
     return firstTimestampMicros;
   }
 
@@ -61,7 +68,7 @@ final class EntryRing {
   }
 
   int getLength(long index) {
-    return lengths[getSlot(index)];
+    return (int) ranges[getSlot(index)];
   }
 
   /** Adds a copy of {@code entry}. */
@@ -69,27 +76,24 @@ final class EntryRing {
     if (nextIndex - firstIndex == chunks.length) {
       doubleSlots();
     }
-    if (nextIndex == firstIndex) {
-      firstTimestampMicros = entry.getTimestampMicros();
-    }
     int length = entry.getLength();
     ByteBuf chunk = retainChunk(length);
     int slot = getSlot(nextIndex++);
     chunks[slot] = chunk;
-    starts[slot] = chunk.writerIndex();
-    lengths[slot] = length;
+    ranges[slot] = (long) chunk.writerIndex() << Integer.SIZE | length;
     chunk.writeBytes(entry.bytes(), entry.bytes().readerIndex(), length);
   }
 
   void removeFirst() {
-    release(firstIndex++);
-    if (firstIndex < nextIndex) {
-      firstTimestampMicros = get(firstIndex).getTimestampMicros();
-    }
+    hasFirstTimestamp = false;
+    firstIndex++;
+    releaseSlot(firstIndex - 1, firstIndex);
   }
 
   void removeLast() {
-    release(--nextIndex);
+    hasFirstTimestamp = false;
+    nextIndex--;
+    releaseSlot(nextIndex, nextIndex - 1);
   }
 
   /** Makes this ring, which must be empty, continue at {@code index}. */
@@ -108,7 +112,7 @@ final class EntryRing {
       releaseChunk(openChunk);
       openChunk = allocateChunk(capacity);
     }
-    return openChunk.retain();
+    return isInChunk(nextIndex - 1, openChunk) ? openChunk : openChunk.retain();
   }
 
   private ByteBuf allocateChunk(int capacity) {
@@ -121,23 +125,31 @@ final class EntryRing {
     chunkBytes -= chunk.release() ? capacity : 0;
   }
 
-  private void release(long index) {
-    releaseChunk(chunks[getSlot(index)]);
+  /** Releases the chunk of a removed entry, unless its run continues at {@code neighborIndex}. */
+  private void releaseSlot(long index, long neighborIndex) {
+    ByteBuf chunk = chunks[getSlot(index)];
+    if (isInChunk(neighborIndex, chunk)) {
+      return;
+    }
+    releaseChunk(chunk);
     if (openChunk.refCnt() == 1) {
       releaseChunk(openChunk);
       openChunk = Unpooled.EMPTY_BUFFER;
     }
   }
 
+  @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the contents.
+  private boolean isInChunk(long index, ByteBuf chunk) {
+    return index >= firstIndex && index < nextIndex && chunks[getSlot(index)] == chunk;
+  }
+
   /** An entry's new slot is its old one or that plus the old count, so both halves get a copy. */
   private void doubleSlots() {
     int count = chunks.length;
     chunks = Arrays.copyOf(chunks, 2 * count);
-    starts = Arrays.copyOf(starts, 2 * count);
-    lengths = Arrays.copyOf(lengths, 2 * count);
+    ranges = Arrays.copyOf(ranges, 2 * count);
     System.arraycopy(chunks, 0, chunks, count, count);
-    System.arraycopy(starts, 0, starts, count, count);
-    System.arraycopy(lengths, 0, lengths, count, count);
+    System.arraycopy(ranges, 0, ranges, count, count);
   }
 
   private int getSlot(long index) {

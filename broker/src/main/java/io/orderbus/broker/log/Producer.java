@@ -11,6 +11,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The mutable form of a {@link ProducerState}: one row of a {@link ProducerTable}. */
 public final class Producer {
+  /** Receives the committed batches of one epoch. */
+  public interface Observer {
+    Observer NONE = (_, _) -> {};
+
+    void handleCommittedBatch(BatchReader batch, long baseOffset);
+  }
+
   /** How many epochs a row lists. Older ones are found in the log. */
   public static final int MAX_EPOCH_COUNT = 4;
 
@@ -26,6 +33,9 @@ public final class Producer {
 
   /** The last open, batch or heartbeat on the owner's tick clock; 0 if it saw none. */
   private long activityNanos;
+
+  private Observer observer = Observer.NONE;
+  private long observerVersion;
 
   public Producer(ProducerState state) {
     EpochSummary epoch = state.getNewestEpoch();
@@ -138,6 +148,19 @@ public final class Producer {
 
   public void recordActivity(long nowNanos) {
     activityNanos = nowNanos;
+  }
+
+  /**
+   * Returns the observer that was set with {@code version}, which is positive. A log's listener
+   * caches it in the row, so that a commit looks up each batch only once.
+   */
+  public @Nullable Observer findObserver(long version) {
+    return observerVersion == version ? observer : null;
+  }
+
+  public void setObserver(long version, Observer newObserver) {
+    observerVersion = version;
+    observer = newObserver;
   }
 
   long getIndexPosition() {

@@ -26,7 +26,7 @@ public final class StreamLog {
   /** Observes commits. It must not change the log. */
   public interface Listener {
     /** Called for each batch in order, after the producer table has it. */
-    void handleCommittedBatch(BatchReader batch, long baseOffset);
+    void handleCommittedBatch(Producer producer, BatchReader batch, long baseOffset);
 
     /**
      * Called after the commit index has advanced.
@@ -42,7 +42,6 @@ public final class StreamLog {
   private final ByteBufAllocator allocator;
   private final Listener listener;
   private final EntryRing entries;
-  private final BatchReader batchReader = new BatchReader();
 
   private ProducerTable producers = new ProducerTable(new Checkpoint(List.of()));
   private TimestampResets timestampResets = TimestampResets.NONE;
@@ -352,7 +351,7 @@ public final class StreamLog {
   }
 
   private void applyBatches(Entry entry) {
-    BatchReader batch = batchReader.reset(entry.getBody());
+    BatchReader batch = cache.getBatchReader().reset(entry);
     for (long offset = entry.getBaseOffset(); batch.nextBatch(); offset += batch.getRecordCount()) {
       Producer producer = producers.findOpen(batch.getProducerEpoch());
       if (producer == null || batch.getBaseSequence() != producer.getLastSequence() + 1) {
@@ -363,7 +362,7 @@ public final class StreamLog {
       }
       producer.applyBatch(batch, offset);
       cache.getBatchIndex().addBatch(producer, batch, offset);
-      listener.handleCommittedBatch(batch, offset);
+      listener.handleCommittedBatch(producer, batch, offset);
     }
   }
 

@@ -1,6 +1,7 @@
 package io.orderbus.broker.log;
 
 import java.util.Comparator;
+import io.orderbus.protocol.log.BatchReader;
 import java.util.LinkedHashSet;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -51,6 +52,7 @@ public final class TailCache {
   private int rankedSlotCount;
 
   private final BatchIndex batchIndex;
+  private final BatchReader batchReader = new BatchReader();
   private long committedBytes;
   private long uncommittedBytes;
   private long orderedBytes;
@@ -59,6 +61,11 @@ public final class TailCache {
   public TailCache(long capacityBytes) {
     this.capacityBytes = capacityBytes;
     this.batchIndex = new BatchIndex(capacityBytes);
+  }
+
+  /** Returns the reader that all commits share, and which so stays in the CPU cache. */
+  BatchReader getBatchReader() {
+    return batchReader;
   }
 
   BatchIndex getBatchIndex() {

@@ -1,5 +1,7 @@
 package io.orderbus.broker.session;
 
+import java.util.Arrays;
+
 /**
  * When a session's unacknowledged batches arrived, in a ring of fixed size. Each slot holds the
  * last sequence of a run of batches, and the arrival time of the run's first batch.
@@ -16,8 +18,14 @@ final class ArrivalTimes {
   private static final int EXACT_SLOT_COUNT = 32;
   private static final int AGE_DIVISOR = 8;
 
-  /** The last sequence and the time of each slot, which so share a cache line. */
-  private final long[] slots = new long[2 * SLOT_COUNT];
+  private static final long[] NO_SLOTS = {};
+
+  // Slot 0. A session with one batch in flight needs no other, and so no array.
+  private long firstSlotSequence;
+  private long firstSlotNanos;
+
+  /** The last sequence and the time of each other slot, which so share a cache line. */
+  private long[] slots = NO_SLOTS;
 
   private int oldestIndex;
   private int usedSlotCount;
@@ -31,18 +39,16 @@ final class ArrivalTimes {
     int newestIndex = (oldestIndex + usedSlotCount - 1) & (SLOT_COUNT - 1);
     if (usedSlotCount == 0) {
       firstSequence = baseSequence;
-    } else if (lastSequence <= slots[2 * newestIndex]) {
+    } else if (lastSequence <= getSequence(newestIndex)) {
       return;
     } else if (usedSlotCount >= EXACT_SLOT_COUNT
         && (usedSlotCount == SLOT_COUNT
-            || nowNanos - slots[2 * newestIndex + 1]
-                <= (nowNanos - slots[2 * oldestIndex + 1]) / AGE_DIVISOR)) {
-      slots[2 * newestIndex] = lastSequence;
+            || nowNanos - getNanos(newestIndex)
+                <= (nowNanos - getNanos(oldestIndex)) / AGE_DIVISOR)) {
+      setSlot(newestIndex, lastSequence, getNanos(newestIndex));
       return;
     }
-    int index = (newestIndex + 1) & (SLOT_COUNT - 1);
-    slots[2 * index] = lastSequence;
-    slots[2 * index + 1] = nowNanos;
+    setSlot((newestIndex + 1) & (SLOT_COUNT - 1), lastSequence, nowNanos);
     usedSlotCount++;
   }
 
@@ -54,12 +60,33 @@ final class ArrivalTimes {
   long removeBatch(long lastSequence, long nowNanos) {
     long latencyNanos = UNKNOWN_LATENCY;
     if (usedSlotCount > 0 && lastSequence >= firstSequence) {
-      latencyNanos = nowNanos - slots[2 * oldestIndex + 1];
+      latencyNanos = nowNanos - getNanos(oldestIndex);
     }
-    while (usedSlotCount > 0 && slots[2 * oldestIndex] <= lastSequence) {
+    while (usedSlotCount > 0 && getSequence(oldestIndex) <= lastSequence) {
       oldestIndex = (oldestIndex + 1) & (SLOT_COUNT - 1);
       usedSlotCount--;
     }
     return latencyNanos;
+  }
+
+  private long getSequence(int index) {
+    return index == 0 ? firstSlotSequence : slots[2 * index];
+  }
+
+  private long getNanos(int index) {
+    return index == 0 ? firstSlotNanos : slots[2 * index + 1];
+  }
+
+  private void setSlot(int index, long lastSequence, long arrivalNanos) {
+    if (index == 0) {
+      firstSlotSequence = lastSequence;
+      firstSlotNanos = arrivalNanos;
+      return;
+    }
+    if (2 * index >= slots.length) {
+      slots = Arrays.copyOf(slots, 4 * Integer.highestOneBit(index));
+    }
+    slots[2 * index] = lastSequence;
+    slots[2 * index + 1] = arrivalNanos;
   }
 }

@@ -30,6 +30,7 @@ final class DeliveryFilter {
 
   private final Subscribe subscribe;
   private final TagFilter tags;
+  private final boolean selectsAll;
   private final ByteBufAllocator allocator;
   private final Consumer<Entry> output;
   private final BatchReader batch = new BatchReader();
@@ -47,6 +48,7 @@ final class DeliveryFilter {
   DeliveryFilter(Subscribe subscribe, ByteBufAllocator allocator, Consumer<Entry> output) {
     this.subscribe = subscribe;
     this.tags = new TagFilter(subscribe.tags());
+    this.selectsAll = tags.isSelectingAll();
     this.allocator = allocator;
     this.output = output;
     this.sentOffset = subscribe.fromOffset();
@@ -90,7 +92,7 @@ final class DeliveryFilter {
     }
     EntryType type = entry.getType();
     if (type == EntryType.DATA && entry.getEndOffset() > sentOffset) {
-      if (tags.isSelectingAll()) {
+      if (selectsAll) {
         sendEntry(entry);
       } else {
         filterEntry(entry);

@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * One producer epoch on one client connection. It acknowledges the epoch's batches as they commit,
  * and finds those that committed earlier: in this broker's memory, in the owner's, or in the log.
  */
-final class ProducerSession {
+final class ProducerSession implements Producer.Observer {
   private static final long THROTTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final ClientConnection client;
@@ -50,6 +50,7 @@ final class ProducerSession {
   private final ArrivalTimes arrivals = new ArrivalTimes();
   private final BrokerCounters counters;
 
+  private final long attachedSequence;
   private long ackedSequence;
 
   /** What the client was last told; null means ready. */
@@ -78,7 +79,8 @@ final class ProducerSession {
     this.counters = stream.getContext().broker().counters();
     this.producerName = attach.producerName();
     this.producerEpoch = attach.producerEpoch();
-    this.ackedSequence = attach.ackedSequence();
+    this.attachedSequence = attach.ackedSequence();
+    this.ackedSequence = attachedSequence;
     stream.getClients().addSession(this);
   }
 
@@ -96,7 +98,7 @@ final class ProducerSession {
 
   /** Passes the current, verified batch of {@code batch} on to the owner. */
   void append(BatchReader batch, long arrivalNanos) {
-    if (batch.getBaseSequence() <= request.ackedSequence() && isUncommitted(batch)) {
+    if (batch.getBaseSequence() <= attachedSequence && isUncommitted(batch)) {
       reject(
           "the client appends sequence=%d, which is not committed"
               .formatted(batch.getBaseSequence()));
@@ -118,7 +120,8 @@ final class ProducerSession {
   }
 
   /** Acknowledges a committed batch of this epoch, if it is the next one. */
-  void acknowledge(BatchReader batch, long baseOffset) {
+  @Override
+  public void handleCommittedBatch(BatchReader batch, long baseOffset) {
     if (batch.getBaseSequence() == ackedSequence + 1) {
       if (!arrivals.isEmpty() && !log.isOwned()) {
         counters.recordConfirmedBytes(batch.getLength());
@@ -325,12 +328,12 @@ final class ProducerSession {
     LogCursor.Visitor visitor =
         entry -> {
           if (entry.getType() == EntryType.DATA) {
-            batch.reset(entry.getBody());
+            batch.reset(entry);
             for (long base = entry.getBaseOffset();
                 batch.nextBatch();
                 base += batch.getRecordCount()) {
               if (batch.getProducerEpoch() == producerEpoch) {
-                acknowledge(batch, base);
+                handleCommittedBatch(batch, base);
               }
             }
           }

@@ -1,5 +1,6 @@
 package io.orderbus.broker.session;
 
+import io.orderbus.broker.log.Producer;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
 import io.orderbus.broker.log.StreamLog;
@@ -27,6 +28,10 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   private final StreamTimer timer;
   private Availability availability = Availability.UNAVAILABLE;
   private boolean gapRecorded;
+
+  /** Changes with {@link #sessionsByEpoch}, and so invalidates the observers in the producer table. */
+  private long sessionsVersion = 1;
+
   private long ackedRecordCount;
   private long slowRecordCount;
   private long latencySumMicros;
@@ -47,11 +52,13 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   }
 
   @Override
-  public void handleCommittedBatch(BatchReader batch, long baseOffset) {
-    List<ProducerSession> sessions = getSessions(batch.getProducerEpoch());
-    for (int index = 0; index < sessions.size(); index++) {
-      sessions.get(index).acknowledge(batch, baseOffset);
+  public void handleCommittedBatch(Producer producer, BatchReader batch, long baseOffset) {
+    Producer.Observer observer = producer.findObserver(sessionsVersion);
+    if (observer == null) {
+      observer = combineSessions(getSessions(batch.getProducerEpoch()));
+      producer.setObserver(sessionsVersion, observer);
     }
+    observer.handleCommittedBatch(batch, baseOffset);
     if (lateLatencyNanos > 0) {
       recordLateCommit(batch);
     }
@@ -180,6 +187,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   void addSession(ProducerSession session) {
     List<ProducerSession> sessions = new ArrayList<>(getSessions(session.getProducerEpoch()));
     sessions.add(session);
+    sessionsVersion++;
     sessionsByEpoch.put(session.getProducerEpoch(), List.copyOf(sessions));
   }
 
@@ -187,6 +195,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     timer.requestTick();
     List<ProducerSession> sessions = new ArrayList<>(getSessions(session.getProducerEpoch()));
     sessions.remove(session);
+    sessionsVersion++;
     if (sessions.isEmpty()) {
       sessionsByEpoch.remove(session.getProducerEpoch());
     } else {
@@ -201,6 +210,16 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   void removeSubscription(Subscription subscription) {
     subscriptions.remove(subscription);
     timer.requestTick();
+  }
+
+  private static Producer.Observer combineSessions(List<ProducerSession> sessions) {
+    return switch (sessions.size()) {
+      case 0 -> Producer.Observer.NONE;
+      case 1 -> sessions.getFirst();
+      default ->
+          (batch, baseOffset) ->
+              sessions.forEach(session -> session.handleCommittedBatch(batch, baseOffset));
+    };
   }
 
   private List<ProducerSession> getSessions(long producerEpoch) {

@@ -137,7 +137,11 @@ public final class Target {
    * names.
    */
   public boolean isReachableAs(Member member) {
-    return status != null && status.bootId() == member.bootId();
+    return isReachableAs(member.bootId());
+  }
+
+  public boolean isReachableAs(long bootId) {
+    return status != null && status.bootId() == bootId;
   }
 
   /** Returns how long the last probe took: a round trip and a sync. */

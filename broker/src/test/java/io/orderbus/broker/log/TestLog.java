@@ -71,7 +71,7 @@ public final class TestLog implements StreamLog.Listener {
   }
 
   @Override
-  public void handleCommittedBatch(BatchReader batch, long baseOffset) {
+  public void handleCommittedBatch(Producer producer, BatchReader batch, long baseOffset) {
     committedBatchOffsets.add(baseOffset);
   }
 

@@ -40,6 +40,13 @@ public final class BatchReader {
     return this;
   }
 
+  /** Positions this reader before the first batch of a data entry. */
+  public BatchReader reset(Entry entry) {
+    reset(entry.bytes());
+    end += Entry.HEADER_BYTES;
+    return this;
+  }
+
   /**
    * Moves to the next batch, or returns false at the end.
    *

@@ -72,9 +72,14 @@ public record Segment(long segmentId, long startIndex, long startOffset, List<Me
    * @param syncedIndexes maps a member's index in the ensemble to its synced index
    */
   public long getQuorumIndex(IntToLongFunction syncedIndexes) {
+    return getQuorumIndex(ensemble.size(), syncedIndexes);
+  }
+
+  /** The same, for an ensemble of {@code memberCount} members. */
+  public static long getQuorumIndex(int memberCount, IntToLongFunction syncedIndexes) {
     long highest = Long.MIN_VALUE;
     long secondHighest = Long.MIN_VALUE;
-    for (int memberIndex = 0; memberIndex < ensemble.size(); memberIndex++) {
+    for (int memberIndex = 0; memberIndex < memberCount; memberIndex++) {
       long syncedIndex = syncedIndexes.applyAsLong(memberIndex);
       secondHighest = Math.max(secondHighest, Math.min(highest, syncedIndex));
       highest = Math.max(highest, syncedIndex);
