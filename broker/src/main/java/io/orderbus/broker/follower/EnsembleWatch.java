@@ -1,6 +1,5 @@
 package io.orderbus.broker.follower;
 
-import java.util.stream.LongStream;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
@@ -9,6 +8,7 @@ import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.message.TargetMessage.WatchStream;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
+import java.util.stream.LongStream;
 
 /**
  * Zone-local commit: a follower's subscription to the members of the open segment. All of them send
@@ -78,6 +78,15 @@ final class EnsembleWatch {
             .filter(member -> getTarget(member).getPathDelayNanos() < maxDelayNanos)
             .count()
         >= Segment.QUORUM;
+  }
+
+  boolean isEveryMemberReachable() {
+    for (Member member : segment.ensemble()) {
+      if (!getTarget(member).isReachableAs(member)) {
+        return false;
+      }
+    }
+    return true;
   }
 
   boolean hasReachableLocalMember() {

@@ -59,6 +59,9 @@ public final class Follower implements StreamRole {
   private @Nullable EnsembleWatch watch;
   private long knownCommitIndex;
 
+  /** What the last {@link Follow} has told the owner. */
+  private long watchedSegmentId = Segment.NO_SEGMENT_ID;
+
   /** The highest index that any one target has reported, in any segment of this epoch. */
   private long syncedIndex;
 
@@ -134,6 +137,9 @@ public final class Follower implements StreamRole {
     }
     if (owner != null && (watch == null || watch.getSegmentId() != metadata.getOpenSegmentId())) {
       watchSegment(metadata.findOpenSegment().orElseThrow());
+    }
+    if (watchedSegmentId != findWatchedSegmentId()) {
+      sendFollow();
     }
     if (watch != null) {
       long nowNanos = stream.broker().eventLoop().getTimeNanos();
@@ -223,12 +229,17 @@ public final class Follower implements StreamRole {
   }
 
   void sendFollow() {
+    watchedSegmentId = findWatchedSegmentId();
     if (owner != null) {
       owner
           .getLink()
           .send(
               new Follow(
-                  log.getStreamId(), epoch, log.getCommitIndex() + 1, relayPolicy.isRelayed()));
+                  log.getStreamId(),
+                  epoch,
+                  log.getCommitIndex() + 1,
+                  relayPolicy.isRelayed(),
+                  watchedSegmentId));
     }
   }
 
@@ -255,6 +266,15 @@ public final class Follower implements StreamRole {
 
       case Follow _, Unfollow _ -> throw MalformedDataException.createUnexpected(message);
     }
+  }
+
+  /**
+   * Returns the segment whose commits this follower sees no later than the owner can report them.
+   */
+  private long findWatchedSegmentId() {
+    return relayPolicy.isRelayed() && watch != null && watch.isEveryMemberReachable()
+        ? watch.getSegmentId()
+        : Segment.NO_SEGMENT_ID;
   }
 
   private void watchSegment(@Nullable Segment segment) {

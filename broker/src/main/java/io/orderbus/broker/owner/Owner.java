@@ -78,6 +78,9 @@ public final class Owner implements StreamRole {
   private long fullMemberCount;
   private boolean spaceExhausted;
 
+  /** The segment that all followers watch, if they watch the same. */
+  private long watchedSegmentId = Segment.NO_SEGMENT_ID;
+
   /** Prepares the takeover of the metadata's epoch, which starts at the first {@link #update}. */
   public Owner(StreamContext stream) {
     this.stream = stream;
@@ -254,6 +257,7 @@ public final class Owner implements StreamRole {
       FollowerFeed feed =
           new FollowerFeed(connection, stream, follow, !feeds.containsKey(connection));
       feeds.put(connection, feed);
+      updateWatchedSegment();
       sendToFollowers();
       feed.sendAvailability(availability);
     }
@@ -261,6 +265,7 @@ public final class Owner implements StreamRole {
 
   public void removeFollower(Connection connection) {
     feeds.remove(connection);
+    updateWatchedSegment();
   }
 
   @Override
@@ -396,9 +401,20 @@ public final class Owner implements StreamRole {
     }
   }
 
-  /** Sends nothing during the takeover, in which a failed attempt can still discard entries. */
+  private void updateWatchedSegment() {
+    watchedSegmentId =
+        feeds.values().stream()
+            .mapToLong(FollowerFeed::getWatchedSegmentId)
+            .reduce((left, right) -> left == right ? left : Segment.NO_SEGMENT_ID)
+            .orElse(Segment.NO_SEGMENT_ID);
+  }
+
+  /**
+   * Sends nothing during the takeover, in which a failed attempt can still discard entries.
+   * Followers that watch the sole segment get its entries and commits from the targets.
+   */
   private void sendToFollowers() {
-    if (state instanceof Serving) {
+    if (state instanceof Serving && !chain.isSoleSegment(watchedSegmentId)) {
       feeds.values().forEach(FollowerFeed::sendEntries);
     }
   }

@@ -1,8 +1,8 @@
 package io.orderbus.broker.session;
 
-import io.orderbus.broker.log.Producer;
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
+import io.orderbus.broker.log.Producer;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamRole;
@@ -29,7 +29,9 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   private Availability availability = Availability.UNAVAILABLE;
   private boolean gapRecorded;
 
-  /** Changes with {@link #sessionsByEpoch}, and so invalidates the observers in the producer table. */
+  /**
+   * Changes with {@link #sessionsByEpoch}, and so invalidates the observers in the producer table.
+   */
   private long sessionsVersion = 1;
 
   private long ackedRecordCount;

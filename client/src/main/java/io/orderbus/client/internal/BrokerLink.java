@@ -1,7 +1,7 @@
 package io.orderbus.client.internal;
 
-import io.orderbus.protocol.log.BatchWriter;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.log.BatchWriter;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Message;

@@ -3,13 +3,13 @@ package io.orderbus.client.internal;
 import io.netty.buffer.ByteBufAllocator;
 import io.orderbus.client.ProducerPosition;
 import io.orderbus.client.RejectReason;
-import io.orderbus.client.internal.write.WriteCursor;
-import io.orderbus.client.internal.write.WriteQueue;
 import io.orderbus.client.internal.write.ProducerGate;
 import io.orderbus.client.internal.write.ResultReporter;
 import io.orderbus.client.internal.write.SendWindow;
 import io.orderbus.client.internal.write.TransmittedWrites;
+import io.orderbus.client.internal.write.WriteCursor;
 import io.orderbus.client.internal.write.WriteFormat;
+import io.orderbus.client.internal.write.WriteQueue;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchFormat;
 import io.orderbus.protocol.log.BatchWriter;
@@ -19,8 +19,8 @@ import java.nio.ByteBuffer;
  * A producer's writes that have no final outcome, in send order: first the transmitted ones, then
  * the queued ones. It turns queued writes into batches, and reports every result.
  *
- * <p>A write stays in one place until its outcome. Each transmission encodes its batch from there, so an
- * acknowledgement reads only the writes' headers.
+ * <p>A write stays in one place until its outcome. Each transmission encodes its batch from there,
+ * so an acknowledgement reads only the writes' headers.
  */
 final class WritePipeline {
   private final ByteBufAllocator allocator;
@@ -60,8 +60,7 @@ final class WritePipeline {
   /** Starts an epoch. The previous one has no transmitted write left. */
   void beginEpoch(ProducerPosition position) {
     transmittedWrites =
-        new TransmittedWrites(
-            writes, reporter, position.producerEpoch(), position.lastSequence());
+        new TransmittedWrites(writes, reporter, position.producerEpoch(), position.lastSequence());
     unknownReported = false;
   }
 

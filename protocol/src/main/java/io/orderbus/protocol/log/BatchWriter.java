@@ -1,9 +1,9 @@
 package io.orderbus.protocol.log;
 
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Limits;
+import java.nio.ByteBuffer;
 import java.util.zip.CRC32C;
 
 /**

@@ -1,5 +1,6 @@
 package io.orderbus.protocol.message;
 
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Entry;
 
@@ -14,9 +15,12 @@ public sealed interface ReplicationMessage extends Message {
    *
    * @param relayed whether the follower gets its entries from a target, so that the owner sends
    *     none
+   * @param watchedSegmentId the segment of which a relayed follower gets all members' notices, or
+   *     0. While that is the sole segment, it needs a {@link Commit} only with each tick.
    */
   @TypeId(30)
-  record Follow(int streamId, int epoch, long nextIndex, boolean relayed)
+  record Follow(
+      int streamId, int epoch, long nextIndex, boolean relayed, @Since(4) long watchedSegmentId)
       implements ReplicationMessage {}
 
   /** Follower to owner: stop replicating. */

@@ -22,8 +22,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * The traffic of a workload, without its bursts. Each of 12 gateways sends
- * orders to all streams. A stream's matcher answers each order, and its standby only reads.
+ * The traffic of a workload, without its bursts. Each of 12 gateways sends orders to all streams. A
+ * stream's matcher answers each order, and its standby only reads.
  */
 final class PeakLoad {
   /** The order rates of the streams. */
@@ -90,7 +90,9 @@ final class PeakLoad {
           indexes.stream().map(index -> admin.createStreamAsync("orders-" + index)).toList());
       streams.addAll(
           cluster.awaitResults(
-              indexes.stream().map(index -> openStream(cluster, index, orderRates[index])).toList()));
+              indexes.stream()
+                  .map(index -> openStream(cluster, index, orderRates[index]))
+                  .toList()));
     }
   }
 

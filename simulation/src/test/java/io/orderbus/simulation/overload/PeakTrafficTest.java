@@ -32,7 +32,7 @@ final class PeakTrafficTest {
       List.of(
           new Budget(CLIENT, BROKER, 1, 1.1),
           // The producers of two zones in three reach the owner through a follower.
-          new Budget(BROKER, BROKER, 2.0 / 3, 1.3),
+          new Budget(BROKER, BROKER, 2.0 / 3, 0.92),
           // The owner's local target forwards each entry to the two others.
           new Budget(BROKER, STORAGE, 1, 1.1),
           new Budget(STORAGE, STORAGE, 2, 2.0),

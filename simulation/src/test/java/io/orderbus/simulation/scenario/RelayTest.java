@@ -15,8 +15,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
+import io.orderbus.protocol.message.ReplicationMessage.Commit;
 import io.orderbus.protocol.message.ReplicationMessage.Replicate;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.RecordingProducer;
@@ -129,6 +131,33 @@ final class RelayTest {
     assertThat(measureMaxLatency(ofSeconds(4))).as("after the heal").isLessThan(limit);
     verifyEntriesCrossOnce(zone);
     venue.cluster.verifyHistories();
+  }
+
+  @Test
+  void sendsCommitIndexOnlyWithEachTickToFollowerThatCountsNotices() {
+    startCluster(FULL_SIZE_WAL);
+    startLoad(Load.BUSY);
+    AtomicInteger commitCount =
+        venue.messages.countMessages(venue.getOwner()::equals, Commit.class::isInstance);
+
+    venue.runFor(ofSeconds(1));
+
+    // Each of two followers gets one every 25 ms.
+    assertThat(commitCount).hasValueBetween(1, 2 * 41);
+  }
+
+  @Test
+  void sendsEachCommitIndexToFollowerThatGetsOnlyLocalNotices() {
+    startCluster(FULL_SIZE_WAL);
+    startLoad(Load.IDLE_LOCAL_PRODUCER);
+    Duration limit = measureMaxLatency(ofMillis(600)).plusMillis(3);
+
+    venue.network.cutBothWays(
+        follower::equals, host -> host.getRole() == Role.STORAGE && !host.equals(target));
+    venue.runFor(ofSeconds(1));
+    getWriter(Load.IDLE_LOCAL_PRODUCER).startLoad(ofMillis(37), 1, RECORD_BYTES);
+
+    assertThat(measureMaxLatency(ofSeconds(1))).isLessThan(limit);
   }
 
   @Test

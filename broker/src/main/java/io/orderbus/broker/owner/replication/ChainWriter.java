@@ -114,6 +114,11 @@ public final class ChainWriter {
     return current != null;
   }
 
+  /** Returns whether the owner writes to {@code segmentId}, and to no other segment. */
+  public boolean isSoleSegment(long segmentId) {
+    return next == null && current != null && current.getSegmentId() == segmentId;
+  }
+
   /** Records that no entry of the recovered tail after {@code index} has two copies. */
   public void setReplicatedIndex(long index) {
     replicatedIndex = index;

@@ -30,6 +30,7 @@ public final class FollowerFeed {
   private final int maxLagEntries;
 
   private final boolean relayed;
+  private final long watchedSegmentId;
   private boolean checkpointDue;
   private long nextIndex;
   private long sentCommitIndex;
@@ -45,6 +46,7 @@ public final class FollowerFeed {
     this.maxLagEntries = stream.broker().tuning().maxLagEntries();
     this.epoch = follow.epoch();
     this.relayed = follow.relayed();
+    this.watchedSegmentId = follow.watchedSegmentId();
     this.nextIndex = follow.nextIndex();
     // When a zone returns, the backlogs of all its streams would delay the others' commits.
     this.checkpointDue =
@@ -54,6 +56,11 @@ public final class FollowerFeed {
                 .broker()
                 .scheduler()
                 .tryChargeBytes(BackgroundScheduler.OPERATION_BYTES + estimateBacklogBytes());
+  }
+
+  /** See {@link Follow#watchedSegmentId}. */
+  public long getWatchedSegmentId() {
+    return watchedSegmentId;
   }
 
   public void sendAvailability(Availability availability) {

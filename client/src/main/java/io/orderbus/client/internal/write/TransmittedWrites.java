@@ -17,7 +17,9 @@ public final class TransmittedWrites {
   private final ResultReporter reporter;
   private final long producerEpoch;
 
-  /** Starts with the transmitted writes. Those above {@link #lastSequence} are queued or rejected. */
+  /**
+   * Starts with the transmitted writes. Those above {@link #lastSequence} are queued or rejected.
+   */
   private final WriteQueue writes;
 
   private long ackedSequence;
@@ -62,7 +64,8 @@ public final class TransmittedWrites {
     taken.lastSequence = lastSequence;
     while (!isEmpty()) {
       WriteCursor write = writes.getFirst();
-      headers.addWrite(WriteFormat.HEADER_BYTES, target -> target.put(write.slice(WriteFormat.HEADER_BYTES)));
+      headers.addWrite(
+          WriteFormat.HEADER_BYTES, target -> target.put(write.slice(WriteFormat.HEADER_BYTES)));
       lastSequence -= write.getRecordCount();
       writes.removeFirst();
     }

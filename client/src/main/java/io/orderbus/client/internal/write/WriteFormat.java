@@ -1,6 +1,5 @@
 package io.orderbus.client.internal.write;
 
-
 /**
  * The layout of a write inside the client, from the {@link WriteRing} to its outcome.
  *

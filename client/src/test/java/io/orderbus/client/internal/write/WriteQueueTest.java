@@ -18,7 +18,9 @@ final class WriteQueueTest {
   private final WriteQueue queue = new WriteQueue(allocator);
   private final List<ByteBuffer> expectedWrites = new ArrayList<>();
 
-  /** The cursor follows the first {@link #passedCount} writes, like the end of the transmitted ones. */
+  /**
+   * The cursor follows the first {@link #passedCount} writes, like the end of the transmitted ones.
+   */
   private final WriteCursor cursor = new WriteCursor();
 
   private int passedCount;
