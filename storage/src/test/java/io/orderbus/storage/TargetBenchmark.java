@@ -1,5 +1,6 @@
 package io.orderbus.storage;
 
+import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -126,6 +127,10 @@ public final class TargetBenchmark {
   }
 
   private void handleNotice(Message notice) {
+    if (notice instanceof SyncedList notices) {
+      notices.forEachNotice(this::handleNotice);
+      return;
+    }
     if (!(notice instanceof Synced(int streamId, long _, long syncedIndex))) {
       rejectionCount++;
       return;

@@ -1,5 +1,6 @@
 package io.orderbus.storage;
 
+import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -403,6 +404,10 @@ final class TargetFixture {
 
     @Override
     public void handleMessage(Message message) {
+      if (message instanceof SyncedList list) {
+        list.forEachNotice(this::handleMessage);
+        return;
+      }
       notices.add(message);
       if (message instanceof Synced(int streamId, long segmentId, long syncedIndex)) {
         syncedIndexes.merge(List.of((long) streamId, segmentId), syncedIndex, Math::max);

@@ -1,5 +1,6 @@
 package io.orderbus.broker.targets;
 
+import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
@@ -419,6 +420,10 @@ public final class Target {
         case Synced synced -> {
           health.recordProgress();
           listener.handleSynced(Target.this, synced);
+        }
+        case SyncedList notices -> {
+          health.recordProgress();
+          notices.forEachNotice(synced -> listener.handleSynced(Target.this, synced));
         }
         case StoreEntry relayed -> listener.handleRelayedEntry(relayed);
         case StoreRejected rejected -> listener.handleStoreRejected(Target.this, rejected);

@@ -111,6 +111,7 @@ public final class Permissions {
       case TargetMessage.DiscardSegment _, TargetMessage.ReserveSessions _ -> Sender.BROKER;
       case TargetMessage.SetForwarding _ -> Sender.BROKER;
       case TargetMessage.Synced _, TargetMessage.ForwardingStatus _ -> Sender.TARGET;
+      case TargetMessage.SyncedList _ -> Sender.TARGET;
       case TargetMessage.StoreRejected _, TargetMessage.SpaceLow _ -> Sender.TARGET;
       case TargetMessage.WatchStream _, TargetMessage.ResumeSegment _ -> Sender.BROKER;
     };

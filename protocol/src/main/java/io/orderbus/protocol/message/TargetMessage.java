@@ -1,6 +1,9 @@
 package io.orderbus.protocol.message;
 
 import io.orderbus.protocol.codec.Since;
+import java.util.function.Consumer;
+import io.orderbus.protocol.codec.Since;
+import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.metadata.Member;
@@ -54,6 +57,44 @@ public sealed interface TargetMessage extends Message {
    */
   @TypeId(41)
   record Synced(int streamId, long segmentId, long syncedIndex) implements TargetMessage {}
+
+  /** Target to broker: the concatenated fields of each {@link Synced} of one WAL write. */
+  @Since(4)
+  @TypeId(201)
+  record SyncedList(ByteBuf notices) implements TargetMessage {
+    private static final int NOTICE_BYTES = 20;
+
+    public SyncedList {
+      if (notices.readableBytes() % NOTICE_BYTES != 0) {
+        throw new IllegalArgumentException(
+            "notices length=%d is not a multiple of %d"
+                .formatted(notices.readableBytes(), NOTICE_BYTES));
+      }
+    }
+
+    /** Appends one notice to {@code output}. */
+    public static void writeNotice(ByteBuf output, int streamId, long segmentId, long syncedIndex) {
+      output.writeInt(streamId).writeLong(segmentId).writeLong(syncedIndex);
+    }
+
+    /** Returns the shorter message for {@code notices}, which is a {@link Synced} for only one. */
+    public static TargetMessage createMessage(ByteBuf notices) {
+      return notices.readableBytes() == NOTICE_BYTES
+          ? getNotice(notices, notices.readerIndex())
+          : new SyncedList(notices);
+    }
+
+    /** Passes the notices to {@code handler} in order. Does not move the buffer's indexes. */
+    public void forEachNotice(Consumer<Synced> handler) {
+      for (int index = notices.readerIndex(); index < notices.writerIndex(); index += NOTICE_BYTES) {
+        handler.accept(getNotice(notices, index));
+      }
+    }
+
+    private static Synced getNotice(ByteBuf notices, int index) {
+      return new Synced(notices.getInt(index), notices.getLong(index + 4), notices.getLong(index + 12));
+    }
+  }
 
   /**
    * Target to owner: the entry was not stored, or the segment has just been fenced. The owner stops

@@ -1,5 +1,6 @@
 package io.orderbus.simulation.history;
 
+import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.EntryType;
@@ -60,6 +61,8 @@ public final class SyncObserver implements SimulatedNetwork.MessageObserver {
       historiesByStreamId
           .apply(store.streamId())
           .recordOpenEntry(state.getNewestEpoch().producerEpoch(), store.entry().getIndex());
+    } else if (message instanceof SyncedList notices) {
+      notices.forEachNotice(synced -> handleSend(sourceHost, destinationHost, synced));
     } else if (message instanceof Synced synced) {
       recordSync(
           new Replica(sourceHost, synced.streamId(), synced.segmentId()), synced.syncedIndex());

@@ -26,7 +26,7 @@ public final class StoredSegment {
   private final int streamId;
   private final long segmentId;
   private final int runNumber;
-  private final Collection<Connection> watchers;
+  private final Watchers watchers;
   private final NavigableMap<Long, Extent> extentsByFirstIndex = new TreeMap<>();
   private final NavigableMap<Long, Extent> trimmedExtentsByFirstIndex = new TreeMap<>();
 
@@ -51,7 +51,7 @@ public final class StoredSegment {
   private boolean writeFailed;
   private boolean corrupt;
 
-  StoredSegment(int streamId, long segmentId, int runNumber, Collection<Connection> watchers) {
+  StoredSegment(int streamId, long segmentId, int runNumber, Watchers watchers) {
     this.watchers = watchers;
     this.streamId = streamId;
     this.segmentId = segmentId;
@@ -128,22 +128,27 @@ public final class StoredSegment {
     checkpointIndex = Math.max(checkpointIndex, entryCheckpointIndex);
   }
 
-  /** Sends the synced index to the segment's writer, if it has advanced. */
-  public void reportSyncProgress() {
+  /** Adds the synced index to {@code notices}, if it has advanced. */
+  public void reportSyncProgress(SyncNotices notices) {
     if (syncedIndex > reportedIndex) {
-      reportSyncedIndex();
+      addNotices(notices);
     }
   }
 
-  /** Sends the synced index, if there is one, to the segment's writer. */
+  /** Sends the synced index, if there is one, to the segment's writer and watchers. */
   public void reportSyncedIndex() {
+    var notices = new SyncNotices();
+    addNotices(notices);
+    notices.sendNotices();
+  }
+
+  private void addNotices(SyncNotices notices) {
     if (connection != null && syncedIndex != NO_INDEX && !deleted) {
       reportedIndex = syncedIndex;
-      Synced synced = new Synced(streamId, segmentId, syncedIndex);
-      for (Connection watcher : watchers) {
-        watcher.send(synced);
+      for (Connection watcher : watchers.getNoticeWatchers()) {
+        notices.addNotice(watcher, streamId, segmentId, syncedIndex);
       }
-      connection.send(synced);
+      notices.addNotice(connection, streamId, segmentId, syncedIndex);
     }
   }
 

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class StoredStream {
   private final int streamId;
   private final LongObjectMap<StoredSegment> segments = new LongObjectHashMap<>();
-  private final Map<Connection, WatchLevel> watchers = new LinkedHashMap<>();
+  private final Watchers watchers = new Watchers();
   private @Nullable StreamMetadata metadata;
   private int fenceEpoch;
 
@@ -38,11 +38,7 @@ public final class StoredStream {
   }
 
   void setWatchLevel(Connection connection, WatchLevel level) {
-    if (level == WatchLevel.NONE) {
-      watchers.remove(connection);
-    } else {
-      watchers.put(connection, level);
-    }
+    watchers.setLevel(connection, level);
   }
 
   /**
@@ -50,12 +46,11 @@ public final class StoredStream {
    * both brokers, so the entry is dropped only for a watcher that is far behind.
    */
   public void relayEntry(StoreEntry message) {
-    watchers.forEach(
-        (connection, level) -> {
-          if (level == WatchLevel.ENTRIES && !connection.isOverflowing()) {
-            connection.send(message);
-          }
-        });
+    for (Connection watcher : watchers.getEntryWatchers()) {
+      if (!watcher.isOverflowing()) {
+        watcher.send(message);
+      }
+    }
   }
 
   /** Also tells the fenced owners: one that is idle and gets no metadata would keep its clients. */
@@ -115,7 +110,7 @@ public final class StoredStream {
   public StoredSegment getOrCreateSegment(long segmentId, int runNumber) {
     StoredSegment segment = segments.get(segmentId);
     if (segment == null) {
-      segment = new StoredSegment(streamId, segmentId, runNumber, watchers.keySet());
+      segment = new StoredSegment(streamId, segmentId, runNumber, watchers);
       segment.trim(metadata == null ? 0 : metadata.offloadedIndex());
       segments.put(segmentId, segment);
     }

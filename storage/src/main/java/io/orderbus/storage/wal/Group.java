@@ -1,5 +1,6 @@
 package io.orderbus.storage.wal;
 
+import io.orderbus.storage.index.SyncNotices;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.Disk;
@@ -25,6 +26,7 @@ final class Group {
   /** The segment of each frame. */
   private final List<StoredSegment> segments = new ArrayList<>();
 
+  private final SyncNotices notices = new SyncNotices();
   private final List<WalWriter.Waiter> waiters = new ArrayList<>();
 
   Group(int capacity) {
@@ -75,7 +77,8 @@ final class Group {
       file.addFrame(segment, frame, position + start);
       start = frame.getEnd();
     }
-    segments.forEach(StoredSegment::reportSyncProgress);
+    segments.forEach(segment -> segment.reportSyncProgress(notices));
+    notices.sendNotices();
     finish(true);
   }
 

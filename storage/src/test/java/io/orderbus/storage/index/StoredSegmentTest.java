@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 final class StoredSegmentTest {
   private static final int ENTRY_BYTES = 100;
 
-  private final StoredSegment segment = new StoredSegment(1, 1, 1, List.of());
+  private final StoredSegment segment = new StoredSegment(1, 1, 1, new Watchers());
   private final DataFile file = new TestFile();
   private int extentVisitCount;
 
