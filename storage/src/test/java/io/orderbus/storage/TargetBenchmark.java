@@ -1,6 +1,5 @@
 package io.orderbus.storage;
 
-import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
@@ -14,6 +13,7 @@ import io.orderbus.protocol.message.ReadPriority;
 import io.orderbus.protocol.message.Result.EntriesRead;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;

@@ -1,6 +1,5 @@
 package io.orderbus.storage;
 
-import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,6 +29,7 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
 import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.MetadataUpdate;

@@ -138,9 +138,6 @@ public final class Follower implements StreamRole {
     if (owner != null && (watch == null || watch.getSegmentId() != metadata.getOpenSegmentId())) {
       watchSegment(metadata.findOpenSegment().orElseThrow());
     }
-    if (watchedSegmentId != findWatchedSegmentId()) {
-      sendFollow();
-    }
     if (watch != null) {
       long nowNanos = stream.broker().eventLoop().getTimeNanos();
       // The targets' notices do not queue behind the entries.
@@ -255,6 +252,9 @@ public final class Follower implements StreamRole {
       case Commit commit when commit.epoch() == epoch -> {
         relayPolicy.setOwnerDelayNanos(TimeUnit.MICROSECONDS.toNanos(commit.commitDelayMicros()));
         commit(commit.commitIndex());
+        if (watchedSegmentId != findWatchedSegmentId()) {
+          sendFollow();
+        }
       }
       case InstallCheckpoint install when install.epoch() == epoch ->
           skipTo(install.checkpoint().verify());

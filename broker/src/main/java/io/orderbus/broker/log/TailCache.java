@@ -1,7 +1,7 @@
 package io.orderbus.broker.log;
 
-import java.util.Comparator;
 import io.orderbus.protocol.log.BatchReader;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.NavigableSet;
 import java.util.Set;

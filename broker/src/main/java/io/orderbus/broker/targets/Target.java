@@ -1,6 +1,5 @@
 package io.orderbus.broker.targets;
 
-import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
@@ -16,6 +15,7 @@ import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;

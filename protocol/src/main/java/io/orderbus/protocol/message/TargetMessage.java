@@ -1,13 +1,12 @@
 package io.orderbus.protocol.message;
 
-import io.orderbus.protocol.codec.Since;
-import java.util.function.Consumer;
-import io.orderbus.protocol.codec.Since;
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.metadata.Member;
 import java.util.List;
+import java.util.function.Consumer;
 
 /** The append path between a stream's owner and a storage target. */
 public sealed interface TargetMessage extends Message {
@@ -86,13 +85,16 @@ public sealed interface TargetMessage extends Message {
 
     /** Passes the notices to {@code handler} in order. Does not move the buffer's indexes. */
     public void forEachNotice(Consumer<Synced> handler) {
-      for (int index = notices.readerIndex(); index < notices.writerIndex(); index += NOTICE_BYTES) {
+      for (int index = notices.readerIndex();
+          index < notices.writerIndex();
+          index += NOTICE_BYTES) {
         handler.accept(getNotice(notices, index));
       }
     }
 
     private static Synced getNotice(ByteBuf notices, int index) {
-      return new Synced(notices.getInt(index), notices.getLong(index + 4), notices.getLong(index + 12));
+      return new Synced(
+          notices.getInt(index), notices.getLong(index + 4), notices.getLong(index + 12));
     }
   }
 

@@ -1,6 +1,5 @@
 package io.orderbus.simulation.history;
 
-import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.log.EntryType;
@@ -12,6 +11,7 @@ import io.orderbus.protocol.message.Message.Response;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.Synced;
+import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.orderbus.transport.simulated.SimulatedNetwork;
 import java.util.ArrayList;
 import java.util.HashMap;

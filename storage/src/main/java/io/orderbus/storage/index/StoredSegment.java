@@ -7,7 +7,6 @@ import io.orderbus.protocol.message.TargetMessage;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Connection;
 import java.util.Collection;

@@ -10,9 +10,7 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,5 @@
 package io.orderbus.storage.wal;
 
-import io.orderbus.storage.index.SyncNotices;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.node.disk.Disk;
@@ -10,6 +9,7 @@ import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.storage.file.Blocks;
 import io.orderbus.storage.file.Manifest.WalRecord;
 import io.orderbus.storage.index.StoredSegment;
+import io.orderbus.storage.index.SyncNotices;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
