@@ -63,7 +63,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Client](client.md)
 - [Overload](overload.md)
 - [The collapse after a broker's loss](collapse.md)
-- [Credits: a first design, which is not in the product](credits.md)
+- [Credits](credits.md)
 - [Final outcomes can follow later results](late-outcomes.md)
 - [Producer events and session timeouts](producer-events.md)
 - [Filtering by tag](tag-filter.md)

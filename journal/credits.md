@@ -1,4 +1,6 @@
-# Credits: a first design, which is not in the product
+# Credits
+
+The targets grant [credit](#target-credit-the-second-design). The rest of this entry is about a first design, which is not in the product.
 
 **Problem.** The write path has no flow control. A full write queue answers `NO_SPACE`, pings wait behind entries, and the client infers its admission from latency; see [overload.md](overload.md).
 
@@ -27,3 +29,25 @@ That is not traced. The episodes last about a second, so a guess is that one del
 ## What is left
 
 Measure `5f61ac3` alone first. The design also counts a round trip above 60 ms as queueing, and bounds an owner's uncommitted bytes only softly, at about 21 MiB for each forwarding broker. It has had no lint, random seeds or documentation.
+
+## Target credit, the second design
+
+**Problem.** A target read whatever brokers sent. Beyond its write queue, `DeferredEntries` held up to 128 MiB for a connection and 1 GiB in all, polled every millisecond, and then closed the connection.
+All brokers shared one FIFO, so a takeover's header waited behind another broker's backlog.
+
+Latency plays no part in the new rule, and the link stays writable, so peer health cannot read a lack of credit as congestion.
+
+| Question | Choice | Why not the other |
+|---|---|---|
+| When does credit return? | When the write queue takes the entry | The design review proposed `Synced`. A window must then cover the disk's latency too, which is the 128 MiB of the queue itself. `Synced` is also for each segment, goes to followers, and never comes for a duplicate or a rejected entry. |
+| Does a grant reserve space in the queue? | No. A window waits in front of it. | Idle brokers would hold the queue of a small WAL, or each would need a round trip before its first entry. |
+| Forwarded entries? | No credit; a full queue drops them | The forwarder would have to queue them. The owner already sends directly after a drop. |
+| Repairs? | They use credit, but do not wait for it | Each has only one fetch unsynced. |
+
+In `TargetCreditTest`, all disks hang for 0.7 s at 60 MB/s. When the owner ignores its credit, each target receives 42.7 MB, and that grows with the stall. With credit, it is the queue and one window.
+No gain in latency is expected, and none was measured. At full speed, the cost is one small message for each MiB.
+
+The test's first version had a WAL of 7.5 MiB, and writes were rejected after the stall: 4,224 with credit, and 1,536 without. With a WAL of 128 MiB and the same assertions, none are.
+
+The first version granted the whole window at a connection's first entry. That one message shifted the simulation's random numbers, and `SlowStoreTest` counted 17 watermarks where it requires over 20.
+The first grant now follows the first MiB, so a broker with little traffic holds only 2 MiB. That does not repair the test's margin: before any credit, seeds 1 to 10 gave 24, 23, 24, 24, 20, 21, 24, 16, 12 and 19.

@@ -27,6 +27,26 @@ Without the fence or the boot id on that path, the chain loses a committed entry
 **Health.** A route is bypassed within 100 ms, and a target is blamed only after a lag of 400 ms, so a bad route blames nobody. Probes, pings and path tests still take the direct path.
 A broker's confirmed rate counts forwarded bytes too. The controllers compare it to find a broker that could replicate more, and how that broker does it is irrelevant.
 
+## Measurements
+
+The loop benchmark, with forwarding off and on at the same time, on the same three cores of a busy machine. One pair, in ns for each record:
+
+| Load | Brokers | Busiest broker | Targets | Clients, unchanged |
+|---|---|---|---|---|
+| The peak | 3,798 to 3,446 (−9%) | −6% | 1,334 to 1,841 (+38%) | −2% |
+| Twice the peak | 2,536 to 2,304 (−9%) | −9% | 998 to 1,242 (+24%) | +2% |
+
+That is half of the prototype's 18%, and the targets gain more than the brokers lose. It pays only because a broker's loop is the limit.
+
+One adjacent pair of `venue-peak` for 25 s, with TLS and emulated syncs, on a quiet host. The candidate still had the first hold-down, and logged 153 fallbacks.
+
+| | Ack p50, p99, p99.99, ms | Read p99 | Target loops, cores |
+|---|---|---|---|
+| b8e272fe | 6.5, 19.2, 35 | 17.0 | 3.2 |
+| With forwarding | 5.5, 13.7, 35 | 14.1 | 4.2 |
+
+Other runs of b8e272fe have a p99 of 13 to 19 ms, so this pair shows no gain by itself.
+
 ## What failed
 
 **The first hold-down removed the forwarding where it was needed most.** It doubled up to 8 s unless a whole second had passed without a late entry. One run of the venue's peak had 8 cores of steal time and a load

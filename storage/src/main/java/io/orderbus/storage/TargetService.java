@@ -50,7 +50,7 @@ final class TargetService implements ConnectionHandler {
 
   private final SegmentStore store;
   private final EntryForwarder forwarder;
-  private final DeferredEntries deferredEntries;
+  private final WriteCredits credits;
   private final long bootId;
   private final EventLoop eventLoop;
   private final long startNanos;
@@ -63,8 +63,9 @@ final class TargetService implements ConnectionHandler {
     this.eventLoop = eventLoop;
     this.startNanos = eventLoop.getTimeNanos();
     store.recordBootId(bootId);
-    this.deferredEntries =
-        new DeferredEntries(eventLoop, store::mustDeferEntries, this::handleEntry);
+    this.credits = new WriteCredits(eventLoop, store::mustDeferEntries, this::handleEntry);
+    // The brokers' probes cause writes, so this also notices when spill becomes full or fails.
+    store.getWriter().addProgressListener(credits::handleQueueChange);
   }
 
   @Override
@@ -77,9 +78,13 @@ final class TargetService implements ConnectionHandler {
     switch (message) {
       case StoreEntry request -> {
         checkEntry(request);
-        // The other members need not wait for this one's disk, or share its lack of space.
-        forwarder.forwardEntry(connection, request);
-        deferredEntries.submitEntry(connection, request);
+        if (connection.getPeer().role() == Role.STORAGE) {
+          storeForwardedEntry(request);
+        } else {
+          // The other members need not wait for this one's disk, or share its lack of space.
+          forwarder.forwardEntry(connection, request);
+          credits.submitEntry(connection, request);
+        }
       }
       case SetForwarding request -> forwarder.setDestinations(connection, request);
       case ResumeSegment request -> resumeSegment(connection, request);
@@ -135,7 +140,7 @@ final class TargetService implements ConnectionHandler {
   @Override
   public void handleClose(Connection connection, String reason, boolean timedOut) {
     LOG.debug("A connection closed: {}", reason);
-    deferredEntries.dropEntries(connection);
+    credits.removeSender(connection);
     forwarder.removeOwner(connection);
     store.getIndex().removeWatcher(connection);
     store.getReadQueue(true).cancelReads(connection);
@@ -164,10 +169,6 @@ final class TargetService implements ConnectionHandler {
   }
 
   private void handleEntry(Connection connection, StoreEntry request) {
-    if (connection.getPeer().role() == Role.STORAGE) {
-      storeForwardedEntry(request);
-      return;
-    }
     RejectReason reason = storeEntry(connection, request);
     if (reason != null) {
       connection.send(new StoreRejected(request.streamId(), request.segmentId(), reason));
@@ -177,8 +178,9 @@ final class TargetService implements ConnectionHandler {
   }
 
   /**
-   * Drops an entry that it cannot store. The owner then sends its own copy, and learns the reason.
-   * So a target can neither raise a fence nor create a segment on another.
+   * Drops an entry that it cannot store at once, so a forwarder needs no credit. The owner then
+   * sends its own copy, and learns the reason. So a target can neither raise a fence nor create a
+   * segment on another.
    */
   private void storeForwardedEntry(StoreEntry request) {
     StoredStream stream = store.getIndex().getOrCreateStream(request.streamId());
@@ -191,7 +193,7 @@ final class TargetService implements ConnectionHandler {
       return;
     }
     long index = request.entry().getIndex();
-    if (index != segment.getAcceptedIndex() + 1) {
+    if (index != segment.getAcceptedIndex() + 1 || credits.isBlocked()) {
       reportForwarding(segment, index, /* contiguous= */ index <= segment.getAcceptedIndex());
     } else if (acceptEntry(stream, segment, request) == null) {
       segment.setForwardedIndex(index);

@@ -28,6 +28,7 @@ import io.orderbus.protocol.message.Result.EntryLocated;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.Result.TargetStatus;
+import io.orderbus.protocol.message.TargetMessage.GrantWriteCredit;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.message.TargetMessage.SyncedList;
 import io.orderbus.protocol.metadata.ClusterMetadata;
@@ -87,6 +88,7 @@ final class TargetFixture {
   StorageNode node;
   Heartbeat lastHeartbeat;
   String lastDisconnectReason;
+  long grantedBytes;
 
   private final Simulator simulator;
   private final SimulatedNetwork network;
@@ -406,6 +408,10 @@ final class TargetFixture {
     public void handleMessage(Message message) {
       if (message instanceof SyncedList list) {
         list.forEachNotice(this::handleMessage);
+        return;
+      }
+      if (message instanceof GrantWriteCredit(long byteCount)) {
+        grantedBytes += byteCount;
         return;
       }
       notices.add(message);

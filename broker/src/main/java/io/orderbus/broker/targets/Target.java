@@ -11,6 +11,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.TargetStatus;
 import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
+import io.orderbus.protocol.message.TargetMessage.GrantWriteCredit;
 import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
@@ -79,6 +80,7 @@ public final class Target {
   private long pingStartNanos;
   private long roundTripNanos;
   private int connectionCount;
+  private long creditBytes;
   private long freeBytes;
   private long uptimeMillis;
   private boolean spaceLowSinceProbe;
@@ -116,6 +118,20 @@ public final class Target {
 
   public Link getLink() {
     return link;
+  }
+
+  /**
+   * Returns whether the link and the target's credit take another entry. Only the first says
+   * anything about this broker's path.
+   */
+  public boolean canSendEntry() {
+    return creditBytes > 0 && link.isWritable();
+  }
+
+  /** Sends {@code request}, also without credit. */
+  public void sendEntry(StoreEntry request) {
+    creditBytes -= request.entry().getLength();
+    link.send(request);
   }
 
   /** Returns a second link, so that large reads do not delay entries and sync notices. */
@@ -357,6 +373,14 @@ public final class Target {
     }
   }
 
+  private void addCredit(long byteCount) {
+    boolean wasExhausted = creditBytes <= 0;
+    creditBytes += byteCount;
+    if (wasExhausted && creditBytes > 0) {
+      listener.handleTargetWritable();
+    }
+  }
+
   private void setSpaceLevel(SpaceLevel level) {
     spaceLowSinceProbe = true;
     if (status != null) {
@@ -409,6 +433,7 @@ public final class Target {
     @Override
     public void handleConnect() {
       connectionCount++;
+      creditBytes = GrantWriteCredit.INITIAL_BYTES;
       link.prioritizeInput();
       sendProbe();
       listener.handleTargetConnect(Target.this);
@@ -429,6 +454,7 @@ public final class Target {
         case StoreRejected rejected -> listener.handleStoreRejected(Target.this, rejected);
         case ForwardingStatus forwarding ->
             listener.handleForwardingStatus(Target.this, forwarding);
+        case GrantWriteCredit(long byteCount) -> addCredit(byteCount);
         case SpaceLow(SpaceLevel level) -> setSpaceLevel(level);
         default -> throw MalformedDataException.createUnexpected(message);
       }

@@ -41,7 +41,7 @@ public final class TargetPool {
 
     void handleTargetConnect(Target target);
 
-    /** Some target's link has drained its send queue. */
+    /** Some target's link has drained its send queue, or has credit again. */
     void handleTargetWritable();
 
     /** Some target's reachability, space or identity has changed. */

@@ -109,6 +109,7 @@ public final class Permissions {
       // A target relays it to followers, and forwards it to other targets.
       case TargetMessage.StoreEntry _ -> Sender.BROKER_OR_TARGET;
       case TargetMessage.DiscardSegment _, TargetMessage.ReserveSessions _ -> Sender.BROKER;
+      case TargetMessage.GrantWriteCredit _ -> Sender.TARGET;
       case TargetMessage.SetForwarding _ -> Sender.BROKER;
       case TargetMessage.Synced _, TargetMessage.ForwardingStatus _ -> Sender.TARGET;
       case TargetMessage.SyncedList _ -> Sender.TARGET;

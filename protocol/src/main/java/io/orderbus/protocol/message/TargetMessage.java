@@ -36,6 +36,18 @@ public sealed interface TargetMessage extends Message {
       boolean soleSegment,
       Entry entry)
       implements TargetMessage {
+    public StoreEntry withEntry(Entry newEntry) {
+      return new StoreEntry(
+          streamId,
+          segmentId,
+          targetBootId,
+          firstIndex,
+          commitIndex,
+          checkpointIndex,
+          soleSegment,
+          newEntry);
+    }
+
     /** Returns the message for another member. It shares the entry's buffer. */
     public StoreEntry withTargetBootId(long bootId) {
       return new StoreEntry(
@@ -151,7 +163,7 @@ public sealed interface TargetMessage extends Message {
 
   /**
    * Target to owner: another target has forwarded the entry at {@code index}, and either the owner
-   * has sent it too, or it was dropped because of a gap.
+   * has sent it too, or it was dropped because of a gap or a full write queue.
    *
    * @param contiguous whether the target had all earlier entries, so that it can store the next
    *     forwarded entry without the owner's copies
@@ -160,6 +172,16 @@ public sealed interface TargetMessage extends Message {
   @TypeId(181)
   record ForwardingStatus(int streamId, long segmentId, long index, boolean contiguous)
       implements TargetMessage {}
+
+  /**
+   * Target to broker: adds to the connection's credit, which starts at 2 MiB. Each {@link
+   * StoreEntry} uses its entry's length, and an owner sends none while no credit is left.
+   */
+  @Since(4)
+  @TypeId(182)
+  record GrantWriteCredit(long byteCount) implements TargetMessage {
+    public static final int INITIAL_BYTES = 2 << 20;
+  }
 
   /** The messages of a stream that a follower gets from a target. */
   enum WatchLevel {

@@ -219,7 +219,7 @@ public final class ServerHost extends Host {
     return new StorageConfig(
         config,
         dataDirectory,
-        scaled.walBytes(),
+        (long) sizes.walFileCount() * sizes.walFileBytes(),
         spillDirectory,
         scaled.spillLimitBytes(),
         scaled.walFileBytes());

@@ -16,7 +16,9 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -52,6 +54,7 @@ public final class WalWriter implements Closeable {
   private final GroupSizeLimit sizeLimit = new GroupSizeLimit();
   private final Deque<Group> queuedGroups = new ArrayDeque<>();
   private final Deque<Group> unusedGroups = new ArrayDeque<>();
+  private final List<Runnable> progressListeners = new ArrayList<>();
   private @Nullable Group writingGroup;
   private @Nullable WalFile activeFile;
   private int position;
@@ -77,6 +80,12 @@ public final class WalWriter implements Closeable {
       unusedGroups.push(new Group(geometry.getMaxGroupBytes()));
     }
     pool.addListener(writeTask::request);
+  }
+
+  /** Calls {@code listener} after each write, failed or not, and when the free files change. */
+  public void addProgressListener(Runnable listener) {
+    progressListeners.add(listener);
+    pool.addListener(listener);
   }
 
   /** Queues the entry of {@code message} and returns null, or returns why it does not. */
@@ -245,6 +254,7 @@ public final class WalWriter implements Closeable {
     unusedGroups.push(group);
     writeTask.request();
     scheduleIdleMarker();
+    progressListeners.forEach(Runnable::run);
   }
 
   /**
@@ -268,6 +278,7 @@ public final class WalWriter implements Closeable {
       queuedGroups.getFirst().fail();
       unusedGroups.push(queuedGroups.remove());
     }
+    progressListeners.forEach(Runnable::run);
   }
 
   private void sealActiveFile() {

@@ -159,12 +159,13 @@ final class SegmentCopy {
               /* checkpointIndex= */ 0,
               /* soleSegment= */ false,
               entry);
-      stream.broker().targets().getTarget(member.targetId()).getLink().send(store);
+      stream.broker().targets().getTarget(member.targetId()).sendEntry(store);
     }
     sentIndex = entry.getIndex();
     sentEndOffset = entry.getEndOffset();
     unsyncedBytes += entry.getLength();
-    // Few bytes are sent and not yet synced, so that a copy yields to appends.
+    // Few bytes are sent and not yet synced, so that a copy yields to appends, and need not wait
+    // for credit.
     return sentIndex < lastIndex && unsyncedBytes < stream.broker().tuning().fetchBytes();
   }
 

@@ -98,7 +98,7 @@ final class MemberWriter {
         && (idle || !clock.hasElapsed(timeouts.failedNanos(), progressNanos));
   }
 
-  /** Sends the entries that the member lacks, as far as its link takes them. */
+  /** Sends the entries that the member lacks, as far as its link and credit take them. */
   void sendEntries(boolean soleSegment) {
     if (connectionCount != target.getConnectionCount()) {
       connectionCount = target.getConnectionCount();
@@ -111,25 +111,23 @@ final class MemberWriter {
     while (!failed
         && !suspended
         && nextIndex <= Math.min(log.getLastIndex(), maxIndex)
-        && target.getLink().isWritable()
+        && target.canSendEntry()
         && !isWindowFull()) {
       Entry entry = nextIndex == headerIndex ? header : log.findEntry(nextIndex);
       if (entry == null) {
         fail("it lags by more than the tail cache");
         return;
       }
-      target
-          .getLink()
-          .send(
-              new StoreEntry(
-                  log.getStreamId(),
-                  segment.segmentId(),
-                  member.bootId(),
-                  headerIndex,
-                  log.getCommitIndex(),
-                  Math.max(log.getCheckpointIndex(), headerIndex),
-                  soleSegment,
-                  entry));
+      target.sendEntry(
+          new StoreEntry(
+              log.getStreamId(),
+              segment.segmentId(),
+              member.bootId(),
+              headerIndex,
+              log.getCommitIndex(),
+              Math.max(log.getCheckpointIndex(), headerIndex),
+              soleSegment,
+              entry));
       nextIndex++;
       if (local) {
         stream.broker().targets().getForwardingPolicy().recordLocalBytes(entry.getLength());
