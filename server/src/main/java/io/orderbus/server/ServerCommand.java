@@ -224,7 +224,11 @@ abstract class ServerCommand implements Callable<Void> {
   private static NettyRuntime.Options getLoopOptions(Role role) {
     return role == Role.CONTROLLER
         ? NettyRuntime.Options.DEFAULT
-        : new NettyRuntime.Options(MAX_POLL_TIME, role == Role.BROKER && HAS_SPARE_CORES);
+        : new NettyRuntime.Options(
+            MAX_POLL_TIME,
+            System.getenv("EXPERIMENT_SWITCH_FILE") != null
+                ? 3
+                : Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 0, 3));
   }
 
   private static ReportedProblem createConfigProblem(String error) {

@@ -118,7 +118,7 @@ final class LoopbackCluster implements AutoCloseable {
             : startRuntime(
                 new NettyRuntime.Options(
                     polls ? options.loop().maxPollTime() : Duration.ZERO,
-                    role == options.role() && options.loop().hasSocketThread()));
+                    role == options.role() ? Math.min(1, options.loop().socketThreadCount()) : 0));
     try {
       Network network = networks.createNetwork(runtime, identity);
       NodeConfig config = createConfig(nodeId);

@@ -42,7 +42,9 @@ class WarmUpTest {
     WarmUp.Summary summary =
         WarmUp.run(
             new WarmUp.Options(
-                role, usesTls, new NettyRuntime.Options(Duration.ZERO, role == Role.BROKER)),
+                role,
+                usesTls,
+                new NettyRuntime.Options(Duration.ZERO, role == Role.BROKER ? 1 : 0)),
             Duration.ZERO,
             // A server's own timeout would make this a test of the machine's speed.
             new CompletableFuture<>().orTimeout(5, TimeUnit.MINUTES));

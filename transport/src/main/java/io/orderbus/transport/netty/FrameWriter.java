@@ -11,11 +11,10 @@ import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Identity;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one connection's frames back to back into direct buffers, until they are written to the
- * socket. It reuses the last buffer that it wrote, which is probably still in the CPU cache.
+ * socket. It reuses the last buffers that it wrote, which are probably still in the CPU cache.
  */
 final class FrameWriter {
   private static final int MIN_BUFFER_BYTES = 1 << 10;
@@ -25,10 +24,13 @@ final class FrameWriter {
 
   private static final int MAX_CLOSE_REASON_LENGTH = 1024;
 
+  /** One for each write in flight, and one to encode into. */
+  private static final int MAX_SPARE_BUFFERS = 3;
+
   private final ByteBufAllocator allocator;
   private final Deque<ByteBuf> buffers = new ArrayDeque<>(2);
+  private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>(MAX_SPARE_BUFFERS);
   private int queuedBytes;
-  private @Nullable ByteBuf spareBuffer;
 
   FrameWriter(ByteBufAllocator allocator) {
     this.allocator = allocator;
@@ -89,20 +91,21 @@ final class FrameWriter {
     while (buffers.size() > 1) {
       channel.write(buffers.removeFirst());
     }
-    releaseSpareBuffer();
-    spareBuffer = buffers.removeFirst().retain();
-    return channel.writeAndFlush(spareBuffer);
+    if (spareBuffers.size() == MAX_SPARE_BUFFERS) {
+      spareBuffers.removeFirst().release();
+    }
+    spareBuffers.addLast(buffers.getFirst().retain());
+    return channel.writeAndFlush(buffers.removeFirst());
   }
 
-  void releaseSpareBuffer() {
-    if (spareBuffer != null) {
-      spareBuffer.release();
-      spareBuffer = null;
+  void releaseSpareBuffers() {
+    while (!spareBuffers.isEmpty()) {
+      spareBuffers.removeFirst().release();
     }
   }
 
   void release() {
-    releaseSpareBuffer();
+    releaseSpareBuffers();
     while (!buffers.isEmpty()) {
       buffers.removeFirst().release();
     }
@@ -113,9 +116,8 @@ final class FrameWriter {
     ByteBuf output = buffers.peekLast();
     if (output == null || output.writerIndex() >= FULL_BUFFER_BYTES) {
       // The channel releases its reference once the socket has taken all bytes.
-      if (spareBuffer != null && spareBuffer.refCnt() == 1) {
-        output = spareBuffer.clear();
-        spareBuffer = null;
+      if (!spareBuffers.isEmpty() && spareBuffers.getFirst().refCnt() == 1) {
+        output = spareBuffers.removeFirst().clear();
       } else {
         output = allocator.directBuffer(output == null ? MIN_BUFFER_BYTES : 2 * FULL_BUFFER_BYTES);
       }

@@ -2,9 +2,6 @@ package io.orderbus.transport.netty;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelOption;
-import io.netty.util.concurrent.Future;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.codec.Codec;
@@ -16,7 +13,6 @@ import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.KeepaliveTimer;
-import io.orderbus.transport.Network;
 import io.orderbus.transport.ReadLimits;
 import io.orderbus.transport.tls.CredentialStore;
 import java.nio.charset.StandardCharsets;
@@ -25,8 +21,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/** The life cycle of one TCP connection: handshake, keepalives, backpressure and closing. */
-final class NettyConnection implements Connection, SocketHandler.Listener, TlsRenewal.Host {
+/** The life cycle of one TCP connection: handshake, keepalives and closing. */
+final class NettyConnection implements Connection, NettySocket.Listener, TlsRenewal.Host {
   /** States only advance, and any can be skipped. */
   private enum State {
     /** Resolving, connecting, or waiting for the peer's {@code HELLO}. */
@@ -44,51 +40,25 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   private static final Pattern NATIVE_CALL_PREFIX =
       Pattern.compile("^\\w+\\(\\.\\.\\) failed with error\\(-?\\d+\\): ");
 
-  // Silence is counted in timer ticks, so a pause of this process counts as one tick at most.
-  private static final long TICK_NANOS = Network.KEEPALIVE_INTERVAL_NANOS * 2 / 5;
-  private static final int KEEPALIVE_TICKS = 2;
-
-  /** About one TCP super-packet. This much is written at once, while it is in the CPU cache. */
-  private static final int FULL_WRITE_BYTES = 60 << 10;
-
   private final NettyEventLoop eventLoop;
   private final WireVersions wireVersions;
   private final Identity identity;
   private final RefusalLog refusalLog;
-  private final AdaptiveTimeout idleTimeout;
   private final ConnectionHandler handler;
   private final boolean outbound;
   private final FrameReader reader;
-  private final FrameWriter writer;
+  private final SendQueue output;
+  private final SilenceMeter silence;
   private final KeepaliveTimer tickTimer;
-  private final SocketHandler socketHandler;
-  private final Runnable flushTask = this::flush;
 
   private Runnable onOpenFailure = () -> {};
   private State state = State.OPENING;
-  private @Nullable Channel channel;
+  private @Nullable NettySocket socket;
   private @Nullable TlsRenewal tls;
   private @Nullable Identity peer;
   private int wireVersion;
   private Codec<Message> codec = Message.CODEC;
-  private int ticksSinceRead;
-  private int ticksSinceWrite;
   private boolean standbyRequested;
-  private boolean hasSentSinceTick;
-  private boolean flushRequested;
-  private boolean writableEventPending;
-
-  /** Set while the next write must end the TLS session. Runs after that write. */
-  private @Nullable Runnable onSessionEnd;
-
-  /** Whether the socket thread may have input that it has not read yet. */
-  private boolean socketPollPending;
-
-  /** The size of the write that the socket has not fully accepted. Later frames wait for it. */
-  private int inFlightBytes;
-
-  /** Written in this iteration. It counts as queued, so that a bulk sender yields the loop. */
-  private long iterationBytes;
 
   NettyConnection(
       NettyEventLoop eventLoop,
@@ -102,7 +72,6 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
     this.wireVersions = wireVersions;
     this.identity = identity;
     this.refusalLog = refusalLog;
-    this.idleTimeout = idleTimeout;
     this.handler = handler;
     this.outbound = outbound;
     this.reader =
@@ -110,9 +79,9 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
             eventLoop.getAllocator(),
             offered -> wireVersion = wireVersions.negotiate(offered),
             this::handleFrame);
-    this.writer = new FrameWriter(eventLoop.getAllocator());
-    this.socketHandler = new SocketHandler(eventLoop, this);
-    this.tickTimer = new KeepaliveTimer(eventLoop, TICK_NANOS, this::handleTick);
+    this.output = new SendQueue(eventLoop, this::reportWritable);
+    this.silence = new SilenceMeter(idleTimeout, identity);
+    this.tickTimer = new KeepaliveTimer(eventLoop, SilenceMeter.TICK_NANOS, this::handleTick);
   }
 
   @Override
@@ -134,7 +103,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
     leaveStandby();
     boolean added;
     try {
-      added = writer.addMessage(codec, message, identity.getMaxFrameBytes());
+      added = output.addMessage(codec, message, identity.getMaxFrameBytes());
     } catch (UnsupportedValueException e) {
       // A defect of the sender, but an older peer must not be able to stop this process.
       closeOnViolation(describeError(e));
@@ -144,33 +113,24 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
       closeOnViolation(
           "%s exceeds the frame limit of %d bytes"
               .formatted(message.getClass().getSimpleName(), identity.getMaxFrameBytes()));
-    } else if (getQueuedBytes() > MAX_QUEUED_BYTES) {
+    } else if (output.getQueuedBytes() > MAX_QUEUED_BYTES) {
       reset("the send queue exceeds %d bytes".formatted(MAX_QUEUED_BYTES), /* timedOut= */ false);
-    } else {
-      hasSentSinceTick = true;
-      if (writer.getQueuedBytes() >= FULL_WRITE_BYTES) {
-        writeFrames();
-      }
-      writableEventPending |= !isWritable();
-      requestFlush();
     }
   }
 
   @Override
   public boolean isWritable() {
-    return state == State.OPEN
-        && Math.max(inFlightBytes, iterationBytes) + writer.getQueuedBytes()
-            <= eventLoop.getSocketLimits().highWatermarkBytes();
+    return state == State.OPEN && output.isWritable();
   }
 
   @Override
   public boolean isOverflowing() {
-    return state != State.OPEN || getQueuedBytes() > OVERFLOW_FACTOR * HIGH_WATERMARK_BYTES;
+    return state != State.OPEN || output.getQueuedBytes() > OVERFLOW_FACTOR * HIGH_WATERMARK_BYTES;
   }
 
   @Override
   public void prioritizeInput() {
-    socketHandler.setReadLimit(getChannel(), ReadLimits.PRIORITIZED_BYTES);
+    getSocket().setReadLimit(ReadLimits.PRIORITIZED_BYTES);
   }
 
   @Override
@@ -180,12 +140,12 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
 
   @Override
   public boolean isSilent() {
-    return state == State.OPEN && idleTimeout.isHalfExceededBy((ticksSinceRead - 1) * TICK_NANOS);
+    return state == State.OPEN && silence.isHalfOfTimeoutExceeded();
   }
 
   @Override
   public boolean isSilentFor(long durationNanos) {
-    return state == State.OPEN && (ticksSinceRead - 1) * TICK_NANOS >= durationNanos;
+    return state == State.OPEN && silence.getSilenceNanos() >= durationNanos;
   }
 
   @Override
@@ -206,34 +166,33 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
     eventLoop.checkThread();
     if (state == State.OPENING) {
       // After a refusal, the peer needs this end's handshake to report the same mismatch.
-      flush();
+      output.flush();
       abort(reason);
     } else if (state == State.OPEN) {
       reportClose(reason, /* timedOut= */ false);
       state = State.DRAINING;
-      ticksSinceRead = 0;
-      writer.addClose(reason);
-      requestFlush();
+      silence.restart(0);
+      output.addClose(reason);
     }
   }
 
   @Override
   public String toString() {
     return "connection to %s at %s"
-        .formatted(peer, channel == null ? "no address" : channel.remoteAddress());
+        .formatted(peer, socket == null ? "no address" : socket.getChannel().remoteAddress());
   }
 
-  void attach(Channel socket, @Nullable CredentialStore credentials, TlsKeyLimits keyLimits) {
-    channel = socket;
+  /** Takes {@code channel}, whose pipeline is empty, and registers it with the event loop. */
+  NettySocket attach(
+      Channel channel, @Nullable CredentialStore credentials, TlsKeyLimits keyLimits) {
+    NettySocket attached = new NettySocket(eventLoop, channel, this);
+    socket = attached;
+    output.attach(attached);
     if (credentials != null) {
-      tls = new TlsRenewal(eventLoop, credentials, keyLimits, socket, outbound, this);
+      tls = new TlsRenewal(eventLoop, credentials, keyLimits, attached, outbound, this);
     }
-    socket.pipeline().addLast(socketHandler);
-    socketHandler.setReadLimit(socket, ReadLimits.getInitialLimitBytes(identity.role(), outbound));
-  }
-
-  NettyEventLoop getSocketLoop() {
-    return outbound ? eventLoop.getSocketLoop() : eventLoop;
+    attached.register(ReadLimits.getInitialLimitBytes(identity.role(), outbound));
+    return attached;
   }
 
   /** {@code listener} runs before the handler learns of the failure, and so before it redials. */
@@ -251,10 +210,14 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
     closeSocket(/* resets= */ false);
   }
 
-  void abortOnFailure(Future<?> operation) {
-    if (!operation.isSuccess()) {
-      eventLoop.runOnLoop(() -> handleError(operation.cause()));
-    }
+  @Override
+  public boolean isMovable() {
+    return state == State.OPEN && (tls == null || !tls.isRenewing());
+  }
+
+  @Override
+  public void handleMoveEnd() {
+    output.requestFlush();
   }
 
   @Override
@@ -281,7 +244,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   }
 
   private void logRefusal(String reason) {
-    refusalLog.recordRefusal(channel == null ? null : channel.remoteAddress(), reason);
+    refusalLog.recordRefusal(socket == null ? null : socket.getChannel().remoteAddress(), reason);
   }
 
   static String describeError(Throwable error) {
@@ -291,27 +254,24 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   }
 
   @Override
-  public void handleConnect(Channel socket) {
+  public void handleConnect() {
+    Channel channel = getSocket().getChannel();
     // Dialing an unbound local port in the ephemeral range can connect a socket to itself.
-    if (Objects.equals(socket.localAddress(), socket.remoteAddress())) {
+    if (Objects.equals(channel.localAddress(), channel.remoteAddress())) {
       reset("connection refused", /* timedOut= */ false);
     } else if (state == State.OPENING) {
       if (tls != null) {
-        ticksSinceRead = (int) -(TlsSession.HANDSHAKE_ALLOWANCE_NANOS / TICK_NANOS);
+        silence.restart(TlsSession.HANDSHAKE_ALLOWANCE_NANOS);
       }
-      writer.addHandshake(wireVersions, identity);
-      requestFlush();
+      output.addControlFrame(writer -> writer.addHandshake(wireVersions, identity));
     }
   }
 
   @Override
   public void handleInput(ByteBuf input) {
     if (isReading()) {
-      if (peer != null && ticksSinceRead > KEEPALIVE_TICKS) {
-        idleTimeout.recordSilence(peer, ticksSinceRead * TICK_NANOS);
-      }
-      ticksSinceRead = 0;
-      eventLoop.recordInput(input.readableBytes());
+      silence.recordInput(peer);
+      getSocket().recordInput(input.readableBytes());
       try {
         reader.read(input);
       } catch (MalformedDataException e) {
@@ -323,15 +283,13 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   @Override
   public void sendFrame(int type, byte[] body) {
     leaveStandby();
-    writer.addFrame(type, body);
-    requestFlush();
+    output.addControlFrame(writer -> writer.addFrame(type, body));
   }
 
   @Override
   public void endSession(Runnable onWritten) {
     leaveStandby();
-    onSessionEnd = onWritten;
-    requestFlush();
+    output.endSession(onWritten);
   }
 
   @Override
@@ -394,7 +352,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
     codec = Message.CODEC.forVersion(wireVersion);
     peer = peerIdentity;
     reader.setMaxFrameBytes(peerIdentity.getMaxFrameBytes());
-    if (!outbound && !getChannel().parent().isOpen()) {
+    if (!outbound && !getSocket().getChannel().parent().isOpen()) {
       close("the listener has closed");
       return;
     }
@@ -403,104 +361,34 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
   }
 
   private void handleTick() {
-    if (!hasSentSinceTick) {
-      writer.releaseSpareBuffer();
-    }
-    hasSentSinceTick = false;
-    if (socketPollPending) {
-      return;
-    }
-    // The first tick comes at any time after the read, so it does not count.
-    long silenceNanos = ticksSinceRead++ * TICK_NANOS;
-    if (outbound && ticksSinceRead > KEEPALIVE_TICKS) {
-      // Like a pause of this loop, one of the socket thread is no silence of the peer.
-      socketPollPending = true;
-      eventLoop.runAfterSocketInput(() -> socketPollPending = false);
-    }
-    boolean connected = channel != null && channel.isActive();
-    if (idleTimeout.isExceededBy(silenceNanos, connected, identity, peer)) {
-      // %d would load the locale data, which stalls the loop for 13 ms at the first timeout.
-      reset(
-          "%s for %s ms"
-              .formatted(
-                  state == State.OPENING ? "no handshake" : "nothing received",
-                  TimeUnit.NANOSECONDS.toMillis(silenceNanos)),
-          /* timedOut= */ true);
-    } else if (state == State.OPEN && tls != null) {
+    silence.countTick(socket, peer).ifPresent(this::resetAfterTimeout);
+    if (state == State.OPEN && tls != null) {
       tls.checkLimits().ifPresent(this::closeOnViolation);
     }
-    if (state == State.OPEN && ++ticksSinceWrite >= KEEPALIVE_TICKS && getQueuedBytes() == 0) {
+    if (output.countIdleTick() >= SilenceMeter.KEEPALIVE_TICKS && state == State.OPEN) {
       sendKeepalive();
     }
+  }
+
+  private void resetAfterTimeout(long silenceNanos) {
+    // %d would load the locale data, which stalls the loop for 13 ms at the first timeout.
+    reset(
+        "%s for %s ms"
+            .formatted(
+                state == State.OPENING ? "no handshake" : "nothing received",
+                TimeUnit.NANOSECONDS.toMillis(silenceNanos)),
+        /* timedOut= */ true);
   }
 
   private void sendKeepalive() {
     if (outbound) {
       tickTimer.setStandby(standbyRequested);
     }
-    writer.addKeepalive(standbyRequested);
-    requestFlush();
-  }
-
-  private void requestFlush() {
-    if (!flushRequested) {
-      flushRequested = true;
-      eventLoop.deferFlush(flushTask);
-    }
-  }
-
-  private void flush() {
-    flushRequested = false;
-    writeFrames();
-    iterationBytes = 0;
-    requestWritableEvent();
-  }
-
-  private void writeFrames() {
-    if (inFlightBytes == 0 && hasOutput()) {
-      Runnable onWritten = state == State.OPEN ? onSessionEnd : null;
-      onSessionEnd = null;
-      if (onWritten != null) {
-        writer.addFrame(WireFormat.SESSION_END, new byte[0]);
-      }
-      ticksSinceWrite = 0;
-      inFlightBytes = writer.getQueuedBytes();
-      iterationBytes += inFlightBytes;
-      writer
-          .writeTo(getChannel())
-          .addListener(write -> eventLoop.runOnLoop(() -> handleWriteCompletion(write, onWritten)));
-    }
-  }
-
-  private boolean hasOutput() {
-    return writer.getQueuedBytes() > 0 || (onSessionEnd != null && state == State.OPEN);
-  }
-
-  private void handleWriteCompletion(Future<?> write, @Nullable Runnable onWritten) {
-    if (write.isSuccess()) {
-      eventLoop.recordOutput(inFlightBytes);
-      if (onWritten != null && getChannel().isActive()) {
-        onWritten.run();
-      }
-    }
-    inFlightBytes = 0;
-    abortOnFailure(write);
-    if (hasOutput()) {
-      requestFlush();
-    }
-    requestWritableEvent();
-  }
-
-  private void requestWritableEvent() {
-    if (writableEventPending) {
-      // In the next iteration, so that a bulk sender with a fast peer does not starve input.
-      eventLoop.execute(this::reportWritable);
-    }
+    output.addControlFrame(writer -> writer.addKeepalive(standbyRequested));
   }
 
   private void reportWritable() {
-    if (writableEventPending && isWritable()) {
-      writableEventPending = false;
+    if (state == State.OPEN) {
       handler.handleWritable(this);
     }
   }
@@ -534,30 +422,12 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
     state = State.ABORTED;
     tickTimer.cancel();
     reader.release();
-    writer.release();
-    Channel socket = channel;
-    if (socket != null) {
-      Runnable close = () -> closeChannel(socket, resets);
-      if (refusesTlsPeer) {
-        // SslHandler writes its alert, or this end's HELLO, only after it has reported the cause.
-        eventLoop.execute(close);
-      } else if (getSocketLoop().isLoopThread()) {
-        close.run();
-      } else {
-        // The earlier writes are in Netty's own queue, so the close goes there too.
-        getSocketLoop().execute(() -> socket.eventLoop().execute(close));
-      }
-    }
-  }
-
-  private static void closeChannel(Channel socket, boolean resets) {
-    if (resets && socket.isActive()) {
-      socket.config().setOption(ChannelOption.SO_LINGER, 0);
-    }
-    if (socket.isOpen()) {
-      // Bypasses TLS, whose close would wait for the socket to take its own close notification.
-      ChannelHandlerContext first = socket.pipeline().firstContext();
-      (first == null ? socket : first).close();
+    output.release();
+    if (refusesTlsPeer) {
+      // SslHandler writes its alert, or this end's HELLO, only after it has reported the cause.
+      eventLoop.execute(() -> getSocket().close(/* resets= */ false));
+    } else if (socket != null && !socket.isClosed()) {
+      socket.close(resets);
     }
   }
 
@@ -565,11 +435,7 @@ final class NettyConnection implements Connection, SocketHandler.Listener, TlsRe
     return state == State.OPENING || state == State.OPEN;
   }
 
-  private int getQueuedBytes() {
-    return inFlightBytes + writer.getQueuedBytes();
-  }
-
-  private Channel getChannel() {
-    return Objects.requireNonNull(channel);
+  private NettySocket getSocket() {
+    return Objects.requireNonNull(socket);
   }
 }

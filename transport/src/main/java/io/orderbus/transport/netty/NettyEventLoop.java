@@ -3,8 +3,6 @@ package io.orderbus.transport.netty;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
-import io.netty.channel.SingleThreadIoEventLoop;
-import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.Future;
 import io.netty.util.concurrent.Ticker;
 import io.orderbus.transport.BusyPoll;
@@ -13,6 +11,8 @@ import io.orderbus.transport.EventLoop;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -40,17 +40,16 @@ final class NettyEventLoop implements EventLoop {
   private final Queue<Runnable> deferredTasks = new ArrayDeque<>();
   private final Queue<Runnable> flushTasks = new ArrayDeque<>();
   private final RandomGenerator random = new SplittableRandom(new SecureRandom().nextLong());
-  private final CompletableFuture<Void> termination = new CompletableFuture<>();
   private final Ticker clock;
   private final ByteBufAllocator allocator;
-  private final SocketBuffers socketBuffers;
   private final SocketLimits socketLimits;
   private final MemoryReserve memoryReserve;
   private final Consumer<Throwable> fatalErrorHandler;
   private final BusyPoll busyPoll;
   private final LoopPacer pacer;
   private final IoLoop ioLoop;
-  private final NettyEventLoop socketLoop;
+  private final SocketThreads socketThreads;
+  private boolean stopping;
   private boolean working;
   private boolean readLimitReached;
   private boolean previousReadLimitReached;
@@ -63,6 +62,7 @@ final class NettyEventLoop implements EventLoop {
       SocketDriver driver,
       ByteBufAllocator allocator,
       NettyRuntime.Options options,
+      SocketPlacement placement,
       Ticker clock,
       Consumer<Throwable> fatalErrorHandler) {
     this.clock = clock;
@@ -73,22 +73,20 @@ final class NettyEventLoop implements EventLoop {
             maxPollNanos > 0 ? LoopPacer.Budget.DEDICATED : LoopPacer.Budget.SHARED,
             System.nanoTime());
     this.allocator = allocator;
-    this.socketBuffers = new SocketBuffers(allocator);
     this.socketLimits = options.hasSmallBuffers() ? SocketLimits.SMALL : SocketLimits.DEFAULT;
     this.memoryReserve = new MemoryReserve(allocator);
     this.fatalErrorHandler = fatalErrorHandler;
     this.ioLoop = new IoLoop(threadName, driver);
-    this.socketLoop =
-        options.hasSocketThread()
-            ? new NettyEventLoop(
-                threadName + "-io",
-                driver,
-                allocator,
-                NettyRuntime.Options.DEFAULT,
-                clock,
-                error -> runOnLoop(() -> fail(error)))
-            : this;
-    ioLoop.execute(() -> {}); // Netty starts the thread with its first task.
+    List<SocketThread> threads = new ArrayList<>(List.of(ioLoop));
+    for (int number = 1; number <= options.socketThreadCount(); number++) {
+      String name = NettyRuntime.SOCKET_THREAD_PREFIX + number + "-" + threadName;
+      threads.add(new SocketThread(name, driver, allocator, error -> runOnLoop(() -> fail(error))));
+    }
+    this.socketThreads = new SocketThreads(threads, placement);
+    threads.forEach(SocketThread::start);
+    if (socketThreads.hasOtherThreads()) {
+      scheduleRepeating(SocketThreads.INTERVAL_NANOS, socketThreads::placeSockets);
+    }
   }
 
   @Override
@@ -167,23 +165,18 @@ final class NettyEventLoop implements EventLoop {
     if (isLoopThread()) {
       event.run();
     } else {
-      socketEvents.add(event);
-      ioLoop.wakeUp();
+      submitSocketEvent(event);
     }
   }
 
-  /** Returns the loop that runs the sockets which this one dials. It may be this loop. */
-  NettyEventLoop getSocketLoop() {
-    return socketLoop;
+  /** The same, but never during the call. */
+  void submitSocketEvent(Runnable event) {
+    socketEvents.add(event);
+    ioLoop.wakeUp();
   }
 
-  /** Runs {@code task} on this loop, after the input that the dialed sockets have received. */
-  void runAfterSocketInput(Runnable task) {
-    if (socketLoop.equals(this)) {
-      task.run();
-    } else {
-      socketLoop.execute(() -> runOnLoop(task));
-    }
+  SocketThreads getSocketThreads() {
+    return socketThreads;
   }
 
   /** Runs {@code task} now, unless the loop has stopped. An exception stops the loop. */
@@ -207,24 +200,12 @@ final class NettyEventLoop implements EventLoop {
 
   /** Stops the loop once it has run the tasks submitted so far and written their output. */
   void requestStop() {
-    execute(
-        () -> {
-          runAll(deferredTasks);
-          runAll(flushTasks);
-          if (!socketLoop.equals(this)) {
-            // A connection holds back its output until its previous write is confirmed.
-            waitForSocketLoop();
-            runSocketEvents();
-            runAll(flushTasks);
-            waitForSocketLoop();
-          }
-          stop();
-        });
+    execute(this::flushAndStop);
   }
 
   /** Returns a future that completes when the loop has stopped and closed its sockets. */
   CompletableFuture<Void> getTermination() {
-    return termination;
+    return ioLoop.getTermination();
   }
 
   ChannelFuture register(Channel channel) {
@@ -249,16 +230,16 @@ final class NettyEventLoop implements EventLoop {
     return outputBytes;
   }
 
-  SocketBuffers getSocketBuffers() {
-    return socketBuffers;
-  }
-
   SocketLimits getSocketLimits() {
     return socketLimits;
   }
 
   boolean isStopped() {
     return stopped;
+  }
+
+  boolean isStopping() {
+    return stopping || stopped;
   }
 
   boolean isLoopThread() {
@@ -272,9 +253,27 @@ final class NettyEventLoop implements EventLoop {
     }
   }
 
+  private void flushAndStop() {
+    stopping = true;
+    if (socketThreads.hasUnregisteredSockets()) {
+      requestStop();
+      return;
+    }
+    runAll(deferredTasks);
+    runAll(flushTasks);
+    if (socketThreads.hasOtherThreads()) {
+      // A connection holds back its output until an earlier write is confirmed.
+      socketThreads.waitForWrites();
+      runSocketEvents();
+      runAll(flushTasks);
+      socketThreads.waitForWrites();
+    }
+    stop();
+  }
+
   private void stop() {
     stopped = true;
-    ioLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+    ioLoop.requestStop();
   }
 
   /** Runs the events that are queued now. Like input from a socket, they precede the timers. */
@@ -285,22 +284,6 @@ final class NettyEventLoop implements EventLoop {
       } catch (Throwable error) {
         fail(error);
       }
-    }
-  }
-
-  /** Blocks until the socket thread has run the writes submitted so far, or has stopped. */
-  private void waitForSocketLoop() {
-    CompletableFuture<Void> written = new CompletableFuture<>();
-    // The writes are in Netty's own queue.
-    socketLoop.execute(() -> socketLoop.ioLoop.execute(() -> written.complete(null)));
-    CompletableFuture.anyOf(written, socketLoop.termination).join();
-  }
-
-  private void stopSocketLoop() {
-    if (!socketLoop.equals(this)) {
-      socketLoop.requestStop();
-      socketLoop.termination.join();
-      runSocketEvents();
     }
   }
 
@@ -319,11 +302,13 @@ final class NettyEventLoop implements EventLoop {
     if (working) {
       working = false;
       long pauseNanos = pacer.finishIteration(workStartNanos, System.nanoTime());
+      pauseNanos =
+          Math.max(pauseNanos, workStartNanos + Switches.minPeriodNanos - System.nanoTime());
       // Neither a packet nor a task ends the pause, so their senders pay for no wake-up.
       LockSupport.parkNanos(pauseNanos - TIMER_SLACK_NANOS);
       busyPoll.startIdlePeriod();
     }
-    if (pacer.hasFullShare()) {
+    if (pacer.hasFullShare() && Switches.loopPoll) {
       busyPoll.yieldIfPolling();
     }
   }
@@ -346,9 +331,9 @@ final class NettyEventLoop implements EventLoop {
     return () -> timer.cancel(false);
   }
 
-  private final class IoLoop extends SingleThreadIoEventLoop {
+  private final class IoLoop extends SocketThread {
     IoLoop(String threadName, SocketDriver driver) {
-      super(null, new DefaultThreadFactory(threadName), driver.createIoHandlerFactory());
+      super(threadName, driver, allocator, NettyEventLoop.this::fail);
     }
 
     @Override
@@ -365,7 +350,7 @@ final class NettyEventLoop implements EventLoop {
       return super.hasTasks()
           || !tasks.isEmpty()
           || !socketEvents.isEmpty()
-          || (pacer.hasFullShare() && busyPoll.shouldPoll());
+          || (pacer.hasFullShare() && Switches.loopPoll && busyPoll.shouldPoll());
     }
 
     @Override
@@ -382,20 +367,13 @@ final class NettyEventLoop implements EventLoop {
     }
 
     @Override
-    protected void run() {
-      try {
-        super.run();
-      } catch (Throwable error) {
-        fail(error);
-      } finally {
-        // Netty closes the sockets only in an iteration that starts during shutdown.
-        ioHandler().prepareToDestroy();
-        runAllTasks();
-        stopSocketLoop();
-        socketBuffers.release();
-        memoryReserve.release();
-        termination.complete(null);
+    void releaseResources() {
+      socketThreads.stopOtherThreads();
+      while (!socketEvents.isEmpty()) {
+        runSocketEvents();
       }
+      super.releaseResources();
+      memoryReserve.release();
     }
   }
 }

@@ -129,21 +129,19 @@ final class NettyNetwork implements Network {
     }
     try {
       Channel channel = driver.createChannel();
-      attachSocket(connection, channel);
+      NettySocket socket = attachSocket(connection, channel);
       connection.setOpenFailureListener(() -> resolver.recordFailure(address));
-      channel.connect(address).addListener(connection::abortOnFailure);
+      channel.connect(address).addListener(socket::reportFailure);
     } catch (ChannelException e) {
       connection.abort("cannot create a socket: " + NettyConnection.describeError(e));
     }
   }
 
-  private void attachSocket(NettyConnection connection, Channel channel) {
-    connection.getSocketLoop().getSocketBuffers().configureChannel(channel.config());
-    connection.attach(channel, credentials, keyLimits);
+  private NettySocket attachSocket(NettyConnection connection, Channel channel) {
     channel.config().setConnectTimeoutMillis(0); // The connection's idle timeout applies.
     channel.config().setOption(ChannelOption.TCP_NODELAY, true);
     eventLoop.getSocketLimits().configureChannel(channel.config());
-    connection.getSocketLoop().register(channel).addListener(connection::abortOnFailure);
+    return connection.attach(channel, credentials, keyLimits);
   }
 
   private static UncheckedIOException createListenError(Address address, Throwable cause) {
@@ -162,10 +160,12 @@ final class NettyNetwork implements Network {
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
       Channel channel = (Channel) accepted;
+      NettyConnection connection = createConnection(handler, /* outbound= */ false);
       try {
-        attachSocket(createConnection(handler, /* outbound= */ false), channel);
+        attachSocket(connection, channel);
       } catch (ChannelException e) {
         // The peer reset the socket before its options were set.
+        connection.abort(NettyConnection.describeError(e));
         channel.unsafe().closeForcibly();
       }
     }

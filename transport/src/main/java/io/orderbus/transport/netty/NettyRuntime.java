@@ -24,22 +24,26 @@ public final class NettyRuntime implements AutoCloseable {
    * How the loop uses cores.
    *
    * @param maxPollTime how long it polls under load before it sleeps; see {@link BusyPoll}
-   * @param hasSocketThread whether a second thread reads, writes and encrypts the sockets that it
-   *     dials; see journal/socket-thread.md
+   * @param socketThreadCount how many further threads read, write and encrypt its busy sockets; see
+   *     {@link SocketBalancer}
    * @param hasSmallBuffers whether a short burst fills its sockets and send queues. A warm-up needs
-   *     that, or the compiler omits the branches of backpressure, which every peak takes.
+   *     that, or the compiler omits the branches of backpressure, which every peak takes. Its
+   *     sockets then also change their threads all the time.
    */
-  public record Options(Duration maxPollTime, boolean hasSocketThread, boolean hasSmallBuffers) {
-    public static final Options DEFAULT = new Options(Duration.ZERO, false);
+  public record Options(Duration maxPollTime, int socketThreadCount, boolean hasSmallBuffers) {
+    public static final Options DEFAULT = new Options(Duration.ZERO, 0);
 
-    public Options(Duration maxPollTime, boolean hasSocketThread) {
-      this(maxPollTime, hasSocketThread, /* hasSmallBuffers= */ false);
+    public Options(Duration maxPollTime, int socketThreadCount) {
+      this(maxPollTime, socketThreadCount, /* hasSmallBuffers= */ false);
     }
 
     public Options withSmallBuffers() {
-      return new Options(maxPollTime, hasSocketThread, /* hasSmallBuffers= */ true);
+      return new Options(maxPollTime, socketThreadCount, /* hasSmallBuffers= */ true);
     }
   }
+
+  /** Starts the name of each socket thread. */
+  public static final String SOCKET_THREAD_PREFIX = "socket-";
 
   private final NettyEventLoop eventLoop;
   private final SocketDriver driver;
@@ -50,10 +54,12 @@ public final class NettyRuntime implements AutoCloseable {
       SocketDriver driver,
       ByteBufAllocator allocator,
       Options options,
+      SocketPlacement placement,
       Ticker clock,
       Consumer<Throwable> fatalErrorHandler) {
     this.eventLoop =
-        new NettyEventLoop(threadName, driver, allocator, options, clock, fatalErrorHandler);
+        new NettyEventLoop(
+            threadName, driver, allocator, options, placement, clock, fatalErrorHandler);
     this.driver = driver;
     this.resolver = new HostResolver(threadName + "-resolver", eventLoop);
   }
@@ -76,6 +82,7 @@ public final class NettyRuntime implements AutoCloseable {
         SocketDriver.getDefault(),
         PooledByteBufAllocator.DEFAULT,
         options,
+        options.hasSmallBuffers() ? SocketPlacement.ROTATING : new SocketBalancer(),
         Ticker.systemTicker(),
         fatalErrorHandler);
   }

@@ -6,13 +6,20 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.MaxMessagesRecvByteBufAllocator;
 import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Passes a socket's events, in order, from the thread of that socket to the event loop. */
+/**
+ * Passes a socket's input and events, in order, from the thread of that socket to the event loop.
+ * An iteration of the loop takes at most the read limit, whichever thread has read it.
+ */
 final class SocketHandler extends ChannelInboundHandlerAdapter {
   /** Called on the event loop. */
   interface Listener {
-    void handleConnect(Channel socket);
+    void handleConnect();
 
     /** {@code input} is valid during the call. */
     void handleInput(ByteBuf input);
@@ -22,52 +29,77 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     void handleError(Throwable error);
   }
 
+  /** Another thread pauses its reads while the loop has not handled this many read limits. */
+  private static final int READ_AHEAD_FACTOR = 2;
+
   private final NettyEventLoop eventLoop;
+  private final Channel channel;
+  private final Executor socketExecutor;
   private final Listener listener;
+  private final Runnable drainTask = this::drainQueue;
 
-  /** Reading pauses while the event loop has not handled this much input. */
-  private volatile int maxPendingBytes;
+  /** Holds {@link ByteBuf} and {@link Runnable}. It is empty while the socket is on the loop. */
+  private final Queue<Object> queue = new ConcurrentLinkedQueue<>();
 
-  private final AtomicInteger pendingBytes = new AtomicInteger();
+  private final AtomicBoolean drainRequested = new AtomicBoolean();
+  private final AtomicInteger queuedBytes = new AtomicInteger();
+  private volatile int readLimitBytes;
 
-  /** The input since the socket last became readable. Confined to the socket's thread. */
-  private int iterationBytes;
+  /** The input that the loop itself has read since the socket last became readable. */
+  private int directBytes;
 
-  SocketHandler(NettyEventLoop eventLoop, Listener listener) {
+  /**
+   * @param socketExecutor passes a task from the loop to the socket's thread
+   */
+  SocketHandler(
+      NettyEventLoop eventLoop, Channel channel, Executor socketExecutor, Listener listener) {
     this.eventLoop = eventLoop;
+    this.channel = channel;
+    this.socketExecutor = socketExecutor;
     this.listener = listener;
   }
 
-  /**
-   * Sets how much one iteration reads from {@code channel}. Netty reads again only after a read has
-   * filled its buffer.
-   */
-  void setReadLimit(Channel channel, int limitBytes) {
-    maxPendingBytes = limitBytes;
+  /** Netty reads again only after a read has filled its buffer. Call it on the loop. */
+  void setReadLimit(int limitBytes) {
+    readLimitBytes = limitBytes;
     MaxMessagesRecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
     allocator.maxMessagesPerRead(limitBytes / SocketBuffers.CAPACITY_BYTES);
-    if (!channel.config().isAutoRead()) {
-      eventLoop.getSocketLoop().execute(() -> updateReading(channel));
+    if (queuedBytes.get() > 0) {
+      socketExecutor.execute(this::updateReading);
+    }
+  }
+
+  /** Runs {@code event} on the loop, after the input so far. Call it on the socket's thread. */
+  void submitEvent(Runnable event) {
+    if (eventLoop.isLoopThread()) {
+      event.run();
+    } else {
+      queue.add(event);
+      requestDrain();
     }
   }
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    eventLoop.runOnLoop(() -> listener.handleConnect(context.channel()));
+    submitEvent(listener::handleConnect);
   }
 
   @Override
   public void channelRead(ChannelHandlerContext context, Object bytes) {
     ByteBuf input = (ByteBuf) bytes;
-    iterationBytes += input.readableBytes();
+    int length = input.readableBytes();
     try {
       if (eventLoop.isLoopThread()) {
-        eventLoop.runTask(() -> listener.handleInput(input));
+        directBytes += length;
+        passInput(input);
       } else {
         // A copy, because the input occupies a whole shared buffer.
-        submitInput(
-            context.channel(),
-            eventLoop.getAllocator().directBuffer(input.readableBytes()).writeBytes(input));
+        ByteBuf copy = eventLoop.getAllocator().directBuffer(length).writeBytes(input);
+        if (queuedBytes.addAndGet(length) >= getMaxQueuedBytes()) {
+          updateReading();
+        }
+        queue.add(copy);
+        requestDrain();
       }
     } finally {
       input.release();
@@ -77,45 +109,80 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   @Override
   public void channelReadComplete(ChannelHandlerContext context) {
     // With TLS, a read at the limit yields less: records have headers, and the last is incomplete.
-    if (context.channel().parent() != null && iterationBytes >= maxPendingBytes / 8 * 7) {
-      eventLoop.recordUnreadRequests();
+    if (directBytes >= readLimitBytes / 8 * 7) {
+      recordUnreadInput();
     }
-    iterationBytes = 0;
+    directBytes = 0;
   }
 
   @Override
   public void channelInactive(ChannelHandlerContext context) {
-    eventLoop.runOnLoop(listener::handleDisconnect);
+    submitEvent(listener::handleDisconnect);
   }
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable error) {
     if (error instanceof IOException || TlsSession.isConnectionError(error)) {
-      eventLoop.runOnLoop(() -> listener.handleError(error));
+      submitEvent(() -> listener.handleError(error));
     } else {
       eventLoop.runOnLoop(() -> eventLoop.fail(error));
     }
   }
 
-  private void submitInput(Channel channel, ByteBuf input) {
-    int length = input.readableBytes();
-    if (pendingBytes.addAndGet(length) >= maxPendingBytes) {
-      updateReading(channel);
+  private void requestDrain() {
+    if (!drainRequested.getAndSet(true)) {
+      eventLoop.submitSocketEvent(drainTask);
     }
-    eventLoop.runOnLoop(
-        () -> {
-          eventLoop.runTask(() -> listener.handleInput(input));
-          input.release();
-          int remainingBytes = pendingBytes.addAndGet(-length);
-          if (remainingBytes < maxPendingBytes && remainingBytes + length >= maxPendingBytes) {
-            eventLoop.getSocketLoop().execute(() -> updateReading(channel));
-          }
-        });
   }
 
-  private void updateReading(Channel channel) {
+  private void drainQueue() {
+    drainRequested.set(false);
+    int remainingBytes = readLimitBytes * Switches.readFactor;
+    for (Object head = queue.peek(); head != null; head = queue.peek()) {
+      if (!(head instanceof ByteBuf input)) {
+        ((Runnable) queue.remove()).run();
+      } else if (remainingBytes > 0) {
+        remainingBytes -= passQueuedInput(input, remainingBytes);
+      } else {
+        recordUnreadInput();
+        requestDrain();
+        return;
+      }
+    }
+  }
+
+  /** Passes up to {@code maxBytes} of the queue's head, and returns how many. */
+  private int passQueuedInput(ByteBuf input, int maxBytes) {
+    int length = Math.min(input.readableBytes(), maxBytes);
+    passInput(input.readSlice(length));
+    if (!input.isReadable()) {
+      queue.remove();
+      input.release();
+    }
+    int previousBytes = queuedBytes.getAndAdd(-length);
+    if (previousBytes >= getMaxQueuedBytes() && previousBytes - length < getMaxQueuedBytes()) {
+      socketExecutor.execute(this::updateReading);
+    }
+    return length;
+  }
+
+  private void passInput(ByteBuf input) {
+    eventLoop.runTask(() -> listener.handleInput(input));
+  }
+
+  private void recordUnreadInput() {
+    if (channel.parent() != null) {
+      eventLoop.recordUnreadRequests();
+    }
+  }
+
+  private int getMaxQueuedBytes() {
+    return READ_AHEAD_FACTOR * readLimitBytes;
+  }
+
+  private void updateReading() {
     if (channel.isActive()) {
-      channel.config().setAutoRead(pendingBytes.get() < maxPendingBytes);
+      channel.config().setAutoRead(queuedBytes.get() < getMaxQueuedBytes());
     }
   }
 }

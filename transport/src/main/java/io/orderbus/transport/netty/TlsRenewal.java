@@ -41,6 +41,7 @@ final class TlsRenewal {
   private final NettyEventLoop eventLoop;
   private final CredentialStore store;
   private final TlsKeyLimits limits;
+  private final NettySocket socket;
   private final Channel channel;
   private final boolean outbound;
   private final Host host;
@@ -48,18 +49,19 @@ final class TlsRenewal {
   private TlsSession session;
   private @Nullable Attempt attempt;
 
-  /** Adds the first session to the empty pipeline of {@code channel}. */
+  /** Adds the first session to the empty pipeline of {@code socket}. */
   TlsRenewal(
       NettyEventLoop eventLoop,
       CredentialStore store,
       TlsKeyLimits limits,
-      Channel channel,
+      NettySocket socket,
       boolean outbound,
       Host host) {
     this.eventLoop = eventLoop;
     this.store = store;
     this.limits = limits;
-    this.channel = channel;
+    this.socket = socket;
+    this.channel = socket.getChannel();
     this.outbound = outbound;
     this.host = host;
     this.session = new TlsSession(eventLoop, store, outbound);
@@ -70,6 +72,10 @@ final class TlsRenewal {
   /** Returns the newest session that has authenticated the peer, or the first one. */
   TlsSession getSession() {
     return session;
+  }
+
+  boolean isRenewing() {
+    return attempt != null;
   }
 
   /** Starts a renewal if one is due. Returns why the connection must close now, if it must. */
@@ -102,18 +108,16 @@ final class TlsRenewal {
 
   /** Runs {@code task} after the tasks and writes that were submitted before it. */
   private void runOnSocketThread(Consumer<TlsPipeline> task) {
-    channel
-        .eventLoop()
-        .execute(
-            () -> {
-              if (channel.isActive()) {
-                task.accept(pipeline);
-              }
-            });
+    socket.execute(
+        () -> {
+          if (channel.isActive()) {
+            task.accept(pipeline);
+          }
+        });
   }
 
   private void runOnLoop(Runnable step) {
-    eventLoop.runOnLoop(() -> eventLoop.runTask(() -> host.runWhileOpen(step)));
+    socket.runOnLoop(() -> eventLoop.runTask(() -> host.runWhileOpen(step)));
   }
 
   /** One replacement of the session. Any failure closes the connection. */
@@ -134,7 +138,7 @@ final class TlsRenewal {
         // In a later task, because the session's last records can follow its completion.
         next.getHandler()
             .handshakeFuture()
-            .addListener(handshake -> runOnSocketThread(pipeline -> runOnLoop(this::authenticate)));
+            .addListener(handshake -> runOnLoop(this::authenticateLater));
       }
     }
 
@@ -144,7 +148,7 @@ final class TlsRenewal {
         runOnSocketThread(pipeline -> pipeline.addHandshakeInput(records));
       } else if (type == WireFormat.RENEWAL_READY && outbound && !readyReceived) {
         readyReceived = true;
-        runOnSocketThread(pipeline -> runOnLoop(this::authenticate));
+        authenticateLater();
       } else if (type == WireFormat.SESSION_END && authenticated && !endReceived) {
         endReceived = true;
       } else {
@@ -170,6 +174,10 @@ final class TlsRenewal {
             }
             countSwitchedDirection();
           });
+    }
+
+    private void authenticateLater() {
+      runOnSocketThread(pipeline -> runOnLoop(this::authenticate));
     }
 
     private void authenticate() {

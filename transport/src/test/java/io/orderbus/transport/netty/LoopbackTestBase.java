@@ -40,6 +40,7 @@ abstract class LoopbackTestBase {
 
   @AutoClose TestRuntime server;
   @AutoClose TestRuntime client;
+  private int openedCount;
 
   static List<Arguments> getVariants() {
     return Stream.of(SocketDriver.getDefault(), SocketDriver.NIO)
@@ -60,9 +61,13 @@ abstract class LoopbackTestBase {
     client = new TestRuntime(driver, hasSocketThread);
   }
 
-  /** Returns the client's end of a new connection, once it is open. */
+  /** Returns the client's end of a new connection, once both ends are on their threads. */
   Connection openConnection(Address address) throws InterruptedException {
     client.connect(CLIENT, LONG_TIMEOUT, address, clientHandler);
-    return clientHandler.takeOpened();
+    Connection connection = clientHandler.takeOpened();
+    openedCount++;
+    client.waitForMoves(openedCount);
+    server.waitForMoves(openedCount);
+    return connection;
   }
 }

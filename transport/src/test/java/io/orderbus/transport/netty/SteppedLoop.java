@@ -48,6 +48,7 @@ public final class SteppedLoop {
             SocketDriver.getDefault(),
             PooledByteBufAllocator.DEFAULT,
             NettyRuntime.Options.DEFAULT,
+            new SocketBalancer(),
             clock,
             failure::completeExceptionally);
     eventLoop = (NettyEventLoop) runtime.getEventLoop();

@@ -1,6 +1,7 @@
 package io.orderbus.transport.netty;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.util.concurrent.Ticker;
@@ -20,6 +21,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** A runtime that fails its test, when closed, if it leaked a buffer or had a fatal error. */
 final class TestRuntime implements AutoCloseable {
@@ -30,15 +32,30 @@ final class TestRuntime implements AutoCloseable {
   final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   final NettyRuntime runtime;
   final EventLoop eventLoop;
+  private final AtomicLong movedCount = new AtomicLong();
+  private final int socketThreadCount;
   private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
 
+  /** With {@code hasSocketThread}, each socket moves to that thread soon after it has opened. */
   TestRuntime(SocketDriver driver, boolean hasSocketThread) {
+    this(
+        driver,
+        hasSocketThread ? 1 : 0,
+        (loads, threadCount) -> loads.stream().mapToInt(load -> 1).toArray());
+  }
+
+  TestRuntime(SocketDriver driver, int socketThreadCount, SocketPlacement placement) {
+    this.socketThreadCount = socketThreadCount;
     runtime =
         new NettyRuntime(
             "test-loop",
             driver,
             allocator,
-            new NettyRuntime.Options(Duration.ofNanos(100_000), hasSocketThread),
+            new NettyRuntime.Options(Duration.ofNanos(100_000), socketThreadCount),
+            (loads, threadCount) -> {
+              movedCount.set(loads.stream().filter(load -> load.threadIndex() != 0).count());
+              return placement.assignThreads(loads, threadCount);
+            },
             Ticker.systemTicker(),
             fatalErrors::add);
     eventLoop = runtime.getEventLoop();
@@ -76,11 +93,27 @@ final class TestRuntime implements AutoCloseable {
         });
   }
 
-  /** Blocks the thread of the dialed sockets for {@code duration}. Returns once it is blocked. */
+  private SocketThread getLastSocketThread() {
+    return ((NettyEventLoop) eventLoop).getSocketThreads().getThread(socketThreadCount);
+  }
+
+  /** Returns once the socket thread, if there is one, runs {@code socketCount} sockets. */
+  void waitForMoves(int socketCount) {
+    SocketThreads threads = ((NettyEventLoop) eventLoop).getSocketThreads();
+    await()
+        .pollInterval(Duration.ofMillis(5))
+        .until(
+            () ->
+                socketThreadCount == 0
+                    || (movedCount.get() >= socketCount
+                        && !runtime.invokeAndWait(threads::hasUnregisteredSockets)));
+  }
+
+  /** Blocks the thread of the first socket for {@code duration}. Returns once it is blocked. */
   void pauseSocketThread(Duration duration) {
+    waitForMoves(1);
     CompletableFuture<Void> started = new CompletableFuture<>();
-    ((NettyEventLoop) eventLoop)
-        .getSocketLoop()
+    getLastSocketThread()
         .execute(
             () -> {
               started.complete(null);

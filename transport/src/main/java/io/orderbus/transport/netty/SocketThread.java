@@ -1,0 +1,95 @@
+package io.orderbus.transport.netty;
+
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.SingleThreadIoEventLoop;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.orderbus.transport.BusyPoll;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/** A Netty thread that reads, writes and encrypts the sockets that are registered with it. */
+class SocketThread extends SingleThreadIoEventLoop {
+  private final SocketBuffers buffers;
+  private final Consumer<Throwable> errorHandler;
+  private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private final BusyPoll poll = new BusyPoll(400_000);
+  private final boolean isHelper = getClass() == SocketThread.class;
+  private boolean worked;
+
+  /**
+   * @param errorHandler receives the error that ends the thread, on that thread
+   */
+  SocketThread(
+      String name,
+      SocketDriver driver,
+      ByteBufAllocator allocator,
+      Consumer<Throwable> errorHandler) {
+    super(null, new DefaultThreadFactory(name), driver.createIoHandlerFactory());
+    this.buffers = new SocketBuffers(allocator);
+    this.errorHandler = errorHandler;
+  }
+
+  final void start() {
+    execute(() -> {}); // Netty starts the thread with its first task.
+  }
+
+  final SocketBuffers getBuffers() {
+    return buffers;
+  }
+
+  /** Returns a future that completes when the thread has stopped and closed its sockets. */
+  final CompletableFuture<Void> getTermination() {
+    return termination;
+  }
+
+  final void requestStop() {
+    shutdownGracefully(0, 0, TimeUnit.SECONDS);
+  }
+
+  /** Runs last on the thread, after its sockets have closed. */
+  void releaseResources() {
+    buffers.release();
+  }
+
+  @Override
+  protected boolean hasTasks() {
+    return super.hasTasks() || (isHelper && Switches.socketPoll && poll.shouldPoll());
+  }
+
+  @Override
+  protected int runIo() {
+    int count = super.runIo();
+    if (isHelper && (count > 0 || super.hasTasks())) {
+      worked = true;
+      poll.endIdlePeriod();
+    }
+    return count;
+  }
+
+  @Override
+  protected void afterRunningAllTasks() {
+    super.afterRunningAllTasks();
+    if (worked) {
+      worked = false;
+      poll.startIdlePeriod();
+    } else if (isHelper && Switches.socketPoll) {
+      poll.yieldIfPolling();
+    }
+  }
+
+  @Override
+  protected final void run() {
+    try {
+      super.run();
+    } catch (Throwable error) {
+      errorHandler.accept(error);
+    } finally {
+      // Netty closes the sockets only in an iteration that starts during shutdown.
+      ioHandler().prepareToDestroy();
+      runAllTasks();
+      releaseResources();
+      termination.complete(null);
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.orderbus.transport.netty;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * The threads that can run an event loop's sockets, of which the first is that loop. It measures
+ * the sockets that have traffic, and moves them as its {@link SocketPlacement} says. Confined to
+ * the event loop.
+ */
+final class SocketThreads {
+  static final long INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
+
+  /** The weight of the last interval in a socket's rate. */
+  private static final double SMOOTHING = 0.2;
+
+  /** A socket on the event loop is no longer measured below this rate, until it has traffic. */
+  private static final double MIN_BYTES_PER_SECOND = 1_000;
+
+  /** The traffic of one socket. */
+  final class Meter {
+    private final NettySocket socket;
+    private long intervalBytes;
+    private double bytesPerSecond;
+    private boolean active;
+
+    private Meter(NettySocket socket) {
+      this.socket = socket;
+    }
+
+    void recordBytes(int byteCount) {
+      intervalBytes += byteCount;
+      if (!active && hasOtherThreads()) {
+        active = true;
+        meters.add(this);
+      }
+    }
+
+    private SocketPlacement.Load finishInterval(double seconds) {
+      bytesPerSecond += SMOOTHING * (intervalBytes / seconds - bytesPerSecond);
+      intervalBytes = 0;
+      int threadIndex = threads.indexOf(socket.getThread());
+      active = !socket.isClosed() && (threadIndex != 0 || bytesPerSecond >= MIN_BYTES_PER_SECOND);
+      return new SocketPlacement.Load(threadIndex, bytesPerSecond);
+    }
+  }
+
+  private final List<SocketThread> threads;
+  private final SocketPlacement placement;
+  private final List<Meter> meters = new ArrayList<>();
+  private long intervalStartNanos = System.nanoTime();
+  private int unregisteredCount;
+
+  SocketThreads(List<SocketThread> threads, SocketPlacement placement) {
+    this.threads = List.copyOf(threads);
+    this.placement = placement;
+  }
+
+  SocketThread getThread(int index) {
+    return threads.get(index);
+  }
+
+  boolean hasOtherThreads() {
+    return threads.size() > 1;
+  }
+
+  Meter createMeter(NettySocket socket) {
+    return new Meter(socket);
+  }
+
+  /** Counts the sockets that are between two threads. No thread would close those. */
+  void addUnregisteredSockets(int count) {
+    unregisteredCount += count;
+  }
+
+  boolean hasUnregisteredSockets() {
+    return unregisteredCount > 0;
+  }
+
+  /** Call it every {@link #INTERVAL_NANOS}. */
+  void placeSockets() {
+    long nowNanos = System.nanoTime();
+    double seconds = (nowNanos - intervalStartNanos) / 1e9;
+    intervalStartNanos = nowNanos;
+    List<SocketPlacement.Load> loads = new ArrayList<>();
+    for (Meter meter : meters) {
+      loads.add(meter.finishInterval(seconds));
+    }
+    int[] threadIndexes = placement.assignThreads(loads, threads.size());
+    for (int index = 0; index < threadIndexes.length; index++) {
+      Meter meter = meters.get(index);
+      meter.active |= threadIndexes[index] != 0 && !meter.socket.isClosed();
+      meter.socket.moveTo(threads.get(threadIndexes[index]));
+    }
+    meters.removeIf(meter -> !meter.active);
+  }
+
+  /** Blocks until each other thread has run the writes submitted so far, or has stopped. */
+  void waitForWrites() {
+    for (SocketThread thread : getOtherThreads()) {
+      if (!thread.isShuttingDown()) {
+        CompletableFuture.anyOf(
+                CompletableFuture.runAsync(() -> {}, thread), thread.getTermination())
+            .join();
+      }
+    }
+  }
+
+  /** Blocks until the other threads have closed their sockets and stopped. */
+  void stopOtherThreads() {
+    getOtherThreads().forEach(SocketThread::requestStop);
+    getOtherThreads().forEach(thread -> thread.getTermination().join());
+  }
+
+  private List<SocketThread> getOtherThreads() {
+    return threads.subList(1, threads.size());
+  }
+}

@@ -1,0 +1,60 @@
+package io.orderbus.transport.netty;
+
+import java.io.IOException;
+import java.io.Reader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Properties;
+
+/** Prototype only: parameters that a benchmark changes during a run. */
+public final class Switches {
+  static volatile int threadCount = 99;
+  static volatile int writeCount = 2;
+  static volatile boolean socketPoll;
+  static volatile boolean loopPoll = true;
+  static volatile double splitBytes = 600e6;
+  static volatile double protocolShare = 0.5;
+  static volatile long minPeriodNanos;
+  static volatile int readFactor = 1;
+
+  static {
+    String file = System.getenv("EXPERIMENT_SWITCH_FILE");
+    String command = System.getProperty("sun.java.command", "");
+    String role =
+        command.contains("Main broker")
+            ? "b"
+            : command.contains("Main storage") ? "s" : command.contains("Worker") ? "c" : "x";
+    if (file != null) {
+      Thread thread =
+          new Thread(
+              () -> {
+                while (true) {
+                  Properties values = new Properties();
+                  try (Reader reader = Files.newBufferedReader(Path.of(file))) {
+                    values.load(reader);
+                    threadCount = (int) get(values, role + "t", 99);
+                    writeCount = (int) get(values, role + "w", 2);
+                    socketPoll = get(values, role + "poll", 0) > 0;
+                    loopPoll = get(values, role + "lpoll", 1) > 0;
+                    splitBytes = get(values, role + "split", 600) * 1e6;
+                    protocolShare = get(values, role + "share", 0.5);
+                    minPeriodNanos = (long) get(values, role + "period", 0) * 1000;
+                    readFactor = (int) get(values, role + "read", 1);
+                    Thread.sleep(100);
+                  } catch (IOException | InterruptedException e) {
+                    return;
+                  }
+                }
+              },
+              "switches");
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  private static double get(Properties values, String key, double fallback) {
+    return Double.parseDouble(values.getProperty(key, "" + fallback));
+  }
+
+  private Switches() {}
+}
