@@ -1,15 +1,11 @@
 package io.orderbus.transport.netty;
 
+import static io.orderbus.transport.netty.SequenceHandler.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.netty.handler.ssl.SslProvider;
 import io.orderbus.cli.security.TestDeployment;
 import io.orderbus.protocol.Address;
-import io.orderbus.protocol.message.ClientMessage;
-import io.orderbus.protocol.message.Message;
-import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.tls.CredentialStore;
@@ -18,8 +14,6 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.concurrent.TimeUnit;
-import java.util.function.BooleanSupplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -72,14 +66,35 @@ class TlsRenewalTest {
     connect(dialerProvider, FREQUENT_RENEWAL, hasSocketThread, proxy.getAddress(), dialer);
 
     waitUntil(() -> proxy.acceptorSeparatorCount.get() >= 5, dialer, acceptor);
-    long dialerCount = dialer.sentCount;
-    long acceptorCount = acceptor.sentCount;
-    waitUntil(
-        () -> acceptor.receivedCount >= dialerCount && dialer.receivedCount >= acceptorCount,
-        dialer,
-        acceptor);
+    SequenceHandler.waitForDelivery(dialer, acceptor);
 
     assertThat(proxy.dialerSeparatorCount).hasValueGreaterThanOrEqualTo(5);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"OPENSSL", "JDK"})
+  void keepsEveryMessageWhileSocketsChangeThreadsBetweenRenewals(SslProvider provider)
+      throws Exception {
+    TlsKeyLimits limits = new TlsKeyLimits(1 << 20, 4 << 20, NEVER);
+    TestRuntime server = register(TestRuntime.createRotating(SocketDriver.getDefault()));
+    TestRuntime client = register(TestRuntime.createRotating(SocketDriver.getDefault()));
+    // With a backlog, each renewal would be due at the end of the last, and no socket could move.
+    SequenceHandler acceptor = SequenceHandler.createPaced(server.eventLoop);
+    SequenceHandler dialer = SequenceHandler.createPaced(client.eventLoop);
+    Network serverNetwork = createNetwork(server, "storage-a", provider, limits);
+    Network clientNetwork = createNetwork(client, "broker-a", provider, limits);
+    Address address = TestRuntime.findFreeAddress();
+    server.runOnLoop(() -> serverNetwork.listen(address, acceptor));
+    TlsRecordProxy proxy = register(new TlsRecordProxy(address, false));
+    client.runOnLoop(() -> clientNetwork.connect(proxy.getAddress(), dialer));
+
+    waitUntil(
+        () ->
+            proxy.acceptorSeparatorCount.get() >= 5
+                && Math.min(server.getMoveCount(), client.getMoveCount()) >= 12,
+        dialer,
+        acceptor);
+    SequenceHandler.waitForDelivery(dialer, acceptor);
   }
 
   @Test
@@ -194,54 +209,5 @@ class TlsRenewalTest {
   private <T extends AutoCloseable> T register(T resource) {
     resources.push(resource);
     return resource;
-  }
-
-  /** Fails as soon as a connection has closed. */
-  private static void waitUntil(BooleanSupplier condition, SequenceHandler... handlers)
-      throws InterruptedException {
-    long deadlineNanos = System.nanoTime() + TestRuntime.LONG_TIMEOUT.toNanos();
-    while (!condition.getAsBoolean()) {
-      assertThat(handlers).allSatisfy(handler -> assertThat(handler.events).isEmpty());
-      assertThat(deadlineNanos - System.nanoTime()).as("remaining nanoseconds").isPositive();
-      TimeUnit.MILLISECONDS.sleep(5);
-    }
-  }
-
-  /** Sends numbered messages of many sizes as fast as it can, and checks those that it receives. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
-  private static final class SequenceHandler extends RecordingHandler {
-    private final boolean sends;
-    private volatile long sentCount;
-    private volatile long receivedCount;
-    private volatile long receivedBytes;
-
-    SequenceHandler(boolean sends) {
-      this.sends = sends;
-    }
-
-    @Override
-    public void handleOpen(Connection connection) {
-      handleWritable(connection);
-    }
-
-    @Override
-    public void handleWritable(Connection connection) {
-      while (sends && connection.isWritable()) {
-        ByteBuf body = Unpooled.wrappedBuffer(new byte[getMessageBytes(sentCount)]);
-        connection.send(new ClientMessage.Append(body.setLong(0, sentCount++)));
-      }
-    }
-
-    @Override
-    public void handleMessage(Connection connection, Message message) {
-      ByteBuf body = ((ClientMessage.Append) message).batches();
-      assertThat(body.readableBytes()).isEqualTo(getMessageBytes(receivedCount));
-      assertThat(body.getLong(body.readerIndex())).isEqualTo(receivedCount++);
-      receivedBytes += body.readableBytes();
-    }
-
-    private static int getMessageBytes(long sequence) {
-      return Long.BYTES + (int) (sequence * 7919 % 40_000);
-    }
   }
 }

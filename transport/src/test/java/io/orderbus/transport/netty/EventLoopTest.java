@@ -71,9 +71,8 @@ class EventLoopTest extends LoopbackTestBase {
           client.runOnLoop(() -> connection.send(PING));
           client.runOnLoop(() -> {});
           client.runOnLoop(() -> {});
-          EventLoop socketLoop = ((NettyEventLoop) client.eventLoop).getSocketLoop();
-          CompletableFuture.runAsync(() -> {}, socketLoop::execute).join();
-          CompletableFuture.runAsync(() -> {}, socketLoop::execute).join();
+          client.waitForSocketThread();
+          server.waitForSocketThread();
           server.eventLoop.execute(
               () -> eventBeforeSecondRun.complete(serverHandler.events.poll()));
         });

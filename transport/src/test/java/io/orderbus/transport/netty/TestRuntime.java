@@ -17,11 +17,13 @@ import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** A runtime that fails its test, when closed, if it leaked a buffer or had a fatal error. */
 final class TestRuntime implements AutoCloseable {
@@ -32,7 +34,8 @@ final class TestRuntime implements AutoCloseable {
   final BlockingQueue<Throwable> fatalErrors = new LinkedBlockingQueue<>();
   final NettyRuntime runtime;
   final EventLoop eventLoop;
-  private final AtomicLong movedCount = new AtomicLong();
+  private final AtomicLong moveCount = new AtomicLong();
+  private volatile List<Integer> threadIndexes = List.of();
   private final int socketThreadCount;
   private final UnpooledByteBufAllocator allocator = new UnpooledByteBufAllocator(true);
 
@@ -53,12 +56,17 @@ final class TestRuntime implements AutoCloseable {
             allocator,
             new NettyRuntime.Options(Duration.ofNanos(100_000), socketThreadCount),
             (loads, threadCount) -> {
-              movedCount.set(loads.stream().filter(load -> load.threadIndex() != 0).count());
+              recordLoads(loads);
               return placement.assignThreads(loads, threadCount);
             },
             Ticker.systemTicker(),
             fatalErrors::add);
     eventLoop = runtime.getEventLoop();
+  }
+
+  /** Its sockets rotate through the loop and two socket threads. */
+  static TestRuntime createRotating(SocketDriver driver) {
+    return new TestRuntime(driver, 2, SocketPlacement.ROTATING);
   }
 
   static Address findFreeAddress() {
@@ -93,6 +101,34 @@ final class TestRuntime implements AutoCloseable {
         });
   }
 
+  /** Runs {@code task} on the loop while a socket has no thread. */
+  void runDuringMove(Runnable task) {
+    SocketThreads threads = ((NettyEventLoop) eventLoop).getSocketThreads();
+    BooleanSupplier attempt =
+        () -> {
+          threads.placeSockets();
+          boolean isMoving = threads.hasUnregisteredSockets();
+          if (isMoving) {
+            task.run();
+          }
+          return isMoving;
+        };
+    await().until(() -> runtime.invokeAndWait(attempt::getAsBoolean));
+  }
+
+  /** Returns how often the sockets were on other threads than in the interval before. */
+  long getMoveCount() {
+    return moveCount.get();
+  }
+
+  private void recordLoads(List<SocketPlacement.Load> loads) {
+    List<Integer> indexes = loads.stream().map(SocketPlacement.Load::threadIndex).toList();
+    if (!indexes.equals(threadIndexes)) {
+      moveCount.incrementAndGet();
+      threadIndexes = indexes;
+    }
+  }
+
   private SocketThread getLastSocketThread() {
     return ((NettyEventLoop) eventLoop).getSocketThreads().getThread(socketThreadCount);
   }
@@ -105,8 +141,20 @@ final class TestRuntime implements AutoCloseable {
         .until(
             () ->
                 socketThreadCount == 0
-                    || (movedCount.get() >= socketCount
+                    || (threadIndexes.stream().filter(index -> index != 0).count() >= socketCount
                         && !runtime.invokeAndWait(threads::hasUnregisteredSockets)));
+  }
+
+  /** Returns once the socket thread, if there is one, has run its tasks and polled its sockets. */
+  void waitForSocketThread() {
+    if (socketThreadCount > 0) {
+      SocketThread thread = getLastSocketThread();
+      thread
+          .submit(() -> thread.schedule(() -> {}, 0, TimeUnit.NANOSECONDS))
+          .syncUninterruptibly()
+          .getNow()
+          .syncUninterruptibly();
+    }
   }
 
   /** Blocks the thread of the first socket for {@code duration}. Returns once it is blocked. */
