@@ -113,6 +113,8 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
       recordUnreadInput();
     }
     directBytes = 0;
+    MaxMessagesRecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
+    allocator.maxMessagesPerRead(readLimitBytes * Switches.readFactor / SocketBuffers.CAPACITY_BYTES);
   }
 
   @Override
@@ -177,7 +179,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   }
 
   private int getMaxQueuedBytes() {
-    return READ_AHEAD_FACTOR * readLimitBytes;
+    return READ_AHEAD_FACTOR * readLimitBytes * Switches.readFactor;
   }
 
   private void updateReading() {

@@ -31,7 +31,7 @@ final class SocketThreads {
     }
 
     void recordBytes(int byteCount) {
-      intervalBytes += byteCount;
+      intervalBytes += byteCount + Switches.callBytes;
       if (!active && hasOtherThreads()) {
         active = true;
         meters.add(this);

@@ -16,6 +16,8 @@ public final class Switches {
   static volatile double protocolShare = 0.5;
   static volatile long minPeriodNanos;
   static volatile int readFactor = 1;
+  static volatile int callBytes;
+  public static volatile boolean forcePoll;
 
   static {
     String file = System.getenv("EXPERIMENT_SWITCH_FILE");
@@ -40,7 +42,9 @@ public final class Switches {
                     protocolShare = get(values, role + "share", 0.5);
                     minPeriodNanos = (long) get(values, role + "period", 0) * 1000;
                     readFactor = (int) get(values, role + "read", 1);
-                    Thread.sleep(100);
+callBytes = (int) get(values, role + "call", 0) * 1000;
+ forcePoll = get(values, role + "force", 0) > 0;
+ Thread.sleep(100);
                   } catch (IOException | InterruptedException e) {
                     return;
                   }
