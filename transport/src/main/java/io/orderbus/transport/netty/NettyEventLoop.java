@@ -51,6 +51,7 @@ final class NettyEventLoop implements EventLoop {
   private final SocketThreads socketThreads;
   private boolean stopping;
   private boolean working;
+  private final String traceName;
   private boolean readLimitReached;
   private boolean previousReadLimitReached;
   private long workStartNanos;
@@ -66,6 +67,7 @@ final class NettyEventLoop implements EventLoop {
       Ticker clock,
       Consumer<Throwable> fatalErrorHandler) {
     this.clock = clock;
+    this.traceName = "it:" + (threadName.startsWith("orderbus") ? "client" : threadName.replace(' ', '_'));
     long maxPollNanos = options.maxPollTime().toNanos();
     this.busyPoll = new BusyPoll(maxPollNanos);
     this.pacer =
@@ -301,6 +303,10 @@ final class NettyEventLoop implements EventLoop {
     readLimitReached = false;
     if (working) {
       working = false;
+      if (Switches.TRACES) {
+        long nanos = System.nanoTime() - workStartNanos;
+        Switches.record(traceName, nanos, nanos);
+      }
       long pauseNanos = pacer.finishIteration(workStartNanos, System.nanoTime());
       pauseNanos =
           Math.max(pauseNanos, workStartNanos + Switches.minPeriodNanos - System.nanoTime());

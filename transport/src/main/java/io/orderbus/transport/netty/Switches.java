@@ -19,6 +19,26 @@ public final class Switches {
   static volatile int callBytes;
   public static volatile boolean forcePoll;
 
+  static final boolean TRACES = System.getenv("EXPERIMENT_SWITCH_FILE") != null;
+  private static volatile java.util.Map<String, long[]> histograms = new java.util.concurrent.ConcurrentHashMap<>();
+  private static String step = "x";
+
+  public static void record(String name, long nanos, long weight) {
+    histograms.computeIfAbsent(name, key -> new long[1000])[(int) Math.max(0, Math.min(999, nanos / 100_000))] += weight;
+  }
+
+  private static void dump(String file, String next) throws IOException {
+    if (next.equals(step)) {
+      return;
+    }
+    var finished = histograms;
+    histograms = new java.util.concurrent.ConcurrentHashMap<>();
+    StringBuilder text = new StringBuilder();
+    finished.forEach((name, counts) -> text.append(step + " " + ProcessHandle.current().pid() + " " + name + " " + java.util.Arrays.toString(counts).replace(" ", "") + "\n"));
+    step = next;
+    Files.writeString(Path.of(file + ".hops" + ProcessHandle.current().pid()), text, java.nio.file.StandardOpenOption.CREATE, java.nio.file.StandardOpenOption.APPEND);
+  }
+
   static {
     String file = System.getenv("EXPERIMENT_SWITCH_FILE");
     String command = System.getProperty("sun.java.command", "");
@@ -44,6 +64,7 @@ public final class Switches {
                     readFactor = (int) get(values, role + "read", 1);
 callBytes = (int) get(values, role + "call", 0) * 1000;
  forcePoll = get(values, role + "force", 0) > 0;
+ dump(file, values.getProperty("step", "x"));
  Thread.sleep(100);
                   } catch (IOException | InterruptedException e) {
                     return;
