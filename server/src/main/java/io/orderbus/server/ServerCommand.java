@@ -59,10 +59,6 @@ abstract class ServerCommand implements Callable<Void> {
   /** About one group commit, which is the longest gap in the input of a loaded target. */
   private static final Duration MAX_POLL_TIME = Duration.ofNanos(400_000);
 
-  /**
-   * A broker's socket thread raises its capacity, but adds delay if it has no core to itself. See
-   * journal/socket-thread.md.
-   */
   private static final boolean HAS_SPARE_CORES = Runtime.getRuntime().availableProcessors() > 4;
 
   @Option(
@@ -226,9 +222,7 @@ abstract class ServerCommand implements Callable<Void> {
         ? NettyRuntime.Options.DEFAULT
         : new NettyRuntime.Options(
             MAX_POLL_TIME,
-            System.getenv("EXPERIMENT_SWITCH_FILE") != null
-                ? 3
-                : Math.clamp(Runtime.getRuntime().availableProcessors() - 2, 0, 3));
+            ThreadScheduling.countSocketThreads(Runtime.getRuntime().availableProcessors()));
   }
 
   private static ReportedProblem createConfigProblem(String error) {

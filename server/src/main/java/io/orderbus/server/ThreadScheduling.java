@@ -47,6 +47,9 @@ final class ThreadScheduling {
   /** With more, a loaded loop polls, and so keeps its core. A pinned loop does not poll. */
   private static final int MAX_ASSIGNED_CORE_COUNT = 3;
 
+  /** The event loop is the limit beyond these. */
+  private static final int MAX_SOCKET_THREAD_COUNT = 4;
+
   private static final int MIN_NICE_VALUE = -20;
   private static final long SHORT_SLICE_NANOS = 200_000;
   private static final long UPDATE_INTERVAL_MILLIS = 100;
@@ -62,6 +65,17 @@ final class ThreadScheduling {
   ThreadScheduling(SchedulerCalls scheduler, int loopThreadId) {
     this.scheduler = scheduler;
     this.loopThreadId = Integer.toString(loopThreadId);
+  }
+
+  /**
+   * Returns how many socket threads a broker or target with {@code coreCount} cores gets. They
+   * leave one core to the loop and one to the background. With three cores, a socket thread starves
+   * the uploads; see journal/socket-thread.md.
+   */
+  static int countSocketThreads(int coreCount) {
+    return coreCount <= MAX_ASSIGNED_CORE_COUNT
+        ? 0
+        : Math.min(coreCount - 2, MAX_SOCKET_THREAD_COUNT);
   }
 
   /**

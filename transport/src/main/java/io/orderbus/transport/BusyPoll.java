@@ -73,7 +73,7 @@ public final class BusyPoll {
 
   /** The affinity of a running process can change. */
   private static boolean hasFewCores() {
-    return Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT && !(io.orderbus.transport.netty.Switches.forcePoll && !Thread.currentThread().getName().startsWith("wal"));
+    return Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT;
   }
 
   private long readWaitNanos() {

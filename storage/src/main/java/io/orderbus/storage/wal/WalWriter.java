@@ -246,7 +246,6 @@ public final class WalWriter implements Closeable {
     writtenBytes += group.getPaddedBytes();
     long durationNanos = eventLoop.getTimeNanos() - writeStartNanos;
     lastWriteDurationNanos = durationNanos;
-    io.orderbus.transport.netty.Switches.record("wal", durationNanos, group.getPaddedBytes());
     writeLatency.recordLatency(TimeUnit.NANOSECONDS.toMicros(durationNanos), 1);
     sizeLimit.recordWrite(group.getPaddedBytes(), durationNanos);
     lastWriteHadEntries = group.hasEntries();

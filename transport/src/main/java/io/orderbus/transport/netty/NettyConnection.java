@@ -57,8 +57,6 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   private @Nullable TlsRenewal tls;
   private @Nullable Identity peer;
   private int wireVersion;
-  private long stampAge;
-  private String hopName;
   private Codec<Message> codec = Message.CODEC;
   private boolean standbyRequested;
 
@@ -313,18 +311,6 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   }
 
   private boolean handleFrame(int type, ByteBuf body) {
-    if (type == 99) {
-      stampAge = System.nanoTime() - body.readLong();
-      return true;
-    }
-    if (Switches.TRACES && peer != null) {
-      if (hopName == null) {
-        hopName = (peer.role() == Role.CLIENT ? "client" : peer.nodeId()) + ">" + (identity.role() == Role.CLIENT ? "client" : identity.nodeId());
-      }
-      if (type == WireFormat.MESSAGE) {
-        Switches.record(hopName, stampAge, body.readableBytes());
-      }
-    }
     boolean isStandby =
         type == WireFormat.STANDBY
             && state == State.OPEN

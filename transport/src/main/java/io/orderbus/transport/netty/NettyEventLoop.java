@@ -51,7 +51,6 @@ final class NettyEventLoop implements EventLoop {
   private final SocketThreads socketThreads;
   private boolean stopping;
   private boolean working;
-  private final String traceName;
   private boolean readLimitReached;
   private boolean previousReadLimitReached;
   private long workStartNanos;
@@ -67,7 +66,6 @@ final class NettyEventLoop implements EventLoop {
       Ticker clock,
       Consumer<Throwable> fatalErrorHandler) {
     this.clock = clock;
-    this.traceName = "it:" + (threadName.startsWith("orderbus") ? "client" : threadName.replace(' ', '_'));
     long maxPollNanos = options.maxPollTime().toNanos();
     this.busyPoll = new BusyPoll(maxPollNanos);
     this.pacer =
@@ -303,18 +301,12 @@ final class NettyEventLoop implements EventLoop {
     readLimitReached = false;
     if (working) {
       working = false;
-      if (Switches.TRACES) {
-        long nanos = System.nanoTime() - workStartNanos;
-        Switches.record(traceName, nanos, nanos);
-      }
       long pauseNanos = pacer.finishIteration(workStartNanos, System.nanoTime());
-      pauseNanos =
-          Math.max(pauseNanos, workStartNanos + Switches.minPeriodNanos - System.nanoTime());
       // Neither a packet nor a task ends the pause, so their senders pay for no wake-up.
       LockSupport.parkNanos(pauseNanos - TIMER_SLACK_NANOS);
       busyPoll.startIdlePeriod();
     }
-    if (pacer.hasFullShare() && Switches.loopPoll) {
+    if (pacer.hasFullShare()) {
       busyPoll.yieldIfPolling();
     }
   }
@@ -356,7 +348,7 @@ final class NettyEventLoop implements EventLoop {
       return super.hasTasks()
           || !tasks.isEmpty()
           || !socketEvents.isEmpty()
-          || (pacer.hasFullShare() && Switches.loopPoll && busyPoll.shouldPoll());
+          || (pacer.hasFullShare() && busyPoll.shouldPoll());
     }
 
     @Override

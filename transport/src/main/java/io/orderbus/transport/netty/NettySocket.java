@@ -28,6 +28,12 @@ final class NettySocket {
     void handleMoveEnd();
   }
 
+  /**
+   * On another thread, which then has its next write when it finishes one. The frames that follow
+   * wait, so a busy thread gets fewer and larger writes.
+   */
+  private static final int MAX_WRITES_IN_FLIGHT = 2;
+
   private final NettyEventLoop eventLoop;
   private final Channel channel;
   private final Listener listener;
@@ -81,7 +87,7 @@ final class NettySocket {
   }
 
   boolean canWrite() {
-    return nextThread == null && writesInFlight < (thread.inEventLoop() ? 1 : Switches.writeCount);
+    return nextThread == null && writesInFlight < (thread.inEventLoop() ? 1 : MAX_WRITES_IN_FLIGHT);
   }
 
   /**

@@ -59,9 +59,6 @@ final class SendQueue {
 
   /** Adds nothing and returns false if the frame would exceed {@code maxFrameBytes}. */
   boolean addMessage(Codec<Message> codec, Message message, int maxFrameBytes) {
-    if (Switches.TRACES && writer.getQueuedBytes() == 0) {
-      writer.addFrame(99, java.nio.ByteBuffer.allocate(8).putLong(System.nanoTime()).array());
-    }
     if (!writer.addMessage(codec, message, maxFrameBytes)) {
       return false;
     }

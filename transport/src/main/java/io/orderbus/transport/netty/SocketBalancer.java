@@ -9,32 +9,44 @@ import java.util.List;
  * journal/socket-thread.md.
  */
 final class SocketBalancer implements SocketPlacement {
+  /**
+   * A thread with less keeps its sockets. With TLS, this is about a third of a core, so a burst of
+   * three times the rate fits.
+   */
+  private static final double MAX_THREAD_LOAD = 600e6;
+
+  /** The event loop's own work for each byte of any socket, relative to that socket's. */
+  private static final double PROTOCOL_LOAD_FACTOR = 0.5;
+
+  /** A socket with less returns to the event loop, however busy that is. */
+  private static final double MIN_SOCKET_LOAD = 3e6;
+
   /** A move must lower the busiest thread's load by this fraction, so that noise moves nothing. */
   private static final double MIN_GAIN = 0.05;
 
   @Override
-  public int[] assignThreads(List<Load> loads, int allThreadCount) {
-    int threadCount = Math.min(allThreadCount, Switches.threadCount + 1);
-    int[] indexes = new int[loads.size()];
+  public int[] assignThreads(List<Load> loads, int threadCount) {
+    int[] indexes = loads.stream().mapToInt(Load::threadIndex).toArray();
     double[] threadLoads = new double[threadCount];
-    for (int socket = 0; socket < indexes.length; socket++) {
-      Load load = loads.get(socket);
-      indexes[socket] = load.threadIndex() < threadCount ? load.threadIndex() : 0;
-      threadLoads[indexes[socket]] += load.bytesPerSecond();
-      threadLoads[0] += Switches.protocolShare * load.bytesPerSecond();
+    for (Load load : loads) {
+      threadLoads[load.threadIndex()] += load.bytesPerSecond();
+      threadLoads[0] += PROTOCOL_LOAD_FACTOR * load.bytesPerSecond();
     }
+    returnSocketsToLoop(loads, indexes, threadLoads);
+    relieveBusiestThread(loads, indexes, threadLoads);
+    return indexes;
+  }
+
+  private static void returnSocketsToLoop(List<Load> loads, int[] indexes, double[] threadLoads) {
     for (int socket = 0; socket < indexes.length; socket++) {
       double rate = loads.get(socket).bytesPerSecond();
       if (indexes[socket] != 0
-          && (rate < Switches.splitBytes / 200
-              || threadLoads[0] + rate < Switches.splitBytes / 2)) {
+          && (rate < MIN_SOCKET_LOAD || threadLoads[0] + rate < MAX_THREAD_LOAD / 2)) {
         threadLoads[indexes[socket]] -= rate;
         threadLoads[0] += rate;
         indexes[socket] = 0;
       }
     }
-    relieveBusiestThread(loads, indexes, threadLoads);
-    return indexes;
   }
 
   private static void relieveBusiestThread(List<Load> loads, int[] indexes, double[] threadLoads) {
@@ -44,7 +56,7 @@ final class SocketBalancer implements SocketPlacement {
       busiest = threadLoads[thread] > threadLoads[busiest] ? thread : busiest;
       leastBusy = threadLoads[thread] < threadLoads[leastBusy] ? thread : leastBusy;
     }
-    if (threadLoads[busiest] < Switches.splitBytes) {
+    if (threadLoads[busiest] < MAX_THREAD_LOAD) {
       return;
     }
     int bestSocket = -1;

@@ -113,8 +113,6 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
       recordUnreadInput();
     }
     directBytes = 0;
-    MaxMessagesRecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
-    allocator.maxMessagesPerRead(readLimitBytes * Switches.readFactor / SocketBuffers.CAPACITY_BYTES);
   }
 
   @Override
@@ -139,7 +137,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
 
   private void drainQueue() {
     drainRequested.set(false);
-    int remainingBytes = readLimitBytes * Switches.readFactor;
+    int remainingBytes = readLimitBytes;
     for (Object head = queue.peek(); head != null; head = queue.peek()) {
       if (!(head instanceof ByteBuf input)) {
         ((Runnable) queue.remove()).run();
@@ -179,7 +177,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   }
 
   private int getMaxQueuedBytes() {
-    return READ_AHEAD_FACTOR * readLimitBytes * Switches.readFactor;
+    return READ_AHEAD_FACTOR * readLimitBytes;
   }
 
   private void updateReading() {

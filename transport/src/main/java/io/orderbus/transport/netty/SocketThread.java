@@ -3,7 +3,6 @@ package io.orderbus.transport.netty;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.orderbus.transport.BusyPoll;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -13,9 +12,6 @@ class SocketThread extends SingleThreadIoEventLoop {
   private final SocketBuffers buffers;
   private final Consumer<Throwable> errorHandler;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
-  private final BusyPoll poll = new BusyPoll(400_000);
-  private final boolean isHelper = getClass() == SocketThread.class;
-  private boolean worked;
 
   /**
    * @param errorHandler receives the error that ends the thread, on that thread
@@ -50,32 +46,6 @@ class SocketThread extends SingleThreadIoEventLoop {
   /** Runs last on the thread, after its sockets have closed. */
   void releaseResources() {
     buffers.release();
-  }
-
-  @Override
-  protected boolean hasTasks() {
-    return super.hasTasks() || (isHelper && Switches.socketPoll && poll.shouldPoll());
-  }
-
-  @Override
-  protected int runIo() {
-    int count = super.runIo();
-    if (isHelper && (count > 0 || super.hasTasks())) {
-      worked = true;
-      poll.endIdlePeriod();
-    }
-    return count;
-  }
-
-  @Override
-  protected void afterRunningAllTasks() {
-    super.afterRunningAllTasks();
-    if (worked) {
-      worked = false;
-      poll.startIdlePeriod();
-    } else if (isHelper && Switches.socketPoll) {
-      poll.yieldIfPolling();
-    }
   }
 
   @Override

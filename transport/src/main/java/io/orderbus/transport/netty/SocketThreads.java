@@ -31,7 +31,7 @@ final class SocketThreads {
     }
 
     void recordBytes(int byteCount) {
-      intervalBytes += byteCount + Switches.callBytes;
+      intervalBytes += byteCount;
       if (!active && hasOtherThreads()) {
         active = true;
         meters.add(this);
