@@ -41,3 +41,10 @@ former order. One case fails every upload that contains offset 29, which include
 
 `commitsEveryWriteOfMoreActiveProducersThanRows` was expected to fail, and required that an eleventh producer is served by ten rows. The product now refuses that open.
 `LiveProducerLimitTest.refusesAnOpenAndCommitsEveryWriteOfTheOthers` replaces it and its control, with the same load: every write of the ten commits, and each further open is refused with its reason.
+
+## The transport's tests with a socket thread
+
+A socket now reaches its thread after it has opened, and accepted sockets move too. So the variants with a socket thread wait for that move, and then test both ends on it. No assertion changed.
+
+The first version of `TlsRenewalTest.keepsEveryMessageWhileSocketsChangeThreadsBetweenRenewals` timed out before it was committed. Its senders kept a backlog, so the dialer was always renewing,
+and moved 11 times in 1.6 GB. No message was lost or late. The committed test paces its senders, and requires the same 5 renewals and 12 moves.

@@ -1,4 +1,6 @@
-# A second thread for a broker's sockets
+# Socket threads
+
+## The first design: one thread for the dialed sockets
 
 **Problem.** With TLS, system calls and encryption are about two thirds of a broker's loop. That limits one stream, and it makes [bursts drain slowly](hop-trace.md#the-trace).
 
@@ -10,7 +12,7 @@
 
 Input crosses as a copy, of which a connection has at most 1 MiB pending. Output crosses as Netty's ordinary write from another thread.
 
-## Result
+### Result
 
 TLS, emulated syncs unless noted, single runs of 8 to 20 s. A broker has 4 cores for the hot stream, and 3 at venue peak. Only one of them is its own. Cells are ack p50 and p99 in ms, and steal time in cores.
 
@@ -29,8 +31,41 @@ The second and third rows show nothing: they differ in steal time, and the singl
 So a broker has it only with more than 4 cores. The rig's 32 cores give no broker that many, so its figures are those of one thread;
 `ORDERBUS_JAVA_OPTS=-XX:ActiveProcessorCount=5` selects two. Venue peak on machines where each broker has the cores is not measured.
 
-## What a review found
+### What a review found
 
-The reviewer was a model. A close could overtake a write, and a failed dial rotated the host's addresses only after the redial; both are fixed, as are [two more](bugs/socket-thread-pause.md). This is left:
+The reviewer was a model. A close could overtake a write, and a failed dial rotated the host's addresses only after the redial; both are fixed, as are [two more](bugs/socket-thread-pause.md).
 
-- The unit tests of TLS refusal, expiry and renewal run without the thread.
+## The second design: sockets move with their load
+
+**Problem.** With TLS, `hot-steps.yaml` passed only step 1 and collapsed at step 4, with 5.6 of 32 cores in use. The rig gives that broker 4 cores, so it had no socket thread.
+At step 4, the owner's loop spent 24% in routing and the receiver's TCP input, 20% in BoringSSL, 20% in send and receive, 12% in copies and checksums, and 21% in Java.
+A target's loop was half idle, a follower's a third, and no client loop was above 40%.
+
+| Option | Verdict |
+|---|---|
+| The first design on fewer cores | It never takes an accepted socket, so the readers stay on the loop and a target gains nothing. One thread would also become the new limit. A light load pays two wake-ups for each hop. |
+| Each connection gets a thread when it opens | Nobody knows then which connections will be busy, and a light load still pays. |
+| **Every socket starts on the loop, and moves by its measured bytes** | Chosen. Netty can deregister a channel and register it with another loop. Handshakes and refusals now always run on the loop. |
+
+The loop may have two writes of a socket in flight. With one, the thread would idle while its confirmation waits for the loop. An iteration takes at most the read limit of a socket from
+its thread, so the limits divide a saturated loop as before. The balancer counts bytes and not CPU time, because a thread that batches is busy at any load.
+
+The prototype is the commit "Prototype socket threads with run-time switches". One run went through the variants for 4 s each, on an idle machine with TLS and emulated syncs, before targets forwarded entries.
+Steal time was 0 to 0.6 cores. Cells are ack p50 and p99 in ms, of one phase each, so differences of 2 ms mean nothing.
+
+| `hot-steps.yaml`, 4 cores for each server | Step 2 | 3 | 4 | 5 |
+|---|---|---|---|---|
+| No socket thread | 5.0, 13.0 | 8.1, 18.8 | 146, 267 | |
+| Two in each broker | 3.2, 8.3 | 4.1, 11.3 | 6.5, 15.2 | |
+| The same, with each thread pinned to a core | | 3.8, 8.4 | 6.2, 15.5 | 6.4, 14.2 |
+| Pinned, and the socket threads poll | | | 5.4, 14.8 | |
+| Pinned, and the loop's period is at least 200 µs | | | 5.5, 13.3 | |
+| Three in each broker, pinned | | | 4.9, 13.4 | |
+| Two in each broker and one in each target; pinned | | | 5.2, 14.1; 4.6, 14.4 | Pinned: 8.8, 57 |
+
+| `venue-peak.yaml`, 3 cores for each server, of which 2 are shared | 1 times | 1.5 times | 2 times |
+|---|---|---|---|
+| No socket thread | 5.9 to 6.6, 14.6 to 19.6 | 11.4, 36.7 | 32, 208; 11,516 rejected |
+| One in each broker, pinned to a shared core | 6.2, 13.1 | 128,056 rejected | 567,231 rejected |
+
+**So three cores get no socket thread.** There it takes the cores of the uploads. Readers were then up to 10 s late, probably because offload fell behind the tail cache.
