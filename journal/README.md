@@ -34,6 +34,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Seeking by time](seek-by-time.md)
 - [Retention without a wall clock](retention.md)
 - [Restore and verify](restore.md)
+- [A standby cluster in a second region](standby.md)
 - [Where a stream ends](stream-end.md)
 - [Snapshots of applications](snapshots.md)
 - [The bucket's identity](bucket-identity.md)

@@ -1,4 +1,4 @@
-/* What both models share: the switches of spec/check, and the assertions that it looks for. */
+/* What the models share: the switches of spec/check, and the assertions that it looks for. */
 
 /* -DREMOVED_RULE=RULE_NAME removes one rule. */
 #ifndef REMOVED_RULE
