@@ -62,6 +62,12 @@ public interface Connection {
   /** Raises the read limit of an open connection to {@link ReadLimits#PRIORITIZED_BYTES}. */
   default void prioritizeInput() {}
 
+  /**
+   * Declares that the peer is in another region. Its lateness then says nothing about this cluster,
+   * and so does not extend the {@link AdaptiveTimeout}.
+   */
+  default void markRemote() {}
+
   /** Returns how much has arrived of a message that is incomplete, or 0. */
   default int getPartialMessageBytes() {
     return 0;

@@ -47,6 +47,11 @@ public final class IncarnationCheckingNetwork implements Network {
     this.log = new RateLimitedLog(IncarnationCheckingNetwork.class, eventLoop);
   }
 
+  /** Returns {@link Incarnation#UNKNOWN} until this process has learned its incarnation. */
+  public long getIncarnation() {
+    return incarnation;
+  }
+
   /** Sets this process's incarnation, unless it is known already. Calls no handler. */
   public void setIncarnation(long newIncarnation) {
     if (incarnation == UNKNOWN && newIncarnation != UNKNOWN) {

@@ -124,6 +124,11 @@ public final class Link {
     connection.prioritizeInput();
   }
 
+  /** See {@link Connection#markRemote}. Call it after each connect. */
+  public void markRemote() {
+    connection.markRemote();
+  }
+
   /** See {@link Connection#isSilent}. */
   public boolean isSilent() {
     return connected && connection.isSilent();

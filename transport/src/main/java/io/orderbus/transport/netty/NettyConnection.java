@@ -59,6 +59,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   private int wireVersion;
   private Codec<Message> codec = Message.CODEC;
   private boolean standbyRequested;
+  private boolean remote;
 
   NettyConnection(
       NettyEventLoop eventLoop,
@@ -126,6 +127,11 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   @Override
   public boolean isOverflowing() {
     return state != State.OPEN || output.getQueuedBytes() > OVERFLOW_FACTOR * HIGH_WATERMARK_BYTES;
+  }
+
+  @Override
+  public void markRemote() {
+    remote = true;
   }
 
   @Override
@@ -270,7 +276,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   @Override
   public void handleInput(ByteBuf input) {
     if (isReading()) {
-      silence.recordInput(peer);
+      silence.recordInput(remote ? null : peer);
       getSocket().recordInput(input.readableBytes());
       try {
         reader.read(input);

@@ -58,6 +58,7 @@ final class SimulatedConnection implements Connection {
   private boolean inputPrioritized;
   private boolean bandwidthLimited;
   private boolean standbyRequested;
+  private boolean inOtherRegion;
 
   /** Whether a frame can never arrive, so that only a reset can follow it. */
   private boolean blocked;
@@ -146,6 +147,11 @@ final class SimulatedConnection implements Connection {
   public boolean isOverflowing() {
     return state != State.OPEN
         || queuedBytes > (long) OVERFLOW_FACTOR * network.getHighWatermarkBytes();
+  }
+
+  @Override
+  public void markRemote() {
+    inOtherRegion = true;
   }
 
   @Override
@@ -293,7 +299,7 @@ final class SimulatedConnection implements Connection {
   }
 
   private void recordRead() {
-    if (state == State.OPEN) {
+    if (state == State.OPEN && !inOtherRegion) {
       local.idleTimeout().recordSilence(getPeer(), ticksSinceRead * TICK_NANOS);
     }
     ticksSinceRead = 0;
