@@ -211,6 +211,17 @@ tests:
           - {labels: '{alertname="OrderbusSpillFilling", severity="critical", node="small"}', value: 1}
           - {labels: '{alertname="OrderbusTargetFull", severity="critical", node="full"}', value: 1}
 
+  - name: one standby has lost its link, and another follows
+    interval: 15s
+    input_series:
+      - {series: 'orderbus_standby_lag_seconds{cluster_id="cut", stream="orders"}', values: 0+15x4}
+      - {series: 'orderbus_standby_lag_seconds{cluster_id="linked", stream="orders"}', values: 0.1x4}
+    promql_expr_test:
+      - expr: 'group by (alertname, cluster_id) (ALERTS{alertstate="firing"})'
+        eval_time: 1m
+        exp_samples:
+          - {labels: '{alertname="OrderbusStandbyLagging", cluster_id="cut"}', value: 1}
+
   - name: a reader is stuck, and another catches up
     interval: 15s
     input_series:

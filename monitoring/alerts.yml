@@ -128,6 +128,13 @@ groups:
           summary: "Records of {{ $labels.cluster_id }} have waited {{ $value | humanizeDuration }} for offload."
           action: Restore the object store before the targets are full.
 
+      - alert: OrderbusStandbyLagging
+        expr: max by (cluster_id) (orderbus_standby_lag_seconds) > 5
+        labels: {severity: critical}
+        annotations:
+          summary: "The standby of {{ $labels.cluster_id }} is {{ $value | humanizeDuration }} behind its primary."
+          action: Run `orderbus cluster status` on the standby. The loss of the primary would now lose that much.
+
       - alert: OrderbusSpillFilling
         expr: orderbus:spill_seconds_until_full < 1800
         for: 30s

@@ -2,17 +2,26 @@ package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.Address;
+import java.util.List;
 
 /**
  * The settings of a broker.
  *
  * @param cacheBytes the memory for the committed tails of all streams
+ * @param primary for a standby cluster, the addresses of some brokers of its primary; otherwise
+ *     empty
  */
-public record BrokerConfig(NodeConfig node, long cacheBytes, BrokerTuning tuning) {
+public record BrokerConfig(
+    NodeConfig node, long cacheBytes, BrokerTuning tuning, List<Address> primary) {
   public static final long DEFAULT_CACHE_BYTES = 256L << 20;
 
   public BrokerConfig(NodeConfig node, long cacheBytes) {
     this(node, cacheBytes, BrokerTuning.DEFAULT);
+  }
+
+  public BrokerConfig(NodeConfig node, long cacheBytes, BrokerTuning tuning) {
+    this(node, cacheBytes, tuning, /* primary= */ List.of());
   }
 
   public BrokerConfig {

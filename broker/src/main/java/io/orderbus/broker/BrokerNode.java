@@ -3,6 +3,7 @@ package io.orderbus.broker;
 import io.orderbus.archive.Archive;
 import io.orderbus.archive.BucketGate;
 import io.orderbus.archive.ObjectStore;
+import io.orderbus.broker.feed.FeedServer;
 import io.orderbus.broker.follower.Follower;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.history.HistoryScan;
@@ -10,6 +11,9 @@ import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.owner.ordering.SessionTimeouts;
+import io.orderbus.broker.primary.PrimaryCluster;
+import io.orderbus.broker.primary.SettingsSync;
+import io.orderbus.broker.primary.StandbyMonitor;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.role.StreamRole;
@@ -77,6 +81,8 @@ public final class BrokerNode implements Node {
   private final BrokerContext context;
   private final StreamRegistry streams;
   private final DeletionFences deletionFences;
+  private final SettingsSync settingsSync;
+  private final FeedServer feeds;
   private final DeletedStreamCleaner deletedStreamCleaner;
   private final InboundConnections connections;
   private final LoadReporter loadReporter;
@@ -127,6 +133,15 @@ public final class BrokerNode implements Node {
             node, eventLoop, clock, loopMonitor, config.tuning().forwardingBytesPerSecond());
     var targets = new TargetPool(node, eventLoop, peers, clock, metadata, forwardingPolicy, events);
     var cache = new TailCache(config.cacheBytes());
+    var primary =
+        new PrimaryCluster(
+            config.primary(),
+            eventLoop,
+            new RoleCheckingNetwork(network, Role.BROKER),
+            metadata,
+            peers::getIncarnation,
+            config.tuning().getFeedWindowBytes());
+    settingsSync = new SettingsSync(primary, eventLoop, metadata, controllers);
     context =
         new BrokerContext(
             node,
@@ -148,7 +163,8 @@ public final class BrokerNode implements Node {
             clock,
             loopMonitor,
             new BrokerCounters(),
-            new NodeProblems());
+            new NodeProblems(),
+            new StandbyMonitor(primary, settingsSync, metadata, controllers.getClock()));
     streams = new StreamRegistry(context, new PeerPool(node, eventLoop, peers, clock));
     loadReporter = new LoadReporter(context, streams);
     pathMonitor =
@@ -162,7 +178,9 @@ public final class BrokerNode implements Node {
             cache::getUncommittedBytes,
             context.loopMonitor(),
             streams.getPeers()::getRemoteLinks);
-    connections = new InboundConnections(context, streams, pathMonitor, policy);
+    feeds = new FeedServer(context, streams::findServedStream);
+    connections = new InboundConnections(context, streams, pathMonitor, feeds, policy);
+    context.problems().addSource(context.standby()::reportProblems);
     context.problems().addSource(pathMonitor::reportProblems);
     context.problems().addSource(streams.getPeers()::reportProblems);
     context.problems().addSource(context.targets()::reportProblems);
@@ -251,6 +269,11 @@ public final class BrokerNode implements Node {
   /** Returns whether each owned or followed stream has an owner that commits, by stream name. */
   public Map<String, Boolean> getStreamReachability() {
     return streams.getReachability();
+  }
+
+  /** Returns how far each stream that this broker owns in a standby cluster is behind, by name. */
+  public Map<String, StreamStatistics.Lag> computeStandbyLags() {
+    return context.standby().computeLags();
   }
 
   /** Calls {@code onSlice} for a few streams in each iteration of the loop, then {@code onEnd}. */
@@ -375,6 +398,8 @@ public final class BrokerNode implements Node {
         // A test at the full rate would add a hot stream's traffic to the end of every partition.
         pathMonitor.handleLossOfStreams(hasNewStatus ? 0 : loadReporter.getPeakStreamRate());
       }
+      feeds.handleMetadataUpdate(update);
+      settingsSync.handleMetadataUpdate(update);
       deletionFences.handleMetadataUpdate(update);
       deletedStreamCleaner.handleMetadataUpdate(update);
       checkDrained();

@@ -1,6 +1,7 @@
 package io.orderbus.broker;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.broker.feed.FeedServer;
 import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
@@ -11,6 +12,7 @@ import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.ClientMessage.ProducerHeartbeat;
+import io.orderbus.protocol.message.FeedMessage;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.ReplicationMessage.AppendRefused;
@@ -32,11 +34,17 @@ final class InboundConnections implements ConnectionHandler {
   private final StreamRegistry streams;
   private final RequestRouter requests;
   private final ClientAuthorizer authorizer;
+  private final FeedServer feeds;
   private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
   private final BatchReader batchReader = new BatchReader();
 
   InboundConnections(
-      BrokerContext broker, StreamRegistry streams, PathMonitor pathMonitor, AccessPolicy policy) {
+      BrokerContext broker,
+      StreamRegistry streams,
+      PathMonitor pathMonitor,
+      FeedServer feeds,
+      AccessPolicy policy) {
+    this.feeds = feeds;
     this.authorizer = new ClientAuthorizer(broker.eventLoop(), broker.metadata(), policy);
     this.eventLoop = broker.eventLoop();
     this.counters = broker.counters();
@@ -109,6 +117,7 @@ final class InboundConnections implements ConnectionHandler {
       client.handleWritable();
     } else {
       streams.sendEntries();
+      feeds.handleWritable(connection);
     }
   }
 
@@ -120,6 +129,7 @@ final class InboundConnections implements ConnectionHandler {
       counters.setClientCount(clients.size());
     } else {
       streams.getOwners().forEach(owner -> owner.removeFollower(connection));
+      feeds.handleClose(connection);
     }
   }
 
@@ -136,6 +146,7 @@ final class InboundConnections implements ConnectionHandler {
       case Unfollow unfollow ->
           Optional.ofNullable(streams.findOwner(unfollow.streamId()))
               .ifPresent(owner -> owner.removeFollower(connection));
+      case FeedMessage feedMessage -> feeds.handleMessage(connection, feedMessage);
       default -> throw MalformedDataException.createUnexpected(message);
     }
   }

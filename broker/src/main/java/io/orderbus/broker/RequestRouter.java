@@ -5,6 +5,7 @@ import io.orderbus.broker.session.ServedStream;
 import io.orderbus.broker.snapshot.SnapshotService;
 import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
@@ -147,6 +148,10 @@ final class RequestRouter {
     switch (adminCommand) {
       case ControllerCommand command -> controllerCommands.executeCommand(command, callback);
       case DescribeCluster command -> clusterReads.describeCluster(command, callback);
+      // Until the first mirror exists, the controllers do not know that the cluster is a standby.
+      case Command.CreateStream _, Command.CreateStreamInOrder _
+          when broker.standby().getPrimary().isConfigured() && broker.metadata().isUnused() ->
+          callback.accept(Failure.createStandbyRefusal());
       default -> broker.controllers().call(adminCommand, callback);
     }
   }

@@ -30,8 +30,10 @@ final class StreamMonitor {
     StreamLog log = stream.log();
     StreamMetadata metadata = stream.getMetadata();
     commits.addSample(log.getCommitIndex(), serving && log.getCommitIndex() < log.getLastIndex());
-    offload.addSample(
-        metadata.offloadedIndex(), metadata.offloadedOffset() < log.getCommitOffset());
+    // A mirror offloads only up to a checkpoint of the primary.
+    long offloadableOffset =
+        metadata.isMirror() ? log.getCheckpointPosition().offset() : log.getCommitOffset();
+    offload.addSample(metadata.offloadedIndex(), metadata.offloadedOffset() < offloadableOffset);
     // Only active streams are asked for their problems.
     if (log.isOwned() && (commits.isStalled() || offload.isStalled())) {
       stream.timer().requestTick();

@@ -8,6 +8,7 @@ import io.orderbus.broker.owner.takeover.LossAssessment;
 import io.orderbus.broker.read.FetchBudget;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.role.TickScheduler;
 import io.orderbus.broker.session.ServedStream;
@@ -124,6 +125,13 @@ final class StreamRegistry {
     }
     stream.getContext().timer().requestTick();
     return stream.getRole();
+  }
+
+  /** Returns a stream that this broker owns and can commit to. */
+  Optional<StreamContext> findServedStream(int streamId) {
+    return Optional.ofNullable(streamsById.get(streamId))
+        .filter(stream -> stream.getRole() instanceof Owner owner && owner.canCommit())
+        .map(BrokerStream::getContext);
   }
 
   @Nullable Owner findOwner(int streamId) {

@@ -111,6 +111,16 @@ public interface Admin {
   CompletableFuture<Void> acceptDataLossAsync(String streamName);
 
   /**
+   * Lets a standby cluster's stream continue after it has fallen behind the primary's retention.
+   * <b>All its records expire</b>, as they have in the primary, and it copies the retained ones.
+   * Has no effect on a stream that has not stopped. Fails with {@code PRECONDITION_FAILED} unless
+   * the cluster is a standby.
+   */
+  void skipExpiredRecords(String streamName);
+
+  CompletableFuture<Void> skipExpiredRecordsAsync(String streamName);
+
+  /**
    * Moves the work of a broker or target to other nodes, and keeps it away across restarts. Returns
    * at once; {@link #getClusterStatus} shows the progress. Fails with {@code PRECONDITION_FAILED}
    * unless two zones have another active node of the same role.

@@ -51,10 +51,10 @@ class PackageDependencyTest {
         List.of("storage.file", "storage.index", "storage.wal", "storage.spill", "storage"),
         List.of("controller.state", "controller.consensus controller.ownership", "controller"),
         List.of(
-            "broker.log broker.targets broker.history",
+            "broker.log broker.targets broker.history broker.primary",
             "broker.read broker.offline",
             "broker.role",
-            "broker.owner.. broker.follower broker.session broker.snapshot",
+            "broker.owner.. broker.follower broker.session broker.snapshot broker.feed",
             "broker"),
         List.of(
             "server.process",

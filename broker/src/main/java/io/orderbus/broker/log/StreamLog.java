@@ -12,6 +12,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.TimestampResets;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +43,7 @@ public final class StreamLog {
   private final ByteBufAllocator allocator;
   private final Listener listener;
   private final EntryRing entries;
+  private final List<Runnable> nextCommitListeners = new ArrayList<>();
 
   private ProducerTable producers = new ProducerTable(new Checkpoint(List.of()));
   private TimestampResets timestampResets = TimestampResets.NONE;
@@ -221,6 +223,10 @@ public final class StreamLog {
       updateFootprint(-entry.getLength());
     }
     listener.handleCommit(producersChanged);
+    if (!nextCommitListeners.isEmpty()) {
+      nextCommitListeners.forEach(Runnable::run);
+      nextCommitListeners.clear();
+    }
     cache.evictExcess();
   }
 
@@ -232,6 +238,15 @@ public final class StreamLog {
     discardUncommitted();
     this.owned = owned;
     cache.updateSlot(cacheSlot);
+  }
+
+  /** Runs {@code commitListener} once, in the next {@link #commit}. It must not use the log. */
+  public void addNextCommitListener(Runnable commitListener) {
+    nextCommitListeners.add(commitListener);
+  }
+
+  public void removeNextCommitListener(Runnable commitListener) {
+    nextCommitListeners.remove(commitListener);
   }
 
   /** Sets the watermark, above which the cache prefers to keep an owner's entries. */

@@ -1,6 +1,8 @@
 package io.orderbus.broker.owner;
 
 import io.orderbus.broker.owner.command.CommandExecutor;
+import io.orderbus.broker.owner.command.MirrorCommands;
+import io.orderbus.broker.owner.mirror.MirrorWriter;
 import io.orderbus.broker.owner.offload.BucketRecorder;
 import io.orderbus.broker.owner.offload.RetentionClock;
 import io.orderbus.broker.owner.offload.StreamArchiver;
@@ -61,6 +63,10 @@ public final class Owner implements StreamRole {
       RetentionClock retentionClock)
       implements State {}
 
+  /** Replaces {@link Serving} in a standby cluster. The entries come from the primary. */
+  private record Mirroring(MirrorWriter writer, MirrorCommands commands, ChainRepair repair)
+      implements State {}
+
   /** The metadata shows a newer epoch, or the end of the stream. */
   private record Closed() implements State {}
 
@@ -117,6 +123,8 @@ public final class Owner implements StreamRole {
     chain.reportLackOfSpace(sink);
     if (state instanceof Serving serving) {
       serving.repair.reportProblems(sink);
+    } else if (state instanceof Mirroring mirroring) {
+      mirroring.repair.reportProblems(sink);
     }
   }
 
@@ -136,6 +144,9 @@ public final class Owner implements StreamRole {
 
   /** Returns the size of the entries that were ordered since the last call. */
   public long takeOrderedBytes() {
+    if (state instanceof Mirroring mirroring) {
+      return mirroring.writer.takeAppendedBytes();
+    }
     return state instanceof Serving serving ? serving.sequencer.takeOrderedBytes() : 0;
   }
 
@@ -172,6 +183,8 @@ public final class Owner implements StreamRole {
               : Failure.createUnavailable("the owner reaches no two storage zones"));
     } else if (state instanceof Serving serving && canOrderControlEntries()) {
       serving.commands.execute(command, callback);
+    } else if (state instanceof Mirroring mirroring) {
+      mirroring.commands.execute(command, callback);
     } else {
       callback.accept(
           Failure.createUnavailable(
@@ -188,7 +201,9 @@ public final class Owner implements StreamRole {
       case OpeningSegment _ -> {
         archiver.offloadClosedSegments();
         chain.update();
-        if (chain.isTakeoverComplete()) {
+        if (chain.isTakeoverComplete() && stream.getMetadata().isMirror()) {
+          updateMirroring(startMirroring());
+        } else if (chain.isTakeoverComplete()) {
           updateServing(startServing());
         }
       }
@@ -196,6 +211,11 @@ public final class Owner implements StreamRole {
         archiver.offloadEntries(serving.sequencer.getObjectEndIndex());
         chain.update();
         updateServing(serving);
+      }
+      case Mirroring mirroring -> {
+        archiver.offloadEntries(mirroring.writer.getObjectEndIndex());
+        chain.update();
+        updateMirroring(mirroring);
       }
       case Closed _ -> {}
     }
@@ -240,6 +260,8 @@ public final class Owner implements StreamRole {
       publishCommit();
     } else if (state instanceof Serving serving) {
       serving.repair.handleSynced(target, synced);
+    } else if (state instanceof Mirroring mirroring) {
+      mirroring.repair.handleSynced(target, synced);
     }
   }
 
@@ -279,6 +301,11 @@ public final class Owner implements StreamRole {
         serving.commands.close();
         serving.retentionClock.close();
         serving.repair.cancel();
+      }
+      case Mirroring mirroring -> {
+        mirroring.writer.close();
+        mirroring.commands.close();
+        mirroring.repair.cancel();
       }
       case Closed _ -> throw createViolation("a close");
     }
@@ -343,6 +370,23 @@ public final class Owner implements StreamRole {
     return serving;
   }
 
+  private Mirroring startMirroring() {
+    Mirroring mirroring =
+        new Mirroring(
+            new MirrorWriter(stream, proposer, this::sendEntries),
+            new MirrorCommands(stream),
+            new ChainRepair(stream, proposer));
+    state = mirroring;
+    return mirroring;
+  }
+
+  private void updateMirroring(Mirroring mirroring) {
+    mirroring.writer.update(
+        chain.getAvailability(), /* needsSpace= */ chain.countFullMembers() > 0);
+    mirroring.repair.update();
+    updateFollowers();
+  }
+
   private void updateServing(Serving serving) {
     long newFullMemberCount = chain.countFullMembers();
     if (newFullMemberCount > fullMemberCount) {
@@ -364,6 +408,10 @@ public final class Owner implements StreamRole {
         serving.sequencer.orderBarrier();
       }
     }
+    updateFollowers();
+  }
+
+  private void updateFollowers() {
     publishCommit();
     feeds.values().forEach(FollowerFeed::handleTick);
     setAvailability(chain.getAvailability());
@@ -398,6 +446,9 @@ public final class Owner implements StreamRole {
     sendToFollowers();
     if (state instanceof Serving serving) {
       serving.sequencer.handleCommit();
+    } else if (state instanceof Mirroring mirroring) {
+      mirroring.writer.handleCommit();
+      mirroring.commands.handleCommit();
     }
   }
 
@@ -414,7 +465,8 @@ public final class Owner implements StreamRole {
    * Followers that watch the sole segment get its entries and commits from the targets.
    */
   private void sendToFollowers() {
-    if (state instanceof Serving && !chain.isSoleSegment(watchedSegmentId)) {
+    if ((state instanceof Serving || state instanceof Mirroring)
+        && !chain.isSoleSegment(watchedSegmentId)) {
       feeds.values().forEach(FollowerFeed::sendEntries);
     }
   }

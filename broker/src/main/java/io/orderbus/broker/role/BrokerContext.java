@@ -4,6 +4,7 @@ import io.orderbus.archive.Archive;
 import io.orderbus.archive.BucketGate;
 import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
+import io.orderbus.broker.primary.StandbyMonitor;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.node.LoopMonitor;
@@ -32,4 +33,5 @@ public record BrokerContext(
     TickClock clock,
     LoopMonitor loopMonitor,
     BrokerCounters counters,
-    NodeProblems problems) {}
+    NodeProblems problems,
+    StandbyMonitor standby) {}

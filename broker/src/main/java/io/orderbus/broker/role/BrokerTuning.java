@@ -68,6 +68,11 @@ public record BrokerTuning(
         /* forwardingBytesPerSecond= */ 10_000_000);
   }
 
+  /** Returns the credit that a standby's broker gives each broker of the primary. */
+  public int getFeedWindowBytes() {
+    return Math.clamp(uncommittedBytes / 4, 1, Integer.MAX_VALUE);
+  }
+
   /** Returns the size of a step of background work. */
   public int getStepBytes() {
     return Math.max(BackgroundScheduler.MIN_CHARGE_BYTES, fetchBytes / 2);

@@ -24,6 +24,7 @@ import picocli.CommandLine.Parameters;
       StreamResetTimestampsCommand.class,
       PreferZoneCommand.class,
       StreamDeleteCommand.class,
+      StreamSkipExpiredCommand.class,
       AcceptLossCommand.class
     },
     footer = "%nExample:%n  ./orderbus stream list --local /tmp/bus")

@@ -38,6 +38,9 @@ public final class CheckCommand implements Runnable {
       description = "The directory that cluster init created.")
   Path directory;
 
+  @Option(names = "--standby", description = "Check standby.yaml instead of cluster.yaml.")
+  boolean isStandby;
+
   @Mixin Output output;
 
   private final HostResources resources = new HostResources();
@@ -45,7 +48,7 @@ public final class CheckCommand implements Runnable {
 
   @Override
   public void run() {
-    Path file = directory.resolve(InitCommand.CLUSTER_FILE);
+    Path file = directory.resolve(isStandby ? InitCommand.STANDBY_FILE : InitCommand.CLUSTER_FILE);
     List<NodeConfig> controllers =
         readNodes(
             file, Role.CONTROLLER, id -> checkController(ConfigFiles.readController(file, id)));

@@ -24,7 +24,7 @@ record ClusterLayout(List<Node> nodes) {
   private static final int PORTS_PER_NODE = 2;
 
   /** Parses each zone from {@code NAME=HOST} or {@code NAME=CONTROLLER,BROKER,STORAGE}. */
-  static ClusterLayout parse(List<String> zones, int basePort) {
+  static ClusterLayout parse(List<String> zones, int basePort, String nodeIdPrefix) {
     List<Node> nodes = new ArrayList<>();
     Set<Address> usedAddresses = new HashSet<>();
     for (String text : zones) {
@@ -44,7 +44,7 @@ record ClusterLayout(List<Node> nodes) {
         }
         Role role = ROLES.get(index);
         String zone = Limits.checkName("zone", parts[0]);
-        String nodeId = Limits.checkName("node_id", role.formatName() + "-" + zone);
+        String nodeId = Limits.checkName("node_id", nodeIdPrefix + role.formatName() + "-" + zone);
         nodes.add(new Node(nodeId, role, zone, new Address(host, port)));
       }
     }
@@ -77,7 +77,8 @@ record ClusterLayout(List<Node> nodes) {
   }
 
   /** Returns the cluster file of docs/configuration.md. */
-  String formatClusterFile(String clusterId, Path dataDirectory, S3Config store) {
+  String formatClusterFile(
+      String clusterId, Path dataDirectory, S3Config store, List<Address> primary) {
     return """
         # Every node reads this file; see docs/configuration.md.
         cluster_id: %s
@@ -97,7 +98,7 @@ record ClusterLayout(List<Node> nodes) {
             DeploymentDirectory.RIGHTS_FILE,
             formatNodes(Role.CONTROLLER, dataDirectory),
             formatNodes(Role.STORAGE, dataDirectory),
-            formatObjectStore(store),
+            formatObjectStore(store) + formatPrimary(primary),
             formatNodes(Role.BROKER, dataDirectory));
   }
 
@@ -108,6 +109,14 @@ record ClusterLayout(List<Node> nodes) {
         + formatOptionalKey("kms_key_id", store.kmsKeyId())
         + formatOptionalKey("access_key", store.accessKey())
         + formatOptionalKey("secret_key", store.secretKey());
+  }
+
+  private static String formatPrimary(List<Address> primary) {
+    return primary.isEmpty()
+        ? ""
+        : primary.stream()
+            .map(ClusterLayout::quoteYamlValue)
+            .collect(Collectors.joining(", ", "  primary: [", "]\n"));
   }
 
   private static String formatOptionalKey(String key, @Nullable Object value) {

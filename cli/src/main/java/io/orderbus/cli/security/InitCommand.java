@@ -2,13 +2,18 @@ package io.orderbus.cli.security;
 
 import io.orderbus.archive.s3.S3Config;
 import io.orderbus.cli.console.Output;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.server.config.ConfigFiles;
 import java.io.IOException;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
 import java.time.Instant;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -41,6 +46,8 @@ public final class InitCommand implements Callable<Void> {
       boolean hasObjectStoreKeys) {}
 
   static final String CLUSTER_FILE = "cluster.yaml";
+  static final String STANDBY_FILE = "standby.yaml";
+  private static final String STANDBY_NODE_PREFIX = "standby-";
 
   @Mixin DeploymentOptions options;
 
@@ -93,12 +100,19 @@ public final class InitCommand implements Callable<Void> {
           "The controllers' port. Brokers add 100, and targets 200. Default: ${DEFAULT-VALUE}.")
   int basePort = 7000;
 
+  @Option(
+      names = "--standby",
+      description =
+          "Add a standby of the cluster in DIR, as standby.yaml. It needs a bucket of its own.")
+  boolean isStandby;
+
   @Mixin Output output;
 
   @Override
   public Void call() throws IOException, GeneralSecurityException {
     Instant expiry = options.computeExpiry();
-    ClusterLayout layout = ClusterLayout.parse(zones, basePort);
+    ClusterLayout layout =
+        ClusterLayout.parse(zones, basePort, isStandby ? STANDBY_NODE_PREFIX : "");
     // A secret on the command line would be visible to other users. A temporary one would expire.
     boolean hasKeys =
         hasVariable("AWS_ACCESS_KEY_ID")
@@ -112,19 +126,17 @@ public final class InitCommand implements Callable<Void> {
             hasKeys ? System.getenv("AWS_ACCESS_KEY_ID") : null,
             hasKeys ? System.getenv("AWS_SECRET_ACCESS_KEY") : null,
             kmsKeyId);
-    String clusterId =
-        givenClusterId != null
-            ? givenClusterId
-            : "orderbus-%08x".formatted(new SecureRandom().nextInt());
-    DeploymentDirectory deployment =
-        DeploymentDirectory.create(options.directory, clusterId, expiry);
+    Path clusterFile = options.directory.resolve(isStandby ? STANDBY_FILE : CLUSTER_FILE);
+    List<Address> primary = isStandby ? readPrimaryAddresses(store) : List.of();
+    DeploymentDirectory deployment = isStandby ? options.openDirectory() : createDeployment(expiry);
+    String clusterId = deployment.getAuthorities().getClusterId();
     for (ClusterLayout.Node node : layout.nodes()) {
       List<String> hosts = List.of(ClusterLayout.toCertifiedHost(node.address().host()));
       deployment.issueCertificate(node.nodeId(), node.role(), hosts, expiry);
     }
-    Path clusterFile = options.directory.resolve(CLUSTER_FILE);
     PrivateFiles.writeFile(
-        clusterFile, layout.formatClusterFile(clusterId, dataDirectory.toAbsolutePath(), store));
+        clusterFile,
+        layout.formatClusterFile(clusterId, dataDirectory.toAbsolutePath(), store, primary));
     Result result =
         new Result(
             clusterId,
@@ -137,33 +149,69 @@ public final class InitCommand implements Callable<Void> {
     return null;
   }
 
+  private DeploymentDirectory createDeployment(Instant expiry)
+      throws IOException, GeneralSecurityException {
+    String clusterId =
+        givenClusterId != null
+            ? givenClusterId
+            : "orderbus-%08x".formatted(new SecureRandom().nextInt());
+    return DeploymentDirectory.create(options.directory, clusterId, expiry);
+  }
+
+  /** Returns the addresses of the primary's brokers, if it can have this standby. */
+  private List<Address> readPrimaryAddresses(S3Config standbyStore) {
+    Path primaryFile = options.directory.resolve(CLUSTER_FILE);
+    if (givenClusterId != null) {
+      throw new IllegalArgumentException(
+          "a standby has its primary's cluster_id, so omit --cluster-id");
+    }
+    if (Files.exists(options.directory.resolve(STANDBY_FILE))) {
+      throw new IllegalArgumentException(options.directory.resolve(STANDBY_FILE) + " exists");
+    }
+    S3Config primaryStore = ConfigFiles.readBucket(primaryFile).objectStore();
+    if (primaryStore.bucket().equals(standbyStore.bucket())
+        && Objects.equals(primaryStore.endpoint(), standbyStore.endpoint())) {
+      throw new IllegalArgumentException(
+          "--bucket %s is the primary's; a standby needs its own".formatted(bucket));
+    }
+    return ConfigFiles.readNodeIds(primaryFile, Role.BROKER).stream()
+        .map(nodeId -> ConfigFiles.readBroker(primaryFile, nodeId).broker().node().advertise())
+        .toList();
+  }
+
   private String formatNextSteps(Result result) {
+    String fileName = Path.of(result.clusterFile).getFileName().toString();
     return """
-        Created cluster %s in %s. Keep authority/ off the nodes, and back it up.
+        Created %s %s in %s. Keep authority/ off the nodes, and back it up.
         %s
-        Copy cluster.yaml, rights.yaml and credentials/NODE to each node's host, and start it:
-          ./orderbus ROLE --config cluster.yaml --node NODE
+        Copy %s, rights.yaml and credentials/NODE to each node's host, and start it:
+          ./orderbus ROLE --config %s --node NODE
         where NODE is one of: %s
         Then:
           export ORDERBUS_BOOTSTRAP=%s ORDERBUS_CREDENTIALS=%s
           ./orderbus cluster status"""
         .formatted(
+            isStandby ? "a standby of cluster" : "cluster",
             result.clusterId,
             options.directory,
-            describeKeys(result.hasObjectStoreKeys),
+            describeKeys(fileName, result.hasObjectStoreKeys),
+            fileName,
+            fileName,
             String.join(", ", result.nodeIds),
             result.bootstrap,
             result.adminCredentials);
   }
 
-  private static String describeKeys(boolean hasKeys) {
+  private static String describeKeys(String fileName, boolean hasKeys) {
     if (hasKeys) {
-      return "cluster.yaml holds your AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. To use roles instead, delete access_key and secret_key.";
+      return fileName
+          + " holds your AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY. To use roles instead, delete access_key and secret_key.";
     }
     return (hasVariable("AWS_SESSION_TOKEN")
             ? "Your AWS keys are temporary (AWS_SESSION_TOKEN is set), so they were not copied.\n"
             : "")
-        + "cluster.yaml holds no secret: each broker uses its own AWS role, profile or variables.";
+        + fileName
+        + " holds no secret: each broker uses its own AWS role, profile or variables.";
   }
 
   private static boolean hasVariable(String name) {

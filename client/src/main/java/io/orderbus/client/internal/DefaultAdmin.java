@@ -263,6 +263,18 @@ final class DefaultAdmin implements Admin {
   }
 
   @Override
+  public void skipExpiredRecords(String streamName) {
+    operations.awaitResult(() -> skipExpiredRecordsAsync(streamName));
+  }
+
+  @Override
+  public CompletableFuture<Void> skipExpiredRecordsAsync(String streamName) {
+    return changeStream(
+        streamName,
+        (version, stream) -> new Command.SkipExpiredRecords(version, stream.streamId()));
+  }
+
+  @Override
   public void drainNode(String nodeId) {
     operations.awaitResult(() -> drainNodeAsync(nodeId));
   }

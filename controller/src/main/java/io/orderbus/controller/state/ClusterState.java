@@ -9,6 +9,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.OperatorCommand;
+import io.orderbus.protocol.message.Command.PutMirror;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
@@ -113,6 +114,9 @@ public final class ClusterState {
                 creationNonces.add(add.command().nonce());
               } else if (change instanceof ApplyCommandInOrder(CreateStreamInOrder command)) {
                 creationNonces.add(command.creation().nonce());
+              } else if (change instanceof ApplyCommandInOrder(PutMirror command)) {
+                int skippedIdCount = Math.max(0, command.streamId() - creationNonces.size());
+                creationNonces.addAll(Collections.nCopies(skippedIdCount, 0L));
               }
             });
   }
@@ -135,6 +139,9 @@ public final class ClusterState {
    * success is final in a stale state, since a deletion frees a name.
    */
   public Optional<Result> findResult(CreateStream command) {
+    if (metadata.isStandby()) {
+      return Optional.of(Failure.createStandbyRefusal());
+    }
     Optional<StreamMetadata> existing = metadata.findStream(command.name());
     Optional<Result> created =
         Stream.concat(

@@ -7,6 +7,7 @@ import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.Command.SetNodeMode;
 import io.orderbus.protocol.message.Command.SetPreferredZone;
 import io.orderbus.protocol.message.Command.SetRetention;
+import io.orderbus.protocol.message.Command.SkipExpiredRecords;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result.Failure;
 import java.util.LinkedHashSet;
@@ -56,7 +57,8 @@ public final class CommandHistory {
         || command instanceof MoveStream
         || command instanceof SetPreferredZone
         || command instanceof SetRetention
-        || command instanceof AcceptLoss;
+        || command instanceof AcceptLoss
+        || command instanceof SkipExpiredRecords;
   }
 
   /** Returns the answer to {@code command}, if it does not depend on the current metadata. */

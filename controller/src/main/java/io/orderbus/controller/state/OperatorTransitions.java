@@ -7,12 +7,15 @@ import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
+import io.orderbus.protocol.message.Command.DeleteMirror;
 import io.orderbus.protocol.message.Command.DeleteStream;
 import io.orderbus.protocol.message.Command.MoveStream;
 import io.orderbus.protocol.message.Command.OperatorCommand;
+import io.orderbus.protocol.message.Command.PutMirror;
 import io.orderbus.protocol.message.Command.SetNodeMode;
 import io.orderbus.protocol.message.Command.SetPreferredZone;
 import io.orderbus.protocol.message.Command.SetRetention;
+import io.orderbus.protocol.message.Command.SkipExpiredRecords;
 import io.orderbus.protocol.message.Command.SnapshotChange;
 import io.orderbus.protocol.message.Command.StreamOperatorCommand;
 import io.orderbus.protocol.message.ErrorCode;
@@ -28,16 +31,17 @@ import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleting;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
+import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamAttribute.OperatorVersion;
 import io.orderbus.protocol.metadata.StreamAttribute.PinnedOwner;
 import io.orderbus.protocol.metadata.StreamAttribute.PreferredZone;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.LongToIntFunction;
-import java.util.stream.Stream;
 
 /**
  * Decides the operators' commands. Once a command has been applied, its decision is {@link
@@ -83,6 +87,7 @@ final class OperatorTransitions {
   Decision decideCommand(OperatorCommand command, long version) {
     return switch (command) {
       case CreateStreamInOrder create -> createStream(create, version);
+      case PutMirror put -> MirrorTransitions.putMirror(metadata, put, version);
       case SetNodeMode change -> new NodeTransitions(metadata).setMode(change, version);
       case StreamOperatorCommand change ->
           metadata
@@ -95,7 +100,7 @@ final class OperatorTransitions {
   /** A stream that is being deleted needs no version, since it refuses every command. */
   private Optional<Decision> recordCommandVersion(OperatorCommand command, long version) {
     return switch (command) {
-      case CreateStreamInOrder _, SnapshotChange _ -> Optional.empty();
+      case CreateStreamInOrder _, SnapshotChange _, PutMirror _ -> Optional.empty();
       case SetNodeMode change ->
           new NodeTransitions(metadata).recordCommandVersion(change, version);
       case StreamOperatorCommand change ->
@@ -160,7 +165,14 @@ final class OperatorTransitions {
     return switch (command) {
       case MoveStream move -> moveStream(stream, move, version);
       case SetPreferredZone prefer -> setPreferredZone(stream, prefer.zone(), version);
-      case DeleteStream delete -> startDeletion(stream, delete, version);
+      case DeleteStream _, SetRetention _, SnapshotChange _ when stream.isMirror() ->
+          new Decision.Answer(Result.Failure.createStandbyRefusal());
+      case DeleteStream delete -> startDeletion(stream, delete.deleteObjects(), version);
+      case DeleteMirror _ ->
+          stream.isMirror()
+              ? startDeletion(stream, /* deleteObjects= */ true, version)
+              : Decision.createRefusal("this cluster is not a standby");
+      case SkipExpiredRecords _ -> MirrorTransitions.skipExpiredRecords(stream, version);
       // The logs of release 0.1.0 have this command without the first step.
       case CompleteDeletion complete -> completeDeletion(stream, complete, version);
       case AcceptLoss accept -> acceptLoss(stream, accept, version);
@@ -234,15 +246,13 @@ final class OperatorTransitions {
   }
 
   /** Without an owner the chain is final, so a fence of its open segment prevents every commit. */
-  private Decision startDeletion(StreamMetadata stream, DeleteStream command, long version) {
+  private Decision startDeletion(StreamMetadata stream, boolean deleteObjects, long version) {
     if (metadata.getDeletedStreams().size() + metadata.getDeletingStreamCount()
         >= MAX_DELETED_STREAMS) {
       return refuseDeletion(stream);
     }
     return new PutStream(
-        stream
-            .withNextEpoch("", 0, version)
-            .withAttribute(new Deleting(command.deleteObjects()), version));
+        stream.withNextEpoch("", 0, version).withAttribute(new Deleting(deleteObjects), version));
   }
 
   private static Decision refuseDeletion(StreamMetadata stream) {
@@ -257,6 +267,13 @@ final class OperatorTransitions {
     if (metadata.getDeletedStreams().size() >= MAX_DELETED_STREAMS) {
       return refuseDeletion(stream);
     }
+    List<StreamAttribute> attributes =
+        new ArrayList<>(
+            List.of(new Deleted(command.deleteObjects()), new OperatorVersion(version)));
+    stream.findAttribute(RecordedBucket.class).ifPresent(attributes::add);
+    stream.findAttribute(BucketGeneration.class).ifPresent(attributes::add);
+    stream.findAttribute(Mirror.class).ifPresent(attributes::add);
+
     return new PutStream(
         new StreamMetadata(
             stream.streamId(),
@@ -267,12 +284,7 @@ final class OperatorTransitions {
             List.of(),
             0,
             0,
-            Stream.<StreamAttribute>concat(
-                    Stream.of(new Deleted(command.deleteObjects()), new OperatorVersion(version)),
-                    Stream.concat(
-                        stream.findAttribute(RecordedBucket.class).stream(),
-                        stream.findAttribute(BucketGeneration.class).stream()))
-                .toList(),
+            List.copyOf(attributes),
             version));
   }
 
@@ -289,11 +301,15 @@ final class OperatorTransitions {
       return Decision.createRefusal(
           "stream \"%s\" is not blocked, so it needs no loss".formatted(stream.name()));
     }
-    return new PutStream(
-        RetentionTransitions.dropMarksAboveWatermark(
-                SnapshotTransitions.abortUploads(stream, version), version)
-            .withNextEpoch("", 0, version)
-            .withAttribute(new AcceptedLoss(command.openSegmentId()), version));
+    return new PutStream(startLoss(stream, version));
+  }
+
+  /** Makes the next owner end the stream's generation with the entries that survive. */
+  static StreamMetadata startLoss(StreamMetadata stream, long version) {
+    return RetentionTransitions.dropMarksAboveWatermark(
+            SnapshotTransitions.abortUploads(stream, version), version)
+        .withNextEpoch("", 0, version)
+        .withAttribute(new AcceptedLoss(stream.getOpenSegmentId()), version);
   }
 
   /** Returns whether the stream needs a takeover, or has entries that no target has. */

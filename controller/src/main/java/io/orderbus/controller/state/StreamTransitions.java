@@ -12,6 +12,7 @@ import io.orderbus.protocol.message.StreamChange.AssessLoss;
 import io.orderbus.protocol.message.StreamChange.ClearGap;
 import io.orderbus.protocol.message.StreamChange.ClearGapIfUnchanged;
 import io.orderbus.protocol.message.StreamChange.MergeSegments;
+import io.orderbus.protocol.message.StreamChange.MirrorChange;
 import io.orderbus.protocol.message.StreamChange.OpenSegment;
 import io.orderbus.protocol.message.StreamChange.PrepareRoll;
 import io.orderbus.protocol.message.StreamChange.RecordBucket;
@@ -81,6 +82,7 @@ final class StreamTransitions {
           assessLoss(stream, assessment, version)
               .map(assessed -> MetadataLossTransitions.endLoss(assessed, version));
       case AdoptArchive adoption -> MetadataLossTransitions.adoptArchive(stream, adoption, version);
+      case MirrorChange change -> MirrorTransitions.applyChange(stream, change, version);
       case AdvanceRetentionClock advance ->
           RetentionTransitions.advanceClock(stream, advance, version);
       case AdvanceWatermark advance ->

@@ -7,6 +7,7 @@ import io.orderbus.node.access.Permission.Sender;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ControllerMessage;
+import io.orderbus.protocol.message.FeedMessage;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.ReplicationMessage;
 import io.orderbus.protocol.message.TargetMessage;
@@ -24,6 +25,7 @@ public final class Permissions {
       case ClientMessage client -> getForClientMessage(client);
       case ReplicationMessage replication -> getForReplicationMessage(replication);
       case ControllerMessage controller -> getForControllerMessage(controller);
+      case FeedMessage _ -> Sender.BROKER;
       case Message.Request request -> getForCommand(request.command());
       case Message.Response _ -> Sender.ANY_NODE;
       case Message.AnnounceIncarnation _ -> Sender.ANY_PEER;
@@ -40,6 +42,8 @@ public final class Permissions {
       case Command.AcceptLoss accept -> new RightById(Action.ADMINISTER, accept.streamId());
       case Command.SetNodeMode _, Command.DeclareControllerLost _ -> Right.ADMINISTER_CLUSTER;
       case Command.FinalizeUpgrade _ -> Right.ADMINISTER_CLUSTER;
+      case Command.PutMirror _, Command.DeleteMirror _ -> Sender.BROKER;
+      case Command.SkipExpiredRecords skip -> new RightById(Action.ADMINISTER, skip.streamId());
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());
       case Command.ResetTimestamps reset -> new RightById(Action.ADMINISTER, reset.streamId());
       case Command.CompleteDeletion _, Command.ConfirmObjectDeletion _ -> Sender.BROKER;

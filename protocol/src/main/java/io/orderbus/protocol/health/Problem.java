@@ -62,7 +62,13 @@ public record Problem(Kind kind, List<String> subjects, String description, Stri
     @Since(value = 4, fallback = "MIXED_RELEASES")
     UPGRADE_NOT_FINALIZED(Verdict.HEALTHY),
     @Since(value = 4, fallback = "MIXED_RELEASES")
-    SETTINGS_DIFFER(Verdict.HEALTHY);
+    SETTINGS_DIFFER(Verdict.HEALTHY),
+    @Since(value = 4, fallback = "STREAM_UNDER_REPLICATED")
+    STANDBY_STOPPED(Verdict.DEGRADED),
+    @Since(value = 4, fallback = "STREAM_UNDER_REPLICATED")
+    STANDBY_LAGGING(Verdict.DEGRADED),
+    @Since(value = 4, fallback = "MIXED_RELEASES")
+    STANDBY(Verdict.HEALTHY);
 
     private final Verdict verdict;
 

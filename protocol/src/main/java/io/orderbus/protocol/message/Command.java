@@ -562,4 +562,32 @@ public sealed interface Command {
   @TypeId(89)
   record RemoveSnapshot(long baseVersion, int streamId, long snapshotId, boolean committed)
       implements SnapshotChange {}
+
+  /**
+   * From a broker of a standby cluster: creates a mirror, or gives it the primary's settings,
+   * unless it has later ones.
+   *
+   * @param settingsVersion the stream's metadata version in the primary
+   */
+  @Since(4)
+  @TypeId(241)
+  record PutMirror(
+      long baseVersion,
+      int streamId,
+      String name,
+      long primaryIncarnation,
+      long settingsVersion,
+      long maxAgeMillis,
+      String primaryZone)
+      implements OperatorCommand {}
+
+  /** From a broker of a standby cluster: a {@link DeleteStream} that the primary has completed. */
+  @Since(4)
+  @TypeId(242)
+  record DeleteMirror(long baseVersion, int streamId) implements StreamOperatorCommand {}
+
+  /** Lets a mirror that has fallen behind the retention restart at the primary's retained start. */
+  @Since(4)
+  @TypeId(243)
+  record SkipExpiredRecords(long baseVersion, int streamId) implements StreamOperatorCommand {}
 }

@@ -10,6 +10,7 @@ public sealed interface Message
         Message.AnnounceIncarnation,
         ClientMessage,
         ReplicationMessage,
+        FeedMessage,
         TargetMessage,
         ControllerMessage {
   Codec<Message> CODEC = Codec.of(Message.class);

@@ -31,6 +31,13 @@ public sealed interface Result {
           : createUnavailable(message + "; another attempt of this command may have taken effect");
     }
 
+    /** Returns the answer of a standby cluster to a command that only its primary can execute. */
+    public static Failure createStandbyRefusal() {
+      return new Failure(
+          ErrorCode.PRECONDITION_FAILED,
+          "this cluster is a read-only standby: send appends, outcome queries and changes of streams to its primary");
+    }
+
     public static Failure createUploadEnded(String producerName, long snapshotId) {
       return new Failure(
           ErrorCode.PRECONDITION_FAILED,

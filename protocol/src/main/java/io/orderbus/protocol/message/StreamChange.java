@@ -1,5 +1,6 @@
 package io.orderbus.protocol.message;
 
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
@@ -137,4 +138,38 @@ public sealed interface StreamChange {
   record AdvanceBucketGeneration(
       StreamAttribute.BucketGeneration parent, StreamAttribute.BucketGeneration next)
       implements StreamChange {}
+
+  /** A change of a stream in a standby cluster. Each requires that the stream is a mirror. */
+  sealed interface MirrorChange extends StreamChange {}
+
+  /** Requires that the mirror is in the phase before {@code phase}. */
+  @Since(4)
+  @TypeId(241)
+  record AdvanceMirrorPhase(StreamAttribute.Mirror.Phase phase) implements MirrorChange {}
+
+  /**
+   * Expires the entries before {@code start}, as the primary has. Requires that it is offloaded.
+   */
+  @Since(4)
+  @TypeId(242)
+  record AdvanceRetainedStart(LogPosition start) implements MirrorChange {}
+
+  /**
+   * Expires all entries, empties the chain, and grants the next epoch to the same owner.
+   *
+   * @param start the primary's retained start, a checkpoint that the object store has. Requires
+   *     that it is above the watermark.
+   * @param origins those that precede it
+   */
+  @Since(4)
+  @TypeId(243)
+  record RestartMirror(List<Origin> origins, LogPosition start) implements MirrorChange {}
+
+  /**
+   * The log has reached the end of an origin of the primary. Accepts a loss, whose assessment then
+   * finds that nothing is lost, and adds the same origin.
+   */
+  @Since(4)
+  @TypeId(244)
+  record EndGeneration() implements MirrorChange {}
 }

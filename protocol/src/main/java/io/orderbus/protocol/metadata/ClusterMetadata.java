@@ -65,6 +65,7 @@ public final class ClusterMetadata {
   private long version;
   private int featureLevel = SchemaVersions.OLDEST;
   private BucketGeneration bucketGeneration = BucketGeneration.NONE;
+  private long primaryIncarnation = Incarnation.UNKNOWN;
 
   /** Applies {@code update}, unless it is outdated or leaves a gap. Returns whether it did. */
   public boolean apply(MetadataUpdate update) {
@@ -123,6 +124,21 @@ public final class ClusterMetadata {
 
   public BucketIndex getBucketIndex() {
     return bucketIndex;
+  }
+
+  /** Returns whether the cluster's streams are mirrors of another cluster's. */
+  public boolean isStandby() {
+    return primaryIncarnation != Incarnation.UNKNOWN;
+  }
+
+  /** Returns the cluster that a standby follows, or else {@link Incarnation#UNKNOWN}. */
+  public long getPrimaryIncarnation() {
+    return primaryIncarnation;
+  }
+
+  /** Returns whether the cluster has never had a stream, so that it can still become a standby. */
+  public boolean isUnused() {
+    return streamsByVersion.isEmpty();
   }
 
   public BucketGeneration getBucketGeneration() {
@@ -355,6 +371,9 @@ public final class ClusterMetadata {
         .findAttribute(BucketGeneration.class)
         .filter(generation -> generation.number() > bucketGeneration.number())
         .ifPresent(generation -> bucketGeneration = generation);
+    stream
+        .findAttribute(StreamAttribute.Mirror.class)
+        .ifPresent(mirror -> primaryIncarnation = mirror.primaryIncarnation());
     if (stream.isDeleting()) {
       deletingStreamIds.add(stream.streamId());
     } else {

@@ -1,6 +1,7 @@
 package io.orderbus.protocol.metadata;
 
 import io.orderbus.protocol.codec.Omittable;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
@@ -172,6 +173,33 @@ public sealed interface StreamAttribute {
     public boolean isObsolete(long snapshotId) {
       return snapshotId <= lastSnapshotId
           && listLiveUploads().stream().noneMatch(upload -> upload.snapshotId() == snapshotId);
+    }
+  }
+
+  /**
+   * The stream is a copy of the one with the same id in another cluster, and takes entries only
+   * from that. A cluster with such a stream is a standby, and has no other kind of stream.
+   *
+   * @param primaryIncarnation identifies that cluster
+   * @param settingsVersion the primary's metadata version of the settings that were applied last
+   * @param primaryZone the stream's preferred zone in the primary at that version, or empty
+   */
+  @Since(4)
+  @TypeId(241)
+  record Mirror(long primaryIncarnation, long settingsVersion, String primaryZone, Phase phase)
+      implements StreamAttribute {
+    /** Decides what happens when the next entry has expired in the primary. */
+    public enum Phase {
+      /** The copy has not caught up yet. It restarts at the primary's retained start. */
+      COPYING,
+      /** The copy has caught up once. It enters the next phase. */
+      FOLLOWING,
+      /** The copy has stopped, until an operator lets it skip the expired records. */
+      EXPIRED
+    }
+
+    public Mirror withPhase(Phase newPhase) {
+      return new Mirror(primaryIncarnation, settingsVersion, primaryZone, newPhase);
     }
   }
 }

@@ -184,9 +184,14 @@ public record StreamMetadata(
         .isPresent();
   }
 
-  /** Returns whether no segment follows the last origin yet. */
+  /** Returns whether no segment follows the last origin, or the restart of a mirror, yet. */
   public boolean isContinuedFromObjects() {
-    return chain.isEmpty() && !getOrigins().isEmpty();
+    return chain.isEmpty() && (offloadedIndex > 0 || !getOrigins().isEmpty());
+  }
+
+  /** Returns whether the stream belongs to a standby cluster. */
+  public boolean isMirror() {
+    return findAttribute(StreamAttribute.Mirror.class).isPresent();
   }
 
   /** Returns whether any segment of the chain has {@code targetId} as a member. */

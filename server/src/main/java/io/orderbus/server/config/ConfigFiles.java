@@ -2,6 +2,7 @@ package io.orderbus.server.config;
 
 import io.orderbus.archive.s3.S3Config;
 import io.orderbus.broker.BrokerConfig;
+import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.controller.ControllerConfig;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.Address;
@@ -107,13 +108,15 @@ public final class ConfigFiles {
         file,
         nodeId,
         "broker",
-        List.of("cache_size", "object_store"),
+        List.of("cache_size", "object_store", "primary"),
         root ->
             new BrokerFile(
                 new BrokerConfig(
                     parseNode(root),
                     root.findValue("cache_size", Units::parseBytes)
-                        .orElse(BrokerConfig.DEFAULT_CACHE_BYTES)),
+                        .orElse(BrokerConfig.DEFAULT_CACHE_BYTES),
+                    BrokerTuning.DEFAULT,
+                    root.getList("primary", Address::parse)),
                 parseObjectStore(root.getSection("object_store"))));
   }
 

@@ -18,7 +18,8 @@ final class BrokerMetrics {
   private record Sample(
       BrokerStatistics broker,
       List<StreamStatistics> streams,
-      Map<String, Boolean> reachabilityByName) {}
+      Map<String, Boolean> reachabilityByName,
+      Map<String, StreamStatistics.Lag> standbyLagsByName) {}
 
   private final LoopQuery<Sample> query;
 
@@ -35,13 +36,16 @@ final class BrokerMetrics {
                           new Sample(
                               broker.collectStatistics(),
                               streams,
-                              broker.getStreamReachability())));
+                              broker.getStreamReachability(),
+                              broker.computeStandbyLags())));
             });
   }
 
   void addMetrics(MetricSet metrics) throws UnavailableException {
     Sample sample = query.getResult();
     addBroker(metrics, sample.broker);
+    sample.standbyLagsByName.forEach(
+        (name, lag) -> addStandbyLag(metrics, metrics.getNodeLabels().add("stream", name), lag));
     sample.reachabilityByName.forEach(
         (name, reachable) ->
             metrics.addGauge(
@@ -153,5 +157,18 @@ final class BrokerMetrics {
         "Age of the oldest record that is not sent to the slowest reader.",
         labels,
         MetricSet.toSeconds(stream.readerLag().ageMicros()));
+  }
+
+  private static void addStandbyLag(MetricSet metrics, Labels labels, StreamStatistics.Lag lag) {
+    metrics.addGauge(
+        "orderbus_standby_lag_records",
+        "Records that the primary is known to have committed, and this standby has not.",
+        labels,
+        (double) lag.recordCount());
+    metrics.addGauge(
+        "orderbus_standby_lag_seconds",
+        "Age of the newest state of the primary's stream that this standby has completely.",
+        labels,
+        MetricSet.toSeconds(lag.ageMicros()));
   }
 }

@@ -11,18 +11,20 @@ import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The first half of a takeover without a segment, which follows an {@link Origin}: installs the
- * checkpoint at the watermark. After an accepted loss, the watermark is still at the origin's end,
- * so it first stores the {@link Continuation}. Every owner derives the same one.
+ * The first half of a takeover without a segment, which follows an {@link Origin} or the restart of
+ * a mirror: installs the checkpoint at the watermark. After an accepted loss, the watermark is
+ * still at the origin's end, so it first stores the {@link Continuation}. Every owner derives the
+ * same one.
  */
 public final class ArchiveRecovery implements LogRecovery {
   private final StreamContext stream;
   private final Archive archive;
   private final ChangeProposer proposer;
-  private final Origin origin;
+
   private final Runnable onRecovered;
 
   private @Nullable AdvanceWatermark proposal;
@@ -33,7 +35,7 @@ public final class ArchiveRecovery implements LogRecovery {
     this.stream = stream;
     this.archive = stream.broker().archive();
     this.proposer = proposer;
-    this.origin = stream.getMetadata().getOrigins().getLast();
+
     this.onRecovered = onRecovered;
     if (hasContinuation()) {
       readCheckpoint();
@@ -49,7 +51,8 @@ public final class ArchiveRecovery implements LogRecovery {
   public static boolean isNeeded(StreamContext stream) {
     StreamMetadata metadata = stream.getMetadata();
     return metadata.isContinuedFromObjects()
-        && stream.log().getCommitIndex() < metadata.getOrigins().getLast().getNextStart().index();
+        && stream.log().getCommitIndex()
+            < Math.max(metadata.offloadedIndex(), getGenerationStartIndex(metadata));
   }
 
   @Override
@@ -74,11 +77,16 @@ public final class ArchiveRecovery implements LogRecovery {
   }
 
   private boolean hasContinuation() {
-    return stream.getMetadata().offloadedIndex() >= origin.getNextStart().index();
+    return stream.getMetadata().offloadedIndex() >= getGenerationStartIndex(stream.getMetadata());
+  }
+
+  private static long getGenerationStartIndex(StreamMetadata metadata) {
+    List<Origin> origins = metadata.getOrigins();
+    return origins.isEmpty() ? 0 : origins.getLast().getNextStart().index();
   }
 
   private int getOriginIndex() {
-    return stream.getMetadata().getOrigins().indexOf(origin);
+    return stream.getMetadata().getOrigins().size() - 1;
   }
 
   private void storeContinuation() {

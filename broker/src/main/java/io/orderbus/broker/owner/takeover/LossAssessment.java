@@ -207,7 +207,8 @@ public final class LossAssessment implements StreamRole {
 
   private boolean isWatermarkAtOriginEnd() {
     StreamMetadata metadata = stream.getMetadata();
-    return metadata.isContinuedFromObjects()
+    return metadata.chain().isEmpty()
+        && !metadata.getOrigins().isEmpty()
         && metadata.getOrigins().getLast().end().equals(getOffloadedEnd(metadata));
   }
 

@@ -1,0 +1,46 @@
+package io.orderbus.broker.owner.mirror;
+
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Compares a mirror's log with the primary's. The mirror repeats each origin of the primary, so
+ * they share a history while its origins are a prefix of the primary's, and it has not passed the
+ * next.
+ *
+ * @param next the position after the mirror's last entry
+ */
+record HistoryComparison(StreamMetadata mirror, StreamMetadata source, LogPosition next) {
+  boolean hasDiverged() {
+    List<Origin> origins = mirror.getOrigins();
+    List<Origin> sourceOrigins = source.getOrigins();
+    for (int index = 0; index < origins.size(); index++) {
+      if (index == sourceOrigins.size()
+          || !origins.get(index).end().equals(sourceOrigins.get(index).end())) {
+        return true;
+      }
+    }
+    return findOriginEnd()
+        .filter(end -> next.index() >= end.index() && !next.equals(end))
+        .isPresent();
+  }
+
+  boolean isAtOriginEnd() {
+    return findOriginEnd().filter(next::equals).isPresent();
+  }
+
+  boolean isNextEntryExpired() {
+    return next.index() < source.getRetainedStart().index();
+  }
+
+  /** Returns where the mirror's generation has ended in the primary, if it has. */
+  Optional<LogPosition> findOriginEnd() {
+    return source.getOrigins().stream()
+        .skip(mirror.getOrigins().size())
+        .findFirst()
+        .map(Origin::end);
+  }
+}

@@ -1,0 +1,77 @@
+package io.orderbus.broker.owner.mirror;
+
+import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.EntryType;
+import io.orderbus.protocol.message.StreamChange.AdvanceRetainedStart;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides where a mirror's objects end, and what it retains. It can add no checkpoint, so it
+ * chooses among the primary's.
+ */
+final class MirrorOffload {
+  private final StreamContext stream;
+  private final ChangeProposer proposer;
+
+  private long checkpointIndex;
+  private long objectEndIndex;
+  private long objectEndNanos;
+  private long bytesSinceObjectEnd;
+
+  /** The state of the primary whose retained start is to be adopted next. */
+  private @Nullable StreamMetadata pendingExpiry;
+
+  MirrorOffload(StreamContext stream, ChangeProposer proposer) {
+    this.stream = stream;
+    this.proposer = proposer;
+    this.checkpointIndex = stream.log().getCheckpointIndex();
+    endObject();
+  }
+
+  long getObjectEndIndex() {
+    return objectEndIndex;
+  }
+
+  void recordEntry(Entry entry) {
+    bytesSinceObjectEnd += entry.getLength();
+    if (entry.getType() == EntryType.CHECKPOINT) {
+      checkpointIndex = entry.getIndex();
+      if (bytesSinceObjectEnd >= stream.broker().tuning().checkpointBytes()) {
+        endObject();
+      }
+    }
+  }
+
+  void endObjectIfDue(boolean needsSpace) {
+    long intervalNanos = stream.broker().tuning().checkpointInterval().toNanos();
+    if (checkpointIndex > objectEndIndex
+        && (needsSpace || stream.timer().hasElapsed(intervalNanos, objectEndNanos))) {
+      endObject();
+      stream.timer().requestTick();
+    }
+  }
+
+  /**
+   * Expires what the primary has. That had copied the pages of evicted producers first, to
+   * somewhere below its watermark. So the mirror waits until it has offloaded as much.
+   */
+  void followRetention(StreamMetadata source) {
+    StreamMetadata metadata = stream.getMetadata();
+    long startIndex = metadata.getRetainedStart().index();
+    if (pendingExpiry == null || pendingExpiry.getRetainedStart().index() <= startIndex) {
+      pendingExpiry = source.getRetainedStart().index() > startIndex ? source : null;
+    }
+    if (pendingExpiry != null && metadata.offloadedIndex() >= pendingExpiry.offloadedIndex()) {
+      proposer.propose(new AdvanceRetainedStart(pendingExpiry.getRetainedStart()));
+    }
+  }
+
+  private void endObject() {
+    objectEndIndex = checkpointIndex;
+    objectEndNanos = stream.broker().clock().getTimeNanos();
+    bytesSinceObjectEnd = 0;
+  }
+}

@@ -1,0 +1,142 @@
+package io.orderbus.broker.primary;
+
+import io.orderbus.node.ControllerClient;
+import io.orderbus.protocol.message.Command.AdminCommand;
+import io.orderbus.protocol.message.Command.DeleteMirror;
+import io.orderbus.protocol.message.Command.PutMirror;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.DeferredTask;
+import io.orderbus.transport.EventLoop;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Repeats the primary's creations, deletions and settings of streams in the standby. Every broker
+ * does so, so any one that reaches the primary suffices. It compares a stream whenever that changes
+ * on either side, so the outcome does not depend on the order of the brokers' commands.
+ */
+public final class SettingsSync {
+  private static final int MAX_RUNNING_COMMANDS = 32;
+  private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+
+  private final PrimaryCluster primary;
+  private final EventLoop eventLoop;
+  private final ClusterMetadata localMetadata;
+  private final ControllerClient controllers;
+  private final DeferredTask sendTask;
+  private final SequencedSet<Integer> changedIds = new LinkedHashSet<>();
+
+  /** The streams with a running command, or a delay after one. */
+  private final Set<Integer> runningIds = new HashSet<>();
+
+  private final NavigableMap<Integer, FailedCommand> failuresById = new TreeMap<>();
+
+  private record FailedCommand(long firstFailureNanos, String message) {}
+
+  public SettingsSync(
+      PrimaryCluster primary,
+      EventLoop eventLoop,
+      ClusterMetadata localMetadata,
+      ControllerClient controllers) {
+    this.primary = primary;
+    this.eventLoop = eventLoop;
+    this.localMetadata = localMetadata;
+    this.controllers = controllers;
+    this.sendTask = new DeferredTask(eventLoop, this::sendCommands);
+    primary.addStreamListener(this::compareStream);
+  }
+
+  public void handleMetadataUpdate(MetadataUpdate update) {
+    if (primary.isConfigured()) {
+      update.streams().forEach(stream -> compareStream(stream.streamId()));
+    }
+  }
+
+  /** Returns why a change of the primary has not been repeated for {@code timeoutNanos}. */
+  public Optional<String> findLastingFailure(long timeoutNanos) {
+    return failuresById.values().stream()
+        .filter(failed -> eventLoop.getTimeNanos() - failed.firstFailureNanos >= timeoutNanos)
+        .map(FailedCommand::message)
+        .findFirst();
+  }
+
+  private void compareStream(int streamId) {
+    if (!runningIds.contains(streamId)) {
+      changedIds.add(streamId);
+      sendTask.request();
+    }
+  }
+
+  private void sendCommands() {
+    while (!changedIds.isEmpty() && runningIds.size() < MAX_RUNNING_COMMANDS) {
+      int streamId = changedIds.removeFirst();
+      Optional<AdminCommand> command = findCommand(streamId);
+      if (command.isPresent()) {
+        runningIds.add(streamId);
+        controllers.call(command.get(), result -> handleResult(streamId, result));
+      } else {
+        failuresById.remove(streamId);
+      }
+    }
+  }
+
+  /** A success can precede its metadata, so the next comparison follows a linearizable read. */
+  private void handleResult(int streamId, Result result) {
+    Runnable compareAgain =
+        () -> {
+          runningIds.remove(streamId);
+          compareStream(streamId);
+        };
+    if (result instanceof Failure failure) {
+      FailedCommand earlier = failuresById.get(streamId);
+      long firstNanos = earlier == null ? eventLoop.getTimeNanos() : earlier.firstFailureNanos;
+      failuresById.put(streamId, new FailedCommand(firstNanos, failure.message()));
+      eventLoop.schedule(RETRY_DELAY_NANOS, compareAgain);
+    } else {
+      controllers.refreshMetadata(_ -> compareAgain.run());
+    }
+  }
+
+  private Optional<AdminCommand> findCommand(int streamId) {
+    StreamMetadata local = localMetadata.findStream(streamId).orElse(null);
+    if (primary.findMismatch().isPresent()
+        || localMetadata.findDeletedStream(streamId).isPresent()
+        || (local != null && local.isDeleting())) {
+      return Optional.empty();
+    }
+    if (local != null && primary.hasDeletedStream(streamId)) {
+      return Optional.of(new DeleteMirror(localMetadata.getVersion(), streamId));
+    }
+    return primary
+        .findStream(streamId)
+        .filter(source -> local == null || hasNewerSettings(source, local))
+        .map(
+            source ->
+                new PutMirror(
+                    /* baseVersion= */ 0,
+                    streamId,
+                    source.name(),
+                    primary.getIncarnation(),
+                    source.version(),
+                    source.getRetention().maxAgeMillis(),
+                    source.getPreferredZone()));
+  }
+
+  private static boolean hasNewerSettings(StreamMetadata source, StreamMetadata local) {
+    Mirror mirror = local.findAttribute(Mirror.class).orElseThrow();
+    return source.version() > mirror.settingsVersion()
+        && (source.getRetention().maxAgeMillis() != local.getRetention().maxAgeMillis()
+            || !source.getPreferredZone().equals(mirror.primaryZone()));
+  }
+}

@@ -1,0 +1,159 @@
+package io.orderbus.broker.primary;
+
+import io.orderbus.node.ClusterClock;
+import io.orderbus.protocol.health.Problem.Kind;
+import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.statistics.StreamStatistics.Lag;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+
+/**
+ * Knows the mirrors that this broker owns, and reports their lag. A mirror that has caught up has
+ * the lag of its link, so only the others are visited.
+ */
+public final class StandbyMonitor {
+  /** A mirror that this broker owns. */
+  public interface Member {
+    /** The stream's metadata has changed in the primary. */
+    void handlePrimaryChange();
+
+    Lag computeLag();
+
+    void reportProblems(Consumer<ReportedProblem> sink);
+  }
+
+  /** A longer lag is a problem. */
+  public static final Duration MAX_LAG = Duration.ofSeconds(5);
+
+  private static final long LAG_STEP_MILLIS = 100;
+  private static final String LINK_ACTION =
+      "Check the primary, the network to it, and the key \"primary\". Replication resumes by itself.";
+
+  private final PrimaryCluster primary;
+  private final SettingsSync settings;
+  private final ClusterMetadata metadata;
+  private final ClusterClock clock;
+  private final Map<Integer, Member> membersByStreamId = new HashMap<>();
+  private final Set<Member> laggingMembers = new LinkedHashSet<>();
+
+  public StandbyMonitor(
+      PrimaryCluster primary, SettingsSync settings, ClusterMetadata metadata, ClusterClock clock) {
+    this.primary = primary;
+    this.settings = settings;
+    this.metadata = metadata;
+    this.clock = clock;
+    primary.addStreamListener(
+        streamId ->
+            Optional.ofNullable(membersByStreamId.get(streamId))
+                .ifPresent(Member::handlePrimaryChange));
+  }
+
+  /** Returns the problem of a stream that is further behind than {@link #MAX_LAG}. */
+  public static ReportedProblem createLagProblem(int streamId, String cause) {
+    return ReportedProblem.ofStream(
+        Kind.STANDBY_LAGGING,
+        streamId,
+        "over %d s behind the primary: %s.".formatted(MAX_LAG.toSeconds(), cause),
+        LINK_ACTION);
+  }
+
+  public PrimaryCluster getPrimary() {
+    return primary;
+  }
+
+  /** Adds a mirror that has not caught up. */
+  public void addMember(int streamId, Member member) {
+    membersByStreamId.put(streamId, member);
+    laggingMembers.add(member);
+  }
+
+  public void removeMember(int streamId) {
+    laggingMembers.remove(membersByStreamId.remove(streamId));
+  }
+
+  /**
+   * Records whether {@code member} has a feed, and has committed all that the feed has announced.
+   */
+  public void setCaughtUp(Member member, boolean caughtUp) {
+    if (caughtUp) {
+      laggingMembers.remove(member);
+    } else {
+      laggingMembers.add(member);
+    }
+  }
+
+  /** Returns the lag of each mirror that this broker serves, by stream name. */
+  public Map<String, Lag> computeLags() {
+    Map<String, Lag> lagsByName = new HashMap<>();
+    membersByStreamId.forEach(
+        (streamId, member) ->
+            metadata
+                .findStream(streamId)
+                .ifPresent(stream -> lagsByName.put(stream.name(), member.computeLag())));
+    return lagsByName;
+  }
+
+  public void reportProblems(Consumer<ReportedProblem> sink) {
+    if (!primary.isConfigured() && !metadata.isStandby()) {
+      return;
+    }
+    Optional<String> mismatch = primary.findMismatch();
+    if (mismatch.isPresent()) {
+      sink.accept(
+          ReportedProblem.ofNode(
+              Kind.STANDBY_STOPPED,
+              "replicates nothing: %s.".formatted(mismatch.get()),
+              "Correct the key \"primary\", and restart the broker."));
+      return;
+    }
+    long linkLagMicros =
+        primary.findOldestClockMicros().stream()
+            .map(micros -> clock.getTimeMicros() - micros)
+            .findFirst()
+            .orElse(0);
+    findBrokerDelay(linkLagMicros)
+        .ifPresent(
+            text -> sink.accept(ReportedProblem.ofNode(Kind.STANDBY_LAGGING, text, LINK_ACTION)));
+    long lagMicros = linkLagMicros;
+    for (Member member : laggingMembers) {
+      member.reportProblems(sink);
+      lagMicros = Math.max(lagMicros, member.computeLag().ageMicros());
+    }
+    sink.accept(
+        ReportedProblem.ofNode(
+            Kind.STANDBY,
+            "part of a read-only standby cluster. Its streams are at most %s behind the primary."
+                .formatted(formatLag(lagMicros)),
+            "None. Send appends to the primary."));
+  }
+
+  private Optional<String> findBrokerDelay(long linkLagMicros) {
+    if (primary.getMetadataAgeNanos() >= MAX_LAG.toNanos()) {
+      return Optional.of(
+          "cannot read the primary's metadata: %s.".formatted(primary.getReadFailure()));
+    }
+    if (TimeUnit.MICROSECONDS.toNanos(linkLagMicros) >= MAX_LAG.toNanos()) {
+      return Optional.of(
+          "gets the primary's entries over %d s late, or the clusters' clocks differ by that much."
+              .formatted(MAX_LAG.toSeconds()));
+    }
+    return settings
+        .findLastingFailure(MAX_LAG.toNanos())
+        .map("cannot repeat a change of the primary's streams: %s."::formatted);
+  }
+
+  /** Rounds up, since each change of the text is sent to the controllers. */
+  private static String formatLag(long lagMicros) {
+    long millis = Math.max(1, Math.ceilDiv(lagMicros, 1000));
+    return millis < 1000
+        ? Math.ceilDiv(millis, LAG_STEP_MILLIS) * LAG_STEP_MILLIS + " ms"
+        : Math.ceilDiv(millis, 1000) + " s";
+  }
+}

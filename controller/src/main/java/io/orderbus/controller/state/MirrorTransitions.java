@@ -1,0 +1,138 @@
+package io.orderbus.controller.state;
+
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.Command.PutMirror;
+import io.orderbus.protocol.message.StreamChange.AdvanceMirrorPhase;
+import io.orderbus.protocol.message.StreamChange.AdvanceRetainedStart;
+import io.orderbus.protocol.message.StreamChange.EndGeneration;
+import io.orderbus.protocol.message.StreamChange.MirrorChange;
+import io.orderbus.protocol.message.StreamChange.RestartMirror;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamAttribute;
+import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
+import io.orderbus.protocol.metadata.StreamAttribute.Mirror.Phase;
+import io.orderbus.protocol.metadata.StreamAttribute.Origins;
+import io.orderbus.protocol.metadata.StreamAttribute.PreferredZone;
+import io.orderbus.protocol.metadata.StreamAttribute.RetainedStart;
+import io.orderbus.protocol.metadata.StreamAttribute.Retention;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.List;
+import java.util.Optional;
+
+/** Decides the changes of the streams of a standby cluster. See journal/standby.md. */
+final class MirrorTransitions {
+  private static final int FEATURE_LEVEL = 4;
+
+  private MirrorTransitions() {}
+
+  /** The first stream of a cluster decides whether it is a standby, and of which primary. */
+  static Decision putMirror(ClusterMetadata metadata, PutMirror command, long version) {
+    if (metadata.getFeatureLevel() < FEATURE_LEVEL) {
+      return Decision.createRefusal("this cluster's upgrade is not finalized");
+    }
+    if (!metadata.isUnused() && metadata.getPrimaryIncarnation() != command.primaryIncarnation()) {
+      return Decision.createRefusal("this cluster has streams that are not from that primary");
+    }
+    StreamMetadata stream = metadata.findStream(command.streamId()).orElse(null);
+    if (stream != null) {
+      Mirror mirror = getMirror(stream);
+      return stream.isDeleting() || mirror.settingsVersion() >= command.settingsVersion()
+          ? Decision.DONE
+          : applySettings(metadata, stream, mirror, command, version);
+    }
+    if (metadata.findDeletedStream(command.streamId()).isPresent()) {
+      return Decision.DONE;
+    }
+    if (metadata.findStream(command.name()).isPresent()) {
+      return Decision.createRefusal(
+          "another stream still has the name \"%s\"".formatted(command.name()));
+    }
+    if (metadata.getStreams().size() >= Limits.MAX_STREAMS) {
+      return new Decision.Answer(
+          OperatorTransitions.createStreamLimitFailure(command.name(), Limits.MAX_STREAMS));
+    }
+    return applySettings(
+        metadata,
+        new StreamMetadata(command.streamId(), command.name(), 0, "", 0, List.of(), 0, 0, version),
+        new Mirror(
+            command.primaryIncarnation(),
+            /* settingsVersion= */ 0,
+            /* primaryZone= */ "",
+            Phase.COPYING),
+        command,
+        version);
+  }
+
+  static Decision skipExpiredRecords(StreamMetadata stream, long version) {
+    if (!stream.isMirror()) {
+      return Decision.createRefusal("this cluster is not a standby");
+    }
+    Mirror mirror = getMirror(stream);
+    return mirror.phase() == Phase.EXPIRED
+        ? new Decision.PutStream(stream.withAttribute(mirror.withPhase(Phase.COPYING), version))
+        : Decision.DONE;
+  }
+
+  /** Returns the stream after its owner's {@code change}, if the conditions hold. */
+  static Optional<StreamMetadata> applyChange(
+      StreamMetadata stream, MirrorChange change, long version) {
+    if (!stream.isMirror() || stream.isLossAccepted()) {
+      return Optional.empty();
+    }
+    Mirror mirror = getMirror(stream);
+    return switch (change) {
+      case AdvanceMirrorPhase(Phase phase) ->
+          phase.ordinal() == mirror.phase().ordinal() + 1
+              ? Optional.of(stream.withAttribute(mirror.withPhase(phase), version))
+              : Optional.empty();
+      case AdvanceRetainedStart(LogPosition start) ->
+          start.index() > stream.getRetainedStart().index()
+                  && start.index() <= stream.offloadedIndex()
+              ? Optional.of(stream.withAttribute(new RetainedStart(start), version))
+              : Optional.empty();
+      case RestartMirror(List<Origin> origins, LogPosition start) ->
+          start.index() > stream.offloadedIndex()
+              ? Optional.of(
+                  stream
+                      .withLog(List.of(), start.index(), start.offset(), version)
+                      .withNextEpoch(stream.ownerId(), stream.ownerBootId(), version)
+                      .withoutAttribute(StreamAttribute.Gap.class, version)
+                      .withAttribute(new Origins(origins), version)
+                      .withAttribute(new RetainedStart(start), version))
+              : Optional.empty();
+      case EndGeneration() -> Optional.of(OperatorTransitions.startLoss(stream, version));
+    };
+  }
+
+  private static Mirror getMirror(StreamMetadata stream) {
+    return stream.findAttribute(Mirror.class).orElseThrow();
+  }
+
+  /** An operator's preferred zone for the mirror lasts until that of the primary changes. */
+  private static Decision applySettings(
+      ClusterMetadata metadata,
+      StreamMetadata stream,
+      Mirror old,
+      PutMirror command,
+      long version) {
+    String zone = command.primaryZone();
+    StreamMetadata changed =
+        stream
+            .withAttribute(
+                new Mirror(old.primaryIncarnation(), command.settingsVersion(), zone, old.phase()),
+                version)
+            .withAttribute(
+                new Retention(
+                    command.maxAgeMillis(), stream.getRetention().clockMillis(), List.of()),
+                version);
+    if (!zone.equals(old.primaryZone())) {
+      changed =
+          metadata.getZones().contains(zone)
+              ? changed.withAttribute(new PreferredZone(zone), version)
+              : changed.withoutAttribute(PreferredZone.class, version);
+    }
+    return new Decision.PutStream(changed);
+  }
+}
