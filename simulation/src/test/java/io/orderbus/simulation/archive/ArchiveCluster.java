@@ -65,7 +65,7 @@ final class ArchiveCluster {
     createStream(STREAM);
   }
 
-  private ArchiveCluster(SimulatedCluster cluster) {
+  ArchiveCluster(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.clientHost = cluster.startClient("b");
     this.client = clientHost.getClient();

@@ -18,6 +18,7 @@ public abstract sealed class Host permits ServerHost, ClientHost {
   private final String zone;
   private final Role role;
   private SimulatedEventLoop eventLoop;
+  private Network network;
   private Duration clockOffset = Duration.ZERO;
   private CpuCost cpuCost;
   private boolean paused;
@@ -49,6 +50,11 @@ public abstract sealed class Host permits ServerHost, ClientHost {
   /** Returns whether a process exists. It may be paused. */
   public boolean isRunning() {
     return eventLoop != null && !eventLoop.isStopped();
+  }
+
+  /** Returns the factor by which the process has extended its timeouts. */
+  public double getTimeoutFactor() {
+    return network.getTimeoutFactor();
   }
 
   public boolean isPaused() {
@@ -111,6 +117,7 @@ public abstract sealed class Host permits ServerHost, ClientHost {
   }
 
   Network createNetwork(Identity identity, Duration idleTimeout) {
-    return cluster.getNetwork().createNetwork(name, eventLoop, identity, idleTimeout);
+    network = cluster.getNetwork().createNetwork(name, eventLoop, identity, idleTimeout);
+    return network;
   }
 }

@@ -196,7 +196,8 @@ public final class ServerHost extends Host {
         objectStoreClient.setPartitioned(objectStorePartitioned);
         BrokerNode broker =
             BrokerNode.start(
-                new BrokerConfig(config, sizes.cacheBytes(), sizes.tuning()),
+                new BrokerConfig(
+                    config, sizes.cacheBytes(), sizes.tuning(), cluster.getPrimaryAddresses()),
                 getEventLoop(),
                 network,
                 objectStoreRouter.apply(objectStoreClient));

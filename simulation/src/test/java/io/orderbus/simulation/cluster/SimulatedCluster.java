@@ -3,6 +3,7 @@ package io.orderbus.simulation.cluster;
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.controller.ControllerNode;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -15,6 +16,7 @@ import io.orderbus.transport.simulated.SimulatedNetwork;
 import io.orderbus.transport.simulated.Simulator;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -56,6 +58,13 @@ public final class SimulatedCluster {
   private final List<RecordingProducer> producers = new ArrayList<>();
   private final List<RecordingReader> readers = new ArrayList<>();
   private final List<TracingReader> tracingReaders = new ArrayList<>();
+
+  /** The hosts of this cluster, and of the other regions that share its network. */
+  private final Map<String, Host> allHosts;
+
+  private final String namePrefix;
+
+  private List<Address> primaryAddresses = List.of();
   private String clusterId = ServerHost.CLUSTER_ID;
   private Duration failureTimeout = NodeConfig.DEFAULT_FAILURE_TIMEOUT;
   private ClusterMetadata newestMetadata = new ClusterMetadata();
@@ -68,6 +77,8 @@ public final class SimulatedCluster {
   /** The same, after {@code initializer} has filled the disks or the object store. */
   public SimulatedCluster(long seed, ClusterConfig config, Consumer<SimulatedCluster> initializer) {
     this.config = config;
+    allHosts = new LinkedHashMap<>();
+    namePrefix = "";
     simulator = new Simulator(seed);
     network = new SimulatedNetwork(simulator);
     networkFaults = new NetworkFaults(this);
@@ -78,8 +89,55 @@ public final class SimulatedCluster {
     objectStore = createObjectStore();
     network.addObserver(new SyncObserver(streamsById::get, name -> getHost(name).getZone()));
     SimulationLog.attachCluster(this);
+    startServers(initializer);
+  }
+
+  private SimulatedCluster(SimulatedCluster primary, String namePrefix) {
+    this.namePrefix = namePrefix;
+    config = primary.config;
+    allHosts = primary.allHosts;
+    simulator = primary.simulator;
+    network = primary.network;
+    networkFaults = primary.networkFaults;
+    violations = primary.violations;
+    environmentLoop = primary.environmentLoop;
+    objectStore = createObjectStore();
+    clusterId = primary.clusterId;
+    primaryAddresses =
+        primary.getServers(Role.BROKER).stream().map(ServerHost::getAddress).toList();
+  }
+
+  /**
+   * Starts a standby of this cluster with its own bucket. It shares the time, the network and the
+   * zones' names, and its hosts' names start with {@code namePrefix}.
+   */
+  public SimulatedCluster startStandby(String namePrefix) {
+    SimulatedCluster standby = new SimulatedCluster(this, namePrefix);
+    standby.startServers(_ -> {});
+    return standby;
+  }
+
+  List<Address> getPrimaryAddresses() {
+    return primaryAddresses;
+  }
+
+  /** Sets the key {@code primary} of the brokers' later processes. */
+  public void setPrimaryAddresses(List<Address> addresses) {
+    primaryAddresses = addresses;
+  }
+
+  /** Returns whether {@code host} is in this cluster's region. */
+  public boolean hasHost(Host host) {
+    return host.cluster == this;
+  }
+
+  Collection<Host> getAllHosts() {
+    return allHosts.values();
+  }
+
+  private void startServers(Consumer<SimulatedCluster> initializer) {
     for (String zone : ZONES) {
-      addHost(new ServerHost(this, "controller-" + zone, zone, Role.CONTROLLER));
+      addHost(new ServerHost(this, namePrefix + "controller-" + zone, zone, Role.CONTROLLER));
       IntStream.range(0, config.targetsPerZone()).forEach(_ -> addServer(Role.STORAGE, zone));
       IntStream.range(0, config.brokersPerZone()).forEach(_ -> addServer(Role.BROKER, zone));
     }
@@ -146,7 +204,7 @@ public final class SimulatedCluster {
   }
 
   public Host getHost(String name) {
-    return Objects.requireNonNull(hosts.getOrDefault(name, duplicates.get(name)), name);
+    return Objects.requireNonNull(allHosts.get(name), name);
   }
 
   public ServerHost getServer(String name) {
@@ -176,9 +234,10 @@ public final class SimulatedCluster {
    * The lists of hosts and servers omit it.
    */
   public ServerHost startDuplicate(Host original, Role role) {
-    String name = "duplicate-" + (duplicates.size() + 1);
+    String name = namePrefix + "duplicate-" + (duplicates.size() + 1);
     ServerHost duplicate = new ServerHost(this, name, original.getZone(), role, original.getName());
     duplicates.put(name, duplicate);
+    allHosts.put(name, duplicate);
     duplicate.start();
     return duplicate;
   }
@@ -205,6 +264,11 @@ public final class SimulatedCluster {
     streams.put(name, stream);
     streamsById.put(getMetadata(stream).streamId(), stream);
     return stream;
+  }
+
+  /** Adds a stream of this standby's primary, whose history its readers then check. */
+  public void addMirroredStream(StreamHistory stream) {
+    streams.put(stream.getStreamName(), stream);
   }
 
   /** Excludes a stream that is about to be deleted, or to lose records, from the final checks. */
@@ -312,11 +376,12 @@ public final class SimulatedCluster {
 
   private <T extends Host> T addHost(T host) {
     hosts.put(host.getName(), host);
+    allHosts.put(host.getName(), host);
     return host;
   }
 
   private String createHostName(String kind, String zone) {
-    String prefix = kind + "-" + zone;
+    String prefix = namePrefix + kind + "-" + zone;
     return prefix + (hosts.keySet().stream().filter(name -> name.startsWith(prefix)).count() + 1);
   }
 }

@@ -43,7 +43,7 @@ final class SimulationLog extends AppenderBase<ILoggingEvent> {
   protected void append(ILoggingEvent event) {
     SimulatedCluster cluster = CLUSTER.get();
     String hostName =
-        cluster.getHosts().stream()
+        cluster.getAllHosts().stream()
             .filter(host -> host.isRunning() && host.getEventLoop().isRunningTask())
             .map(Host::getName)
             .findFirst()

@@ -22,6 +22,8 @@ public final class SeedRunner {
 
   private final boolean upgrades = "previous".equals(System.getProperty("simulation.level"));
 
+  private final boolean hasStandby = Integer.getInteger("simulation.clusters", 1) == 2;
+
   private SeedRunner() {}
 
   /** Takes the first seed, the last seed and a thread count. Exits with 1 if a seed fails. */
@@ -68,7 +70,8 @@ public final class SeedRunner {
   private void runSeed(long seed, boolean printsStackTrace) {
     runCount.increment();
     try {
-      RandomRun.Summary summary = RandomRun.runSeed(seed, upgrades);
+      RandomRun.Summary summary =
+          hasStandby ? StandbyRun.runSeed(seed) : RandomRun.runSeed(seed, upgrades);
       simulatedNanos.add(summary.simulatedNanos());
       recordCount.add(summary.recordCount());
       epochCount.add(summary.epochCount());

@@ -1,0 +1,158 @@
+package io.orderbus.simulation.random;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.simulation.cluster.ClientHost;
+import io.orderbus.simulation.cluster.Host;
+import io.orderbus.simulation.cluster.NetworkFaults;
+import io.orderbus.simulation.cluster.RecordingReader;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.simulation.history.StreamHistory;
+import io.orderbus.simulation.scenario.Operator;
+import io.orderbus.simulation.standby.Regions;
+import io.orderbus.transport.Cancellable;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One run of a primary and its standby, with overlapping faults in both and on the link between
+ * them. The standby's readers check each record against the primary's history.
+ */
+final class StandbyRun {
+  private static final Logger LOG = LoggerFactory.getLogger(StandbyRun.class);
+  private static final double RETENTION_PROBABILITY = 0.3;
+
+  private final Sampler sampler;
+  private final SimulatedCluster primary;
+  private final Workload workload;
+  private final Regions regions;
+  private final List<RecordingReader> standbyReaders = new ArrayList<>();
+
+  private Cancellable linkFault = Cancellable.NONE;
+  private Cancellable linkTimer = Cancellable.NONE;
+
+  private StandbyRun(long seed) {
+    sampler = new Sampler(new SplittableRandom(seed).split());
+    primary = new SimulatedCluster(seed, sampler.drawClusterConfig());
+    LOG.info("seed={}, {}", seed, primary.getConfig());
+    primary.getNetwork().setHighWatermarkBytes(sampler.drawLogUniform(16 << 10, 256 << 10));
+    workload = new Workload(primary, sampler);
+    if (sampler.drawBoolean(RETENTION_PROBABILITY)) {
+      new RetentionWorkload(primary, sampler, workload.getClients()).start();
+    }
+    primary.runFor(Duration.ofNanos(sampler.drawNanos(10, 6000)));
+    regions = new Regions(primary);
+  }
+
+  /** Runs {@code seed}. The message of a failure has the command that replays it. */
+  static RandomRun.Summary runSeed(long seed) {
+    try {
+      return new StandbyRun(seed).run();
+    } catch (RuntimeException | Error e) {
+      throw new AssertionError(
+          "seed %d failed %s%n  replay: ./scripts/simulate --log INFO --clusters 2 %d"
+              .formatted(seed, e.getMessage(), seed),
+          e);
+    }
+  }
+
+  private RandomRun.Summary run() {
+    SimulatedCluster standby = regions.standby;
+    for (StreamHistory stream : primary.getStreams()) {
+      regions.waitForMirror(stream.getStreamName());
+      standby.addMirroredStream(stream);
+    }
+    List<FaultInjector> injectors = new ArrayList<>();
+    List<FaultSchedule> schedules = new ArrayList<>();
+    for (SimulatedCluster cluster : List.of(primary, standby)) {
+      List<Host> hosts = cluster.getHosts().stream().filter(Host::isRunning).toList();
+      injectors.add(new FaultInjector(cluster, sampler, hosts));
+      schedules.add(new FaultSchedule(cluster, sampler, injectors.getLast(), hosts));
+    }
+    openStandbyReaders();
+    replaceLinkFault();
+    primary.runFor(Duration.ofSeconds(sampler.drawInt(3, 9)));
+
+    workload.stopProducerChanges();
+    linkTimer.cancel();
+    linkFault.cancel();
+    schedules.forEach(FaultSchedule::healAllFaults);
+    primary.runFor(Duration.ofSeconds(5));
+    workload.stopRequests();
+    primary.verifyHistories();
+    injectors.forEach(injector -> injector.getClockFaults().correctAllClocks());
+    verifyStandby();
+    return new RandomRun.Summary(
+        /* traceHash= */ 0,
+        primary.getTimeNanos(),
+        primary.getStreams().stream().mapToLong(StreamHistory::getKnownEndOffset).sum(),
+        standby.getMetadata().getStreams().stream().mapToInt(StreamMetadata::epoch).sum(),
+        Set.of());
+  }
+
+  private void openStandbyReaders() {
+    ClientHost client = regions.standby.startClient(sampler.drawElement(SimulatedCluster.ZONES));
+    primary.getStreams().forEach(stream -> standbyReaders.add(client.openReader(stream, 0)));
+  }
+
+  private void replaceLinkFault() {
+    NetworkFaults network = primary.getNetworkFaults();
+    Predicate<Host> local = primary::hasHost;
+    Predicate<Host> remote = regions.standby::hasHost;
+    linkFault.cancel();
+    linkFault =
+        switch (sampler.drawInt(0, 7)) {
+          case 0 -> regions.cutLink();
+          case 1 -> network.cutOneWay(local, remote);
+          case 2 -> network.cutOneWay(remote, local);
+          case 3 -> network.addDelay(local, remote, () -> sampler.drawNanos(1, 300));
+          case 4 -> {
+            network.resetConnections(local, remote);
+            yield Cancellable.NONE;
+          }
+          default -> Cancellable.NONE;
+        };
+    linkTimer = primary.schedule(sampler.drawNanos(50, 4000), this::replaceLinkFault);
+  }
+
+  private void verifyStandby() {
+    Operator operator = new Operator(regions.standby, SimulatedCluster.ZONES.getFirst());
+    openStandbyReaders();
+    for (StreamHistory stream : primary.getStreams()) {
+      BooleanSupplier isOffloaded =
+          () -> regions.standby.getMetadata(stream).offloadedOffset() == stream.getKnownEndOffset();
+      primary.waitUntil(
+          "the standby offloads all of " + stream.getStreamName(),
+          Regions.TIMEOUT,
+          () -> isOffloaded.getAsBoolean() || hasExpired(stream));
+      if (hasExpired(stream)) {
+        assertThat(primary.getMetadata(stream).getRetainedStart().offset())
+            .isGreaterThan(regions.standby.getMetadata(stream).offloadedOffset());
+        operator.waitForProblem("standby_stopped");
+        operator.execute(admin -> admin.skipExpiredRecordsAsync(stream.getStreamName()));
+      }
+      regions.verifyMirror(stream.getStreamName(), stream.getKnownEndOffset());
+    }
+    for (RecordingReader reader : standbyReaders) {
+      primary.waitUntil(reader + " reaches the end", Regions.TIMEOUT, reader::isAtEnd);
+    }
+    operator.waitForStatus(
+        "no problem of replication",
+        status ->
+            status.problems().stream().noneMatch(problem -> problem.kind().startsWith("standby_")));
+  }
+
+  private boolean hasExpired(StreamHistory stream) {
+    return regions.standby.getMetadata(stream).findAttribute(Mirror.class).orElseThrow().phase()
+        == Mirror.Phase.EXPIRED;
+  }
+}
