@@ -1,6 +1,5 @@
 package io.orderbus.rig.history;
 
-import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -24,15 +23,15 @@ public final class DeliveryLog {
   private static final int END_OFFSET = 1;
   private static final int HEADER_CELLS = 2;
 
-  private final MappedLongArray records;
+  private final LogCells records;
   private final MappedTable runs;
   private long openRunFirstOffset;
   private long openRunStartIndex;
   private long openRunRecordCount;
 
-  DeliveryLog(Path directory, String name, long expectedRecordCount) {
-    records = new MappedLongArray(directory.resolve(name + ".records"), expectedRecordCount);
-    runs = new MappedTable(directory.resolve(name + ".runs"), 3, expectedRecordCount);
+  DeliveryLog(LogLocation location, long expectedRecordCount) {
+    records = location.openCells(0, "records", expectedRecordCount);
+    runs = location.openTable(1, "runs", 3, expectedRecordCount);
     openRunStartIndex = getRecordCount();
   }
 

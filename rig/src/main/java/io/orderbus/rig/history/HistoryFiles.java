@@ -15,8 +15,11 @@ import java.util.stream.LongStream;
 
 /** Opens the logs in a run's history directory. A log that does not exist is created empty. */
 public final class HistoryFiles {
+  private static final int SLOTS_PER_PRODUCER = 2;
+  private static final int SLOTS_PER_READER = 3;
 
   private final Path directory;
+  private final Map<Integer, MappedLongArray> headsByStream = new ConcurrentHashMap<>();
   private final Map<WorkerPlan, MappedTable> startTables = new ConcurrentHashMap<>();
 
   public HistoryFiles(Path directory) {
@@ -25,7 +28,8 @@ public final class HistoryFiles {
 
   public OrderLog openOrderLog(StreamPlan stream, ProducerPlan producer) {
     return new OrderLog(
-        directory, stream.getName() + "." + producer.getName(), producer.maxOrderCount());
+        locateLogs(stream, SLOTS_PER_PRODUCER * producer.index(), producer.getName()),
+        producer.maxOrderCount());
   }
 
   /** Returns the logs of all producers of {@code stream}, by producer index. */
@@ -34,13 +38,11 @@ public final class HistoryFiles {
   }
 
   public DeliveryLog openDeliveryLog(StreamPlan stream, ReaderPlan reader) {
-    return new DeliveryLog(
-        directory, stream.getName() + "." + reader.name(), stream.getMaxRecordCount());
+    return new DeliveryLog(locateLogs(stream, reader), stream.getMaxRecordCount());
   }
 
   public OutputLog openOutputLog(StreamPlan stream, ReaderPlan matcher) {
-    return new OutputLog(
-        directory, stream.getName() + "." + matcher.name(), stream.getMaxRecordCount());
+    return new OutputLog(locateLogs(stream, matcher), stream.getMaxRecordCount());
   }
 
   /** Returns the offset after the last order acknowledged before {@code timeNanos}, or 0. */
@@ -64,6 +66,7 @@ public final class HistoryFiles {
 
   /** Frees the space of all logs of {@code stream}. Logs that are open must not be used again. */
   public void deleteLogs(StreamPlan stream) throws IOException {
+    headsByStream.remove(stream.index());
     try (DirectoryStream<Path> logFiles =
         Files.newDirectoryStream(directory, stream.getName() + ".*")) {
       for (Path file : logFiles) {
@@ -74,8 +77,36 @@ public final class HistoryFiles {
     }
   }
 
+  /** The producers' slots come first, then those of the live readers and the final reader. */
+  private LogLocation locateLogs(StreamPlan stream, ReaderPlan reader) {
+    List<ReaderPlan> liveReaders = stream.getLiveReaders();
+    int index =
+        reader.equals(stream.finalReader()) ? liveReaders.size() : liveReaders.indexOf(reader);
+    return locateLogs(stream, getReaderSlotIndex(stream, index), reader.name());
+  }
+
+  private LogLocation locateLogs(StreamPlan stream, int firstSlotIndex, String clientName) {
+    MappedLongArray heads = headsByStream.computeIfAbsent(stream.index(), _ -> openHeads(stream));
+    return new LogLocation(heads, firstSlotIndex, directory, stream.getName() + "." + clientName);
+  }
+
+  private MappedLongArray openHeads(StreamPlan stream) {
+    long slotCount = getReaderSlotIndex(stream, stream.getLiveReaders().size() + 1);
+    return new MappedLongArray(
+        directory.resolve(stream.getName() + ".heads"), slotCount * LogCells.HEAD_LENGTH);
+  }
+
+  private static int getReaderSlotIndex(StreamPlan stream, int readerIndex) {
+    return SLOTS_PER_PRODUCER * stream.producers().size() + SLOTS_PER_READER * readerIndex;
+  }
+
   private MappedTable openStartTable(WorkerPlan worker) {
     return startTables.computeIfAbsent(
-        worker, _ -> new MappedTable(directory.resolve(worker.name() + ".starts"), 1, 0));
+        worker,
+        _ -> {
+          MappedLongArray heads =
+              new MappedLongArray(directory.resolve(worker.name() + ".heads"), 0);
+          return new LogLocation(heads, 0, directory, worker.name()).openTable(0, "starts", 1, 0);
+        });
   }
 }

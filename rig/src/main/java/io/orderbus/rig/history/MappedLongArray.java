@@ -39,9 +39,9 @@ public final class MappedLongArray {
     }
   }
 
-  /** Takes the page faults of the first {@code length} elements now, and changes no value. */
-  void makeResident(long length) {
-    for (long index = 0; index < length; index += ELEMENTS_PER_PAGE) {
+  /** Takes the page faults of a range of elements now, and changes no value. */
+  void makeResident(long fromIndex, long toIndex) {
+    for (long index = fromIndex; index < toIndex; index += ELEMENTS_PER_PAGE) {
       long _ = (long) ELEMENTS.getAndAdd(getMapping(index), (long) Long.BYTES, index, 0L);
     }
   }

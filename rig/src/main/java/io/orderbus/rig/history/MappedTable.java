@@ -1,17 +1,15 @@
 package io.orderbus.rig.history;
 
-import java.nio.file.Path;
-
 /**
  * An append-only table of longs in a memory-mapped file. A row becomes visible as a whole, also if
  * its writer is killed. One thread at a time appends; any thread or process reads.
  */
 final class MappedTable {
-  private final MappedLongArray cells;
+  private final LogCells cells;
   private final int columnCount;
 
-  MappedTable(Path file, int columnCount, long expectedRowCount) {
-    this.cells = new MappedLongArray(file, 1 + expectedRowCount * columnCount);
+  MappedTable(LogCells cells, int columnCount) {
+    this.cells = cells;
     this.columnCount = columnCount;
   }
 

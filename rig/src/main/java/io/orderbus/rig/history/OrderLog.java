@@ -1,6 +1,5 @@
 package io.orderbus.rig.history;
 
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -37,9 +36,9 @@ public final class OrderLog {
   /** A definite answer to an order that already had one. */
   public record RepeatedOutcome(long orderIndex, long outcome) {}
 
-  OrderLog(Path directory, String name, long expectedOrderCount) {
-    orders = new MappedTable(directory.resolve(name + ".orders"), 5, expectedOrderCount);
-    repeatedOutcomes = new MappedTable(directory.resolve(name + ".repeated"), 2, 0);
+  OrderLog(LogLocation location, long expectedOrderCount) {
+    orders = location.openTable(0, "orders", 5, expectedOrderCount);
+    repeatedOutcomes = location.openTable(1, "repeated", 2, 0);
   }
 
   /** Takes the page faults of writing {@code orderCount} orders now. */

@@ -1,6 +1,5 @@
 package io.orderbus.rig.history;
 
-import java.nio.file.Path;
 import java.util.List;
 
 /**
@@ -10,8 +9,8 @@ import java.util.List;
 public final class OutputLog {
   private final MappedTable rows;
 
-  OutputLog(Path directory, String name, long expectedRowCount) {
-    rows = new MappedTable(directory.resolve(name + ".outputs"), 4, expectedRowCount);
+  OutputLog(LogLocation location, long expectedRowCount) {
+    rows = location.openTable(2, "outputs", 4, expectedRowCount);
   }
 
   /** Takes the page faults of recording the batches for {@code inputCount} inputs now. */

@@ -25,6 +25,7 @@ final class OrderProducer implements AnswerListener {
   private final RetriedRequest<BusProducer> openRequest;
   private @Nullable BusProducer producer;
   private long nextSendNanos;
+  private boolean isPolled;
 
   OrderProducer(WorkerContext context, BusClient client, StreamPlan stream, ProducerPlan plan) {
     this.control = context.control();
@@ -51,6 +52,20 @@ final class OrderProducer implements AnswerListener {
       producer = openRequest.pollResult();
     }
     resolver.pollQueries(phase, nowNanos);
+  }
+
+  /** Returns whether a later {@link #pollRequests} can have work without a further order. */
+  boolean isWaiting() {
+    return !isOpen() || !resolver.hasResolvedAllOrders() || resolver.hasPendingQueries();
+  }
+
+  /** Returns whether the {@link RequestPoller} lists this producer. */
+  boolean isPolled() {
+    return isPolled;
+  }
+
+  void setPolled(boolean isPolled) {
+    this.isPolled = isPolled;
   }
 
   boolean isOpen() {

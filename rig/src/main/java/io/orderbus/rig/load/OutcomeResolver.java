@@ -65,6 +65,10 @@ final class OutcomeResolver {
     return firstUnresolvedIndex == orders.getOrderCount();
   }
 
+  boolean hasPendingQueries() {
+    return !pendingQueries.isEmpty();
+  }
+
   boolean hasCompletedRepeatedQueries() {
     return hasRepeatedQueries && pendingQueries.isEmpty();
   }

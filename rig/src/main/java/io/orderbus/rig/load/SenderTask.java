@@ -1,8 +1,11 @@
 package io.orderbus.rig.load;
 
+import io.orderbus.rig.plan.Schedule;
 import io.orderbus.rig.plan.WorkerPlan;
 import java.nio.ByteBuffer;
+import java.util.Comparator;
 import java.util.List;
+import java.util.PriorityQueue;
 
 /** Sends the orders of some producers of a worker, and skips those due while it was suspended. */
 final class SenderTask implements Task {
@@ -11,9 +14,15 @@ final class SenderTask implements Task {
   /** After a restart, orders count from this time on even if a producer has not opened yet. */
   private static final long MAX_REOPEN_NANOS = 2_000_000_000L;
 
+  /** Bounds the time between two checks of the suspension and of the requests. */
+  private static final int MAX_ORDERS_PER_POLL = 64;
+
   private final WorkerContext context;
   private final WorkerPlan worker;
-  private final OrderProducer[] producers;
+  private final List<OrderProducer> producers;
+  private final PriorityQueue<OrderProducer> producersBySendTime =
+      new PriorityQueue<>(Comparator.comparingLong(OrderProducer::getNextSendNanos));
+  private final RequestPoller requests;
   private final WorkerStartRecorder startRecorder;
   private final ByteBuffer payloadBuffer;
   private final long reopenDeadlineNanos;
@@ -28,7 +37,9 @@ final class SenderTask implements Task {
     this.startRecorder = startRecorder;
     this.context = context;
     this.worker = worker;
-    this.producers = producers.toArray(OrderProducer[]::new);
+    this.producers = producers;
+    producersBySendTime.addAll(producers);
+    requests = new RequestPoller(producers);
     this.payloadBuffer =
         ByteBuffer.allocate(
             context.plan().workload().streamGroups().stream()
@@ -44,9 +55,7 @@ final class SenderTask implements Task {
     long nowNanos = context.control().getNowNanos();
     if (System.nanoTime() - nextRequestPollNanoTime >= 0) {
       nextRequestPollNanoTime = System.nanoTime() + REQUEST_POLL_INTERVAL_NANOS;
-      for (OrderProducer producer : producers) {
-        producer.pollRequests(phase, nowNanos);
-      }
+      requests.pollRequests(phase, nowNanos);
     }
     if (phase == Phase.CONNECT) {
       return false;
@@ -57,24 +66,25 @@ final class SenderTask implements Task {
       skipOrdersAndResume(version, nowNanos);
       return false;
     }
-    boolean hasSent = false;
-    for (OrderProducer producer : producers) {
-      if (producer.getNextSendNanos() <= nowNanos) {
-        producer.sendOrder(payloadBuffer);
-        hasSent = true;
-      }
+    int sentCount = 0;
+    for (; sentCount < MAX_ORDERS_PER_POLL && getNextSendNanos() <= nowNanos; sentCount++) {
+      OrderProducer producer = producersBySendTime.remove();
+      producer.sendOrder(payloadBuffer);
+      producersBySendTime.add(producer);
+      requests.addProducer(producer);
     }
-    return hasSent;
+    return sentCount > 0;
   }
 
   /** Returns how long the thread may sleep before the next order or request poll is due. */
   long getIdleNanos() {
     long nowNanos = context.control().getNowNanos();
-    long wakeNanos = nowNanos + REQUEST_POLL_INTERVAL_NANOS;
-    for (OrderProducer producer : producers) {
-      wakeNanos = Math.min(wakeNanos, producer.getNextSendNanos());
-    }
-    return wakeNanos - nowNanos;
+    return Math.min(nowNanos + REQUEST_POLL_INTERVAL_NANOS, getNextSendNanos()) - nowNanos;
+  }
+
+  private long getNextSendNanos() {
+    OrderProducer first = producersBySendTime.peek();
+    return first == null ? Schedule.END : first.getNextSendNanos();
   }
 
   @Override
@@ -89,11 +99,14 @@ final class SenderTask implements Task {
 
   /** Resumes only after a quick pass, so that skipping a long backlog delays no sent order. */
   private void skipOrdersAndResume(long version, long nowNanos) {
-    for (OrderProducer producer : producers) {
+    while (getNextSendNanos() < nowNanos) {
+      OrderProducer producer = producersBySendTime.remove();
       producer.skipOrdersUntil(nowNanos);
+      producersBySendTime.add(producer);
+      requests.addProducer(producer);
     }
     if (version % 2 == 0
-        && (hasCompleted(Phase.CONNECT) || nowNanos >= reopenDeadlineNanos)
+        && (nowNanos >= reopenDeadlineNanos || hasCompleted(Phase.CONNECT))
         && context.control().getNowNanos() - nowNanos < REQUEST_POLL_INTERVAL_NANOS) {
       runningVersion = version;
       startRecorder.addRunningSender(version, nowNanos);

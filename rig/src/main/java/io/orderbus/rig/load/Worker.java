@@ -16,6 +16,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -38,6 +39,13 @@ final class Worker {
   private static final double HEAVY_LOAD_RECORDS_PER_SECOND = 1_000_000;
   private static final int HEAVY_LOAD_SENDER_COUNT = 2;
   private static final long HEAVY_LOAD_MIN_IDLE_NANOS = 100_000;
+
+  /** A client library limits its open producers, so a larger gateway has several clients. */
+  private static final int MAX_STREAMS_PER_CLIENT = 10_000;
+
+  // Thousands of clients stand for as many machines, whose handshakes would not share a few cores.
+  private static final int MAX_CLIENTS_WITHOUT_DELAY = 64;
+  private static final long CLIENT_START_DELAY_NANOS = 20_000_000;
 
   private final WorkerContext context;
   private final WorkerPlan worker;
@@ -89,17 +97,26 @@ final class Worker {
         Stream.<List<OrderProducer>>generate(ArrayList::new).limit(senderCount).toList();
     List<Task> tailTasks = new ArrayList<>();
     List<Task> backgroundTasks = new ArrayList<>();
+    List<Task> finalReaders = new ArrayList<>();
     for (StreamPlan stream : plan.streams()) {
       for (ProducerPlan producer : stream.producers()) {
         if (producer.worker().equals(worker)) {
-          BusClient client = getClient("gateway-" + producer.gatewayIndex());
+          BusClient client =
+              getClient(
+                  "gateway-%d-%d"
+                      .formatted(producer.gatewayIndex(), stream.index() / MAX_STREAMS_PER_CLIENT));
           producersBySender
               .get(producer.gatewayIndex() % senderCount)
               .add(new OrderProducer(context, client, stream, producer));
         }
       }
       addReaderTasks(stream, tailTasks, backgroundTasks);
+      if (stream.finalReader().worker().equals(worker)) {
+        finalReaders.add(
+            new ReaderTask(context, this::getBackgroundClient, stream, stream.finalReader()));
+      }
     }
+    backgroundTasks.add(new FinalReadTask(finalReaders));
     long tailIdleNanos =
         tailTasks.isEmpty()
             ? BACKGROUND_IDLE_NANOS
@@ -124,13 +141,12 @@ final class Worker {
 
   private void addReaderTasks(StreamPlan stream, List<Task> tailTasks, List<Task> backgroundTasks) {
     Supplier<BusClient> tailClient = () -> getClient("tail");
-    Supplier<BusClient> backgroundClient = () -> getClient("background");
     for (ReaderPlan reader : stream.getLiveReaders()) {
       if (!reader.worker().equals(worker)) {
         continue;
       }
       if (!reader.isTailReader()) {
-        backgroundTasks.add(new ReaderTask(context, backgroundClient, stream, reader));
+        backgroundTasks.add(new ReaderTask(context, this::getBackgroundClient, stream, reader));
         continue;
       }
       ReaderTask task = new ReaderTask(context, tailClient, stream, reader);
@@ -141,12 +157,20 @@ final class Worker {
             new MatcherTask(context, tailClient.get(), stream, matcherIndex, task.getDeliveries()));
       }
     }
-    if (stream.finalReader().worker().equals(worker)) {
-      backgroundTasks.add(new ReaderTask(context, backgroundClient, stream, stream.finalReader()));
-    }
+  }
+
+  private BusClient getBackgroundClient() {
+    return getClient("background");
   }
 
   private BusClient getClient(String purpose) {
-    return clientsByPurpose.computeIfAbsent(purpose, _ -> connector.get());
+    return clientsByPurpose.computeIfAbsent(purpose, _ -> startClient());
+  }
+
+  private BusClient startClient() {
+    if (clientsByPurpose.size() >= MAX_CLIENTS_WITHOUT_DELAY) {
+      LockSupport.parkNanos(CLIENT_START_DELAY_NANOS);
+    }
+    return connector.get();
   }
 }

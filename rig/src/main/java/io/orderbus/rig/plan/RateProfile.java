@@ -17,11 +17,19 @@ final class RateProfile {
   /** The longest burst of any group with this interval: all of them must start together. */
   private final long longestBurstNanos;
 
+  /** From this time on only bursts change the rate, so a slow producer takes few steps. */
+  private final long constantFromNanos;
+
   RateProfile(Workload workload, StreamGroup group) {
     Burst ownBurst = group.burst();
     this.workload = workload;
     this.group = group;
     burst = ownBurst;
+    long leadInEndNanos = workload.leadInNanos() - workload.warmupNanos();
+    constantFromNanos =
+        group.ramp().size() == 1
+            ? leadInEndNanos
+            : Math.max(leadInEndNanos, group.ramp().lastKey());
     longestBurstNanos =
         workload.streamGroups().stream()
             .map(StreamGroup::burst)
@@ -34,7 +42,7 @@ final class RateProfile {
 
   /** Returns the exclusive end of the step that starts at {@code startNanos}. */
   long getStepEndNanos(long startNanos) {
-    long endNanos = startNanos + MAX_STEP_NANOS;
+    long endNanos = startNanos < constantFromNanos ? startNanos + MAX_STEP_NANOS : Long.MAX_VALUE;
     if (burst == null) {
       return endNanos;
     }

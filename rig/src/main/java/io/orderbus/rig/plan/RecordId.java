@@ -2,14 +2,14 @@ package io.orderbus.rig.plan;
 
 /**
  * The identity of a record within its stream, packed into a non-negative {@code long}: the
- * producer's index (12 bits), the output number (10 bits; 0 for the order itself) and the order's
- * index in its producer's schedule (41 bits).
+ * producer's index (13 bits), the output number (10 bits; 0 for the order itself) and the order's
+ * index in its producer's schedule (40 bits).
  */
 public final class RecordId {
   /** Stands for a delivered payload that no client sent. */
   public static final long CORRUPT = -1;
 
-  private static final int ORDER_INDEX_BITS = 41;
+  private static final int ORDER_INDEX_BITS = 40;
   private static final int OUTPUT_NUMBER_BITS = 10;
 
   private RecordId() {}

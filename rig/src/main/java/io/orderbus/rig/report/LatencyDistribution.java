@@ -3,8 +3,11 @@ package io.orderbus.rig.report;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** Latencies at microsecond resolution, some of which may be infinite. Not thread-safe. */
 public final class LatencyDistribution {
@@ -12,21 +15,29 @@ public final class LatencyDistribution {
 
   private static final BigDecimal HUNDRED = BigDecimal.valueOf(100);
 
-  private final Histogram finiteMicros;
+  /** A histogram takes up to 100 KiB, and most streams of a large run have few samples. */
+  private static final int MAX_LISTED_SAMPLE_COUNT = 256;
+
+  private final int significantDigits;
+  private final List<Long> listedMicros = new ArrayList<>();
+
+  /** Replaces {@code listedMicros} once it is needed. */
+  private @Nullable Histogram histogram;
+
   private long maxFiniteMicros;
   private long infiniteCount;
 
   LatencyDistribution(int significantDigits) {
-    finiteMicros = new Histogram(significantDigits);
+    this.significantDigits = significantDigits;
   }
 
   /** Returns a distribution with the given count of samples of each latency. */
   public static LatencyDistribution of(Map<Duration, Long> countsByLatency) {
     LatencyDistribution distribution = new LatencyDistribution(3);
+    Histogram finiteMicros = distribution.getHistogram();
     countsByLatency.forEach(
-        (latency, count) ->
-            distribution.finiteMicros.recordValueWithCount(latency.toNanos() / 1_000, count));
-    distribution.maxFiniteMicros = distribution.finiteMicros.getMaxValue();
+        (latency, count) -> finiteMicros.recordValueWithCount(latency.toNanos() / 1_000, count));
+    distribution.maxFiniteMicros = finiteMicros.getMaxValue();
     return distribution;
   }
 
@@ -34,20 +45,21 @@ public final class LatencyDistribution {
     if (latencyNanos == INFINITE) {
       infiniteCount++;
     } else {
-      long micros = Math.max(0, latencyNanos / 1_000);
-      finiteMicros.recordValue(micros);
-      maxFiniteMicros = Math.max(maxFiniteMicros, micros);
+      recordMicros(Math.max(0, latencyNanos / 1_000));
     }
   }
 
   void add(LatencyDistribution other) {
-    finiteMicros.add(other.finiteMicros);
+    other.listedMicros.forEach(this::recordMicros);
+    if (other.histogram != null) {
+      getHistogram().add(other.histogram);
+    }
     maxFiniteMicros = Math.max(maxFiniteMicros, other.maxFiniteMicros);
     infiniteCount += other.infiniteCount;
   }
 
   long getSampleCount() {
-    return finiteMicros.getTotalCount() + infiniteCount;
+    return (histogram == null ? listedMicros.size() : histogram.getTotalCount()) + infiniteCount;
   }
 
   long getInfiniteCount() {
@@ -62,12 +74,31 @@ public final class LatencyDistribution {
   /** Returns the nearest-rank percentile, rounded up to the histogram's resolution. */
   long getPercentileNanos(BigDecimal percentile) {
     long rank = getRank(percentile);
+    Histogram finiteMicros = getHistogram();
     if (rank > finiteMicros.getTotalCount()) {
       return INFINITE;
     }
     // Half a rank lower, so that floating-point error cannot select the next sample.
     double finitePercentile = 100 * (rank - 0.5) / finiteMicros.getTotalCount();
     return Math.min(maxFiniteMicros, finiteMicros.getValueAtPercentile(finitePercentile)) * 1_000;
+  }
+
+  private void recordMicros(long micros) {
+    if (histogram == null && listedMicros.size() < MAX_LISTED_SAMPLE_COUNT) {
+      listedMicros.add(micros);
+    } else {
+      getHistogram().recordValue(micros);
+    }
+    maxFiniteMicros = Math.max(maxFiniteMicros, micros);
+  }
+
+  private Histogram getHistogram() {
+    if (histogram == null) {
+      histogram = new Histogram(significantDigits);
+      listedMicros.forEach(histogram::recordValue);
+      listedMicros.clear();
+    }
+    return histogram;
   }
 
   private long getRank(BigDecimal percentile) {

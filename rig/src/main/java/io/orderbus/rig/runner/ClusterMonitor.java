@@ -7,11 +7,12 @@ import io.orderbus.rig.system.ClusterState;
 import io.orderbus.rig.system.ServerPlan;
 import io.orderbus.rig.system.SystemUnderTest.ClusterAdmin;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
@@ -23,6 +24,9 @@ import java.util.concurrent.TimeUnit;
 public final class ClusterMonitor implements AutoCloseable {
   private static final long SAMPLE_INTERVAL_MILLIS = 100;
 
+  /** A state lists every stream, so a larger one is sampled less often. */
+  private static final int STREAMS_PER_SAMPLE_INTERVAL = 200;
+
   private final ClusterAdmin admin;
   private final SelectorResolver resolver;
   private final List<Machine> servers;
@@ -30,7 +34,8 @@ public final class ClusterMonitor implements AutoCloseable {
   private final long timeZeroNanos;
   private final ScheduledExecutorService executor =
       Executors.newScheduledThreadPool(4, Thread.ofPlatform().daemon().factory());
-  private final List<OwnershipSample> ownershipSamples = new CopyOnWriteArrayList<>();
+  private final List<OwnershipSample> ownershipSamples =
+      Collections.synchronizedList(new ArrayList<>());
   private final Map<Integer, ServerPlan> ownersByStream = new HashMap<>();
   private volatile ClusterState state;
 
@@ -48,9 +53,12 @@ public final class ClusterMonitor implements AutoCloseable {
     this.log = log;
     state = initialState;
     recordOwners();
-    scheduleSampling(this::sampleState);
+    scheduleSampling(
+        this::sampleState,
+        SAMPLE_INTERVAL_MILLIS
+            * Math.ceilDiv(resolver.streamNames().size(), STREAMS_PER_SAMPLE_INTERVAL));
     // A process takes its CPU time with it when it exits.
-    scheduleSampling(this::getServerCpuTime);
+    scheduleSampling(this::getServerCpuTime, SAMPLE_INTERVAL_MILLIS);
   }
 
   /** Returns the last state that the cluster reported. */
@@ -84,8 +92,8 @@ public final class ClusterMonitor implements AutoCloseable {
     executor.close();
   }
 
-  private void scheduleSampling(Runnable sample) {
-    executor.scheduleWithFixedDelay(sample, 0, SAMPLE_INTERVAL_MILLIS, TimeUnit.MILLISECONDS);
+  private void scheduleSampling(Runnable sample, long intervalMillis) {
+    executor.scheduleWithFixedDelay(sample, 0, intervalMillis, TimeUnit.MILLISECONDS);
   }
 
   private void sampleState() {

@@ -39,6 +39,8 @@ import java.util.function.BooleanSupplier;
 /** One run of a workload, from an empty sandbox to the report. */
 final class WorkloadRun {
   private static final int OBJECT_STORE_PORT = 9000;
+  private static final int SERIAL_CREATION_COUNT = 512;
+  private static final int CONCURRENT_CREATION_COUNT = 64;
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(2);
 
   /** Startup may also take this long for each byte of WAL that a zone preallocates. */
@@ -221,8 +223,12 @@ final class WorkloadRun {
       machine.startProcess(system.configureServer(deployment, server));
     }
     waitDuringStartup("every server to be up", () -> getHealthyState(admin, 0).isPresent());
-    for (String name : streamNames) {
-      waitDuringStartup("the creation of stream " + name, () -> admin.tryCreateStream(name));
+    log.printProgress("creating " + streamNames.size() + " streams");
+    // Placement can depend on the order of creation, so the first and busiest streams keep theirs.
+    for (int index = 0, count; index < streamNames.size(); index += count) {
+      count = index < SERIAL_CREATION_COUNT ? 1 : CONCURRENT_CREATION_COUNT;
+      List<String> names = streamNames.subList(index, Math.min(index + count, streamNames.size()));
+      waitDuringStartup("the creation of " + names.getFirst(), () -> admin.tryCreateStreams(names));
     }
     List<ClusterState> states = new ArrayList<>();
     waitDuringStartup(

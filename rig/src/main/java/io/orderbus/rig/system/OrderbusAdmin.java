@@ -11,8 +11,11 @@ import io.orderbus.rig.system.ClusterState.StreamState;
 import io.orderbus.rig.workload.Zone;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Reads and changes an orderbus cluster through the public admin API. */
 public final class OrderbusAdmin implements SystemUnderTest.ClusterAdmin {
@@ -29,14 +32,28 @@ public final class OrderbusAdmin implements SystemUnderTest.ClusterAdmin {
 
   @Override
   public boolean tryCreateStream(String streamName) {
+    return tryCreateStreams(List.of(streamName));
+  }
+
+  @Override
+  public boolean tryCreateStreams(List<String> streamNames) {
+    return streamNames.stream().map(client.getAdmin()::createStreamAsync).toList().stream()
+        .allMatch(OrderbusAdmin::waitForCreation);
+  }
+
+  private static boolean waitForCreation(CompletableFuture<Void> creation) {
     try {
-      client.getAdmin().createStream(streamName);
+      creation.join();
       return true;
-    } catch (OrderbusException e) {
-      if (e.getCode() == Code.STREAM_EXISTS || e.getCode() == Code.UNAVAILABLE) {
-        return e.getCode() == Code.STREAM_EXISTS;
+    } catch (CompletionException e) {
+      if (!(e.getCause() instanceof OrderbusException cause)) {
+        throw e;
       }
-      throw e;
+      return switch (cause.getCode()) {
+        case STREAM_EXISTS -> true;
+        case UNAVAILABLE -> false;
+        default -> throw cause;
+      };
     }
   }
 

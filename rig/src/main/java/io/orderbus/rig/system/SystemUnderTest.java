@@ -55,6 +55,11 @@ public interface SystemUnderTest {
     /** Returns whether the stream now exists. Idempotent. */
     boolean tryCreateStream(String streamName);
 
+    /** Returns whether all these streams now exist. Idempotent. */
+    default boolean tryCreateStreams(List<String> streamNames) {
+      return streamNames.stream().allMatch(this::tryCreateStream);
+    }
+
     /** Returns the current state, or nothing while the cluster does not answer. */
     Optional<ClusterState> tryGetState();
 

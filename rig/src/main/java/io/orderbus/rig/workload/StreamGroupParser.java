@@ -17,7 +17,7 @@ final class StreamGroupParser {
   private static final int MAX_PAYLOAD_BYTES = 1 << 20;
   private static final int DEFAULT_PAYLOAD_BYTES = 200;
   private static final int MAX_STREAMS_PER_GROUP = 100_000;
-  private static final int MAX_CLIENTS_PER_ZONE = 1_000;
+  private static final int MAX_CLIENTS_PER_ZONE = 2_000;
   private static final int MAX_OUTPUTS_PER_ORDER = 1_000;
   private static final long DEFAULT_TIMEOUT_NANOS = 10_000_000_000L;
 
