@@ -35,10 +35,11 @@ left two of six at 95%. The floor also lowered the others' throughput by up to 8
 
 **Test.** `OverloadTest.refusesNoProducerSlightlyBelowItsShare` is expected to fail.
 
-## Large producers on disks with a high latency (open)
+## Large producers on disks with a high latency
 
 With all syncs at 300 to 500 ms, producers with a backlog above 128 KiB have a third or more of their appends refused, as with 68925da. The step
 in latency starts an overload limit of at most 340 ms at the measured rate. That is less than one write takes, so the rate falls, and the limit with it.
-No fix was built: a limit that follows the latency would also hold a real queue near the deadline.
 
-**Test.** `OverloadTest.refusesNoLargeProducerWhileAllSyncsAreSlow` is expected to fail.
+**Fix.** The [new admission](../admission.md) counts a wait for a sync as a stall, which starts no limit.
+
+**Test.** `OverloadTest.refusesNoLargeProducerWhileAllSyncsAreSlow`.

@@ -84,6 +84,7 @@ public final class InMemoryObjectStore {
   private int listCount;
   private int fullPageListCount;
   private int provenListCount;
+  private long uploadingBytes;
   private long downloadingBytes;
   private long maxDownloadingBytes;
 
@@ -201,6 +202,11 @@ public final class InMemoryObjectStore {
   /** Returns the largest total size of the gets that were in flight at one time. */
   public long getMaxDownloadingBytes() {
     return maxDownloadingBytes;
+  }
+
+  /** Returns the size of the objects whose upload has no result yet. */
+  public long getUploadingBytes() {
+    return uploadingBytes;
   }
 
   private String storeObject(String key, byte[] content) {
@@ -327,8 +333,18 @@ public final class InMemoryObjectStore {
         storeLoop.schedule(
             random.nextLong(MAX_LATE_PUT_DELAY_NANOS), () -> storeObject(key, content));
       }
+      uploadingBytes += content.length;
       scheduleRequest(
-          requestFault, () -> storeObject(key, content), _ -> onStored.run(), onFailure);
+          requestFault,
+          () -> storeObject(key, content),
+          _ -> {
+            uploadingBytes -= content.length;
+            onStored.run();
+          },
+          failure -> {
+            uploadingBytes -= content.length;
+            onFailure.accept(failure);
+          });
     }
 
     @Override

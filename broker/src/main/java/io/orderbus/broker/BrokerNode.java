@@ -16,6 +16,7 @@ import io.orderbus.broker.primary.SettingsSync;
 import io.orderbus.broker.primary.StandbyMonitor;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
+import io.orderbus.broker.role.QueueBudget;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.snapshot.SnapshotSweeper;
 import io.orderbus.broker.targets.ForwardingPolicy;
@@ -155,6 +156,7 @@ public final class BrokerNode implements Node {
             archive,
             unreadableHistory,
             cache,
+            new QueueBudget(config.tuning().getQueuedLimitBytes()),
             new BackgroundScheduler(
                 eventLoop,
                 config.tuning().getStepBytes(),
@@ -165,7 +167,9 @@ public final class BrokerNode implements Node {
             new BrokerCounters(),
             new NodeProblems(),
             new StandbyMonitor(primary, settingsSync, metadata, controllers.getClock()));
-    streams = new StreamRegistry(context, new PeerPool(node, eventLoop, peers, clock));
+    streams =
+        new StreamRegistry(
+            context, new PeerPool(node, eventLoop, peers, clock, context.queueBudget()));
     loadReporter = new LoadReporter(context, streams);
     pathMonitor =
         new PathMonitor(

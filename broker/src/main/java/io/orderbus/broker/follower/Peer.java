@@ -3,6 +3,8 @@ package io.orderbus.broker.follower;
 import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.orderbus.broker.role.ProducerQueues;
+import io.orderbus.broker.role.QueueBudget;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
@@ -35,6 +37,7 @@ final class Peer implements Link.Listener {
   private final Link link;
   private final PeerMonitor monitor;
   private final MessageBatcher appends;
+  private final ProducerQueues queues;
   private final IntObjectMap<Follower> followersByStreamId = new IntObjectHashMap<>();
 
   private boolean standby;
@@ -45,6 +48,7 @@ final class Peer implements Link.Listener {
       NodeInfo node,
       NodeConfig config,
       TickClock clock,
+      QueueBudget queueBudget,
       LongSupplier stallTimeoutNanos,
       Function<Peer, @Nullable Peer> findReference) {
     this.eventLoop = eventLoop;
@@ -56,6 +60,7 @@ final class Peer implements Link.Listener {
             eventLoop, network, node.address(), new ExpectedPeer(Role.BROKER, node.nodeId()), this);
     monitor = new PeerMonitor(link, clock, stallTimeoutNanos);
     appends = new MessageBatcher(eventLoop, MAX_APPEND_BYTES, this::sendBatches);
+    queues = new ProducerQueues(eventLoop.getAllocator(), queueBudget, new LinkSink());
   }
 
   Link getLink() {
@@ -100,13 +105,9 @@ final class Peer implements Link.Listener {
     link.send(new Unfollow(streamId));
   }
 
-  /** Forwards the current batch of {@code batch}, unless the link is congested. */
+  /** Forwards or queues the current batch of {@code batch}. Returns false if it was dropped. */
   boolean forward(BatchReader batch) {
-    if (!link.isWritable()) {
-      return false;
-    }
-    batch.copyBatchTo(appends.startItem());
-    return true;
+    return link.isConnected() && queues.offerBatch(batch);
   }
 
   /** Followers need ticks while their link is slow, since it may hide that they lag. */
@@ -120,6 +121,7 @@ final class Peer implements Link.Listener {
   void close() {
     // The update moves each follower to the link that replaces this one.
     followersByStreamId.values().forEach(Follower::requestTick);
+    queues.clear();
     appends.flush();
     appends.close();
     comparison.stopTest();
@@ -151,7 +153,13 @@ final class Peer implements Link.Listener {
   }
 
   @Override
+  public void handleWritable() {
+    queues.serveQueues();
+  }
+
+  @Override
   public void handleDisconnect(String reason) {
+    queues.clear();
     monitor.handleDisconnect();
     followersByStreamId.values().forEach(Follower::handleDisconnect);
   }
@@ -160,5 +168,17 @@ final class Peer implements Link.Listener {
     int byteCount = batches.readableBytes();
     link.send(new Append(batches));
     monitor.recordSentBytes(byteCount);
+  }
+
+  private final class LinkSink implements ProducerQueues.Sink {
+    @Override
+    public boolean hasCapacity() {
+      return link.isWritable();
+    }
+
+    @Override
+    public void acceptBatch(BatchReader batch) {
+      batch.copyBatchTo(appends.startItem());
+    }
   }
 }

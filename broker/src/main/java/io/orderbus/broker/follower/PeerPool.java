@@ -1,5 +1,6 @@
 package io.orderbus.broker.follower;
 
+import io.orderbus.broker.role.QueueBudget;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.Address;
@@ -42,17 +43,24 @@ public final class PeerPool {
   private final EventLoop eventLoop;
   private final Network network;
   private final TickClock clock;
+  private final QueueBudget queueBudget;
   private final long failureTimeoutNanos;
   private final Map<String, Peer> peersById = new HashMap<>();
   private final Set<String> downBrokerIds = new HashSet<>();
 
   private long probeRoundCount;
 
-  public PeerPool(NodeConfig config, EventLoop eventLoop, Network network, TickClock clock) {
+  public PeerPool(
+      NodeConfig config,
+      EventLoop eventLoop,
+      Network network,
+      TickClock clock,
+      QueueBudget queueBudget) {
     this.config = config;
     this.eventLoop = eventLoop;
     this.network = network;
     this.clock = clock;
+    this.queueBudget = queueBudget;
     this.failureTimeoutNanos = config.failureTimeout().toNanos();
     eventLoop.scheduleRepeating(PROBE_INTERVAL_TIMEOUTS * failureTimeoutNanos, this::sendProbes);
   }
@@ -87,6 +95,7 @@ public final class PeerPool {
             node,
             config,
             clock,
+            queueBudget,
             this::getStallTimeoutNanos,
             this::findReference));
   }

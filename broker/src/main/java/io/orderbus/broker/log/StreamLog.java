@@ -187,6 +187,10 @@ public final class StreamLog {
         : cache.getBatchIndex().findBatches(producer, firstSequence, lastSequence);
   }
 
+  public long getUncommittedBytes() {
+    return uncommittedBytes;
+  }
+
   /** Adds a copy of the next entry as uncommitted. */
   public void append(Entry entry) {
     if (entry.getIndex() != getLastIndex() + 1 || entry.getBaseOffset() != getEndOffset()) {

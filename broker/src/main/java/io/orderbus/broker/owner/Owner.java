@@ -475,6 +475,9 @@ public final class Owner implements StreamRole {
     if (availability != newAvailability) {
       availability = newAvailability;
       stream.timer().requestTick();
+      if (state instanceof Serving serving) {
+        serving.sequencer.dropQueuedBatches();
+      }
       feeds.values().forEach(feed -> feed.sendAvailability(newAvailability));
       stream.listener().handleAvailabilityChange(newAvailability);
     }

@@ -29,6 +29,7 @@ public record BrokerContext(
     Archive archive,
     UnreadableHistory unreadableHistory,
     TailCache cache,
+    QueueBudget queueBudget,
     BackgroundScheduler scheduler,
     TickClock clock,
     LoopMonitor loopMonitor,

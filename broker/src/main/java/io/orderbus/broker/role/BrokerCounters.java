@@ -1,7 +1,6 @@
 package io.orderbus.broker.role;
 
 import io.orderbus.node.LatencyRecorder;
-import io.orderbus.transport.FairShareMeter;
 
 /** What the owners and producer sessions of all streams count. It outlives sessions and streams. */
 public final class BrokerCounters {

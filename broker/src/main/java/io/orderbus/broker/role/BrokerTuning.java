@@ -12,7 +12,8 @@ import java.time.Duration;
  * @param checkpointBytes the size of an offloaded object. A checkpoint ends each, and bounds what a
  *     takeover reads.
  * @param checkpointInterval the longest time from an entry to the end of its object
- * @param uncommittedBytes the limit on the uncommitted entries of all streams that the broker owns
+ * @param uncommittedBytes the limit on the batches that wait for a commit: half for the entries of
+ *     the owned streams, and half for the {@link ProducerQueues}
  * @param maxLagEntries a follower that lacks more committed entries skips them
  * @param fetchBytes the size of a read from a target or an object
  * @param auditInterval how long the watermark may be stuck before closed segments are audited
@@ -71,6 +72,15 @@ public record BrokerTuning(
   /** Returns the credit that a standby's broker gives each broker of the primary. */
   public int getFeedWindowBytes() {
     return Math.clamp(uncommittedBytes / 4, 1, Integer.MAX_VALUE);
+  }
+
+  /** Returns the limit on the uncommitted entries of the owned streams. */
+  public long getOrderedLimitBytes() {
+    return uncommittedBytes / 2;
+  }
+
+  public long getQueuedLimitBytes() {
+    return uncommittedBytes - getOrderedLimitBytes();
   }
 
   /** Returns the size of a step of background work. */

@@ -1,8 +1,8 @@
 package io.orderbus.broker.session;
 
+import io.orderbus.broker.role.FairShareMeter;
 import io.orderbus.protocol.message.ClientMessage.FairShare;
 import io.orderbus.transport.Connection;
-import io.orderbus.transport.FairShareMeter;
 import org.jspecify.annotations.Nullable;
 
 /** Sends a client the producers' fair share while acknowledgements are late. */

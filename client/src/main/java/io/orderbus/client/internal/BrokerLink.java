@@ -10,7 +10,6 @@ import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.FairShareMeter;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
@@ -54,8 +53,8 @@ final class BrokerLink {
   private final BatchWriter batchWriter = new BatchWriter();
   private final Set<DeferredTask> blockedTasks = new LinkedHashSet<>();
   private UploadMonitor uploads = new UploadMonitor();
-  private ClientMessage.@Nullable FairShare fairShare;
-  private long fairShareNanos;
+  private long shareBytesPerSecond;
+  private long shareNanos;
   private boolean everConnected;
   private long reconnectNanos;
   private boolean flapping;
@@ -144,9 +143,9 @@ final class BrokerLink {
     return uploads;
   }
 
-  /** Returns the share that the broker has reported, unless it has expired. */
-  ClientMessage.@Nullable FairShare findFairShare(long nowNanos) {
-    return nowNanos - fairShareNanos < FairShareMeter.WINDOW_NANOS ? fairShare : null;
+  /** Returns the share that the broker has reported, or 0 once it has expired. */
+  long getShareBytesPerSecond(long nowNanos) {
+    return nowNanos - shareNanos < ClientMessage.FairShare.VALIDITY_NANOS ? shareBytesPerSecond : 0;
   }
 
   boolean isSilent() {
@@ -234,8 +233,8 @@ final class BrokerLink {
         return;
       }
       if (message instanceof ClientMessage.FairShare share) {
-        fairShare = share;
-        fairShareNanos = eventLoop.getTimeNanos();
+        shareBytesPerSecond = share.bytesPerSecond();
+        shareNanos = eventLoop.getTimeNanos();
         return;
       }
       if (message instanceof ClientMessage.Deliver) {

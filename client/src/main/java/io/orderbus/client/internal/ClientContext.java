@@ -7,7 +7,6 @@ import io.orderbus.client.internal.write.WriteRing;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.FairShareMeter;
 import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Network;
 import java.util.concurrent.TimeUnit;
@@ -29,7 +28,6 @@ final class ClientContext {
   private final OperationRunner operations;
   private final OpenQueue opens;
   private final SessionTable sessions = new SessionTable();
-  private final FairShareMeter fairShares = new FairShareMeter();
   private final BrokerPool brokers;
   private final RouteTable routes;
   private final DefaultSnapshotStore snapshots;
@@ -79,11 +77,6 @@ final class ClientContext {
 
   SessionTable getSessions() {
     return sessions;
-  }
-
-  /** Returns the meter for a bottleneck that no broker sees, such as this client's own link. */
-  FairShareMeter getFairShareMeter() {
-    return fairShares;
   }
 
   BrokerPool getBrokers() {

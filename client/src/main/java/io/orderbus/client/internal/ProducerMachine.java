@@ -18,7 +18,6 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.FairShareMeter;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -76,7 +75,6 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private final long writeTimeoutNanos;
   private final int sessionTimeoutMillis;
   private final AdmissionControl admission;
-  private final FairShareMeter fairShares;
   private final ProducerGate gate;
   private final ResultReporter reporter;
   private final WritePipeline pipeline;
@@ -115,7 +113,6 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     this.writeTimeoutNanos = context.getConfig().writeTimeout().toNanos();
     this.sessionTimeoutMillis = ProducerOpener.getSessionTimeoutMillis(options);
     this.admission = new AdmissionControl(writeTimeoutNanos, eventLoop.getTimeNanos());
-    this.fairShares = context.getFairShareMeter();
     this.gate =
         new ProducerGate(context.getConfig().producerQueueBytes(), context.getMemoryBudget());
     this.reporter =
@@ -217,7 +214,6 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
       return;
     }
     if (pipeline.isDue(nowNanos + EXPIRY_MARGIN_NANOS)) {
-      admission.handleExpiry(pipeline.getWindow().getSentBytes());
       sender.handleWriteTimeout();
       expireWrites(
           nowNanos - denialExpiryNanos < 0
@@ -275,24 +271,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private void updateAdmission(long nowNanos) {
     long ageNanos = Math.max(0, writeTimeoutNanos - pipeline.getRemainingNanos(nowNanos));
     admission.setHasReadyBroker(phase != Phase.ACTIVE || sender.hasReadyBroker());
-    updateFairShare(nowNanos);
+    admission.setShare(sender.getShareBytesPerSecond(nowNanos));
     admission.update(nowNanos, gate.getBacklogBytes(), ageNanos, pipeline.getAckedWriteBytes());
     gate.setBacklogLimit(
         phase == Phase.FENCED ? AdmissionControl.NO_LIMIT : admission.getLimitBytes());
-  }
-
-  private void updateFairShare(long nowNanos) {
-    long byteCount = admission.countLateBytes(pipeline.getAckedWriteBytes());
-    if (byteCount > 0) {
-      fairShares.recordCommit(
-          route.getStreamId(),
-          pipeline.getProducerEpoch(),
-          byteCount,
-          admission.getAgeNanos(),
-          nowNanos);
-      ClientMessage.FairShare reported = sender.findFairShare(nowNanos);
-      admission.setFairShare(reported == null ? fairShares.findShare(nowNanos) : reported);
-    }
   }
 
   private void beginEpoch(ProducerPosition position) {

@@ -13,7 +13,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The sessions of a producer's current epoch. It transmits through the selected one, and only while
@@ -135,10 +134,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
     return selector.getSelected() != null;
   }
 
-  /** Returns the share that the selected broker has reported recently. */
-  ClientMessage.@Nullable FairShare findFairShare(long nowNanos) {
+  /** Returns the share that the selected broker has reported recently, or 0. */
+  long getShareBytesPerSecond(long nowNanos) {
     BrokerLink broker = selector.getSelected();
-    return broker == null ? null : broker.findFairShare(nowNanos);
+    return broker == null ? 0 : broker.getShareBytesPerSecond(nowNanos);
   }
 
   /** Returns whether the epoch has waited too long for the object store to become ready. */

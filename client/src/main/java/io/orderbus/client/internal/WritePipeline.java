@@ -92,7 +92,7 @@ final class WritePipeline {
     return oldest.findWrite() ? oldest.getDeadlineNanos() - timeNanos : Long.MAX_VALUE;
   }
 
-  /** Returns the total length of the writes that were acknowledged as their first result. */
+  /** Returns the total length of the acknowledged writes. */
   long getAckedWriteBytes() {
     return ackedWriteBytes;
   }
@@ -214,7 +214,7 @@ final class WritePipeline {
     unacknowledgedBytes -= batchLength;
     window.handleAck(batchLength);
     int writeBytes = transmittedWrites.commitWrites(recordCount, baseOffset);
-    ackedWriteBytes += unknownReported ? 0 : writeBytes;
+    ackedWriteBytes += writeBytes;
     transmittedWriteBytes -= writeBytes;
     gate.setTransmittedBytes(transmittedWriteBytes);
     return true;

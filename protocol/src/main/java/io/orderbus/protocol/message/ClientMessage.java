@@ -252,6 +252,8 @@ public sealed interface ClientMessage extends Message {
    */
   @TypeId(24)
   record FairShare(long bytesPerSecond, int producerCount) implements ClientMessage {
+    public static final long VALIDITY_NANOS = 1_000_000_000;
+
     public FairShare {
       if (producerCount < 1) {
         throw new IllegalArgumentException("producerCount=%d is below 1".formatted(producerCount));

@@ -146,9 +146,6 @@ final class OverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The overload limit is below what one sync keeps in flight, and so lowers the rate",
-      withExceptions = AssertionError.class)
   void refusesNoLargeProducerWhileAllSyncsAreSlow() {
     // Whether the limit starts depends on the trace, and each number of producers has its own.
     for (int producerCount : List.of(3, 1, 2, 4, 5)) {

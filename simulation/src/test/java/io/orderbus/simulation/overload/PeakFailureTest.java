@@ -129,6 +129,40 @@ final class PeakFailureTest {
   }
 
   @Test
+  void commitsEveryAcceptedWriteAtSuddenSurgeNearCapacity() {
+    peak.setRateFactor(1);
+    peak.runFor(ofSeconds(2));
+    peak.setRateFactor(CAPACITY_RATE_FACTOR);
+    peak.runFor(ofSeconds(2));
+    peak.setRateFactor(4);
+    peak.runFor(ofSeconds(3));
+    peak.setRateFactor(1);
+
+    verifyRecovery();
+  }
+
+  /** The latency reaches about 300 ms, which is far from the write timeout. */
+  @Test
+  void refusesNoWriteInShortSlowdownsWhileABrokerIsDown() {
+    peak.setRateFactor(1.4);
+    peak.runFor(ofSeconds(2));
+    peak.cluster.getOwner(peak.streams.getFirst()).powerOff();
+    peak.runFor(ofSeconds(2));
+    ServerHost owner = peak.cluster.getOwner(peak.streams.getFirst());
+    for (int count = 0; count < 3; count++) {
+      owner.setCpuCost(createCpuCost(/* slowdownFactor= */ 2));
+      peak.runFor(ofMillis(600));
+      owner.setCpuCost(createCpuCost(/* slowdownFactor= */ 1));
+      peak.runFor(ofMillis(1400));
+    }
+
+    WriteStatistics writes = WriteStatistics.of(peak.producers);
+    assertThat(writes.backpressureCount() + writes.rejectedCount() + writes.unknownCount())
+        .as("%s", writes)
+        .isZero();
+  }
+
+  @Test
   void commitsEveryAcceptedWriteWhileAllServersAreSlow() {
     peak.setRateFactor(1);
     peak.runFor(ofSeconds(2));
@@ -154,14 +188,16 @@ final class PeakFailureTest {
   }
 
   private void setSlowdownFactor(int factor) {
+    peak.cluster.getServers().forEach(host -> host.setCpuCost(createCpuCost(factor)));
+  }
+
+  private static CpuCost createCpuCost(int slowdownFactor) {
     CpuCost normal = CpuCost.MEASURED.scaleBytes(PeakCluster.BYTE_SCALE);
-    CpuCost cost =
-        new CpuCost(
-            factor * normal.nanosPerByte(),
-            factor * normal.nanosPerMessage(),
-            factor * normal.nanosPerSocketCall(),
-            normal.maxReadBytes());
-    peak.cluster.getServers().forEach(host -> host.setCpuCost(cost));
+    return new CpuCost(
+        slowdownFactor * normal.nanosPerByte(),
+        slowdownFactor * normal.nanosPerMessage(),
+        slowdownFactor * normal.nanosPerSocketCall(),
+        normal.maxReadBytes());
   }
 
   private long countAppendedBytes() {

@@ -10,6 +10,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.broker.BrokerNode;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.RejectReason;
 import io.orderbus.simulation.cluster.ClientHost;
@@ -71,10 +72,17 @@ final class LoadIsolationTest {
     // Each offers 16 MiB/s.
     producers.forEach(producer -> producer.startLoad(ofMillis(2), 4, 8 << 10));
     long maxAllocatedBytes = 0;
+    long maxUncommittedBytes = 0;
     for (int count = 0; count < 40; count++) {
       venue.runFor(ofMillis(100));
-      maxAllocatedBytes =
-          Math.max(maxAllocatedBytes, venue.getOwner().getEventLoop().getAllocatedBytes());
+      // The running uploads hold the goodput of one request's latency, whatever the offered load.
+      long allocatedBytes =
+          venue.getOwner().getEventLoop().getAllocatedBytes()
+              - cluster.getObjectStore().getUploadingBytes();
+      maxAllocatedBytes = Math.max(maxAllocatedBytes, allocatedBytes);
+      BrokerNode owner = (BrokerNode) venue.getOwner().getNode();
+      maxUncommittedBytes =
+          Math.max(maxUncommittedBytes, owner.collectStatistics().uncommittedBytes());
     }
     producers.forEach(RecordingProducer::stopLoad);
     venue.verifyWritesResume();
@@ -92,6 +100,8 @@ final class LoadIsolationTest {
     }
     assertThat(getWritesSince(venue.getProducers(), startNanos)).allMatch(Write::isCommitted);
     assertThat(maxAllocatedBytes).isLessThan(16 << 20);
+    assertThat(maxUncommittedBytes).as("three send windows").isLessThan(7 << 20);
+    assertThat(commitCounts.getSum() * (32 << 10)).as("committed bytes").isGreaterThan(80 << 20);
     assertThat(venue.getMetadata().epoch()).isEqualTo(1);
   }
 

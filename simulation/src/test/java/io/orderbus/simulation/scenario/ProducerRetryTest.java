@@ -20,8 +20,6 @@ import io.orderbus.client.internal.DefaultClient;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
-import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
-import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.ServerHost;
@@ -189,40 +187,6 @@ final class ProducerRetryTest {
           RESUME_LIMIT,
           () -> writes.stream().allMatch(write -> write.getAckNanos() != Write.NONE));
     }
-    cluster.verifyHistories();
-  }
-
-  @Test
-  void commitsThrottledBurstOnceAfterItsNoticeAndAcksWereLost() {
-    List<RecordingProducer> producers =
-        List.of(
-            producer, venue.openProducer(client, "second"), venue.openProducer(client, "third"));
-    venue.runFor(ofMillis(20));
-    venue.network.cutOneWay(hasRole(BROKER), client::equals);
-    long faultNanos = venue.getTimeNanos();
-    AtomicInteger throttleCount =
-        venue.messages.countMessages(
-            hasRole(BROKER),
-            message ->
-                message instanceof ProducerSuspended(_, _, var reason)
-                    && reason == SuspendReason.OVERLOADED);
-    for (RecordingProducer subject : producers) {
-      for (int count = 0; count < WINDOW_BYTES / (64 << 10) + 4; count++) {
-        subject.append(8, 8 << 10);
-      }
-    }
-    venue.runFor(ofMillis(180));
-    assertThat(throttleCount).hasPositiveValue();
-
-    venue.getOwner().kill();
-    venue.network.resetConnections(client::equals, hasRole(BROKER));
-    venue.network.healAll();
-
-    List<Write> writes = getWritesSince(producers, faultNanos);
-    cluster.waitUntil(
-        "all acknowledgements",
-        RESUME_LIMIT,
-        () -> writes.stream().allMatch(write -> write.getAckNanos() != Write.NONE));
     cluster.verifyHistories();
   }
 

@@ -6,6 +6,7 @@ import io.orderbus.broker.log.ProducerTable;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.role.BrokerTuning;
+import io.orderbus.broker.role.ProducerQueues;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamTimer;
 import io.orderbus.node.ClusterClock;
@@ -33,12 +34,6 @@ import java.util.function.LongSupplier;
 public final class Sequencer {
   private record Waiter(long index, Runnable onCommitted) {}
 
-  /**
-   * A producer may hold this fraction of the unused part of the limit on uncommitted bytes. So all
-   * producers of an overloaded broker get the same share, however many there are.
-   */
-  private static final int FAIR_SHARE_DIVISOR = 8;
-
   private static final int MAX_WAITER_COUNT = 4096;
 
   /**
@@ -59,6 +54,7 @@ public final class Sequencer {
   private final Runnable onAppended;
   private final LongSupplier offloadedIndex;
   private final DeferredTask flushTask;
+  private final ProducerQueues queues;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
   /** The producer table after all entries and pending batches, committed or not. */
@@ -100,6 +96,8 @@ public final class Sequencer {
     this.onAppended = onAppended;
     this.offloadedIndex = () -> stream.getMetadata().offloadedIndex();
     this.flushTask = new DeferredTask(eventLoop, this::flush);
+    this.queues =
+        new ProducerQueues(eventLoop.getAllocator(), stream.broker().queueBudget(), new LogSink());
     this.nextEntry =
         eventLoop.getAllocator().buffer(Entry.HEADER_BYTES).writerIndex(Entry.HEADER_BYTES);
     if (log.getCommitIndex() != log.getLastIndex()) {
@@ -140,16 +138,29 @@ public final class Sequencer {
   }
 
   /**
-   * Orders the current batch if it has its epoch's next sequence, and otherwise ignores it. Returns
-   * false if it was next, and the broker is overloaded.
+   * Orders the current batch, or queues it while the stream has its share of the broker's
+   * uncommitted bytes. Returns false if its producer's queue is full.
    */
   public boolean append(BatchReader batch) {
+    // A duplicate must not replace the queue of its producer, or wait in it.
+    return (!queues.isEmpty() && isObsolete(batch)) || queues.offerBatch(batch);
+  }
+
+  /** Drops the queued batches. Call it when the producers are suspended, and so will retransmit. */
+  public void dropQueuedBatches() {
+    queues.clear();
+  }
+
+  private boolean isObsolete(BatchReader batch) {
+    Producer producer = producers.findOpen(batch.getProducerEpoch());
+    return producer == null || batch.getBaseSequence() <= producer.getLastSequence();
+  }
+
+  /** Orders the current batch if it has its epoch's next sequence, and otherwise ignores it. */
+  private void orderBatch(BatchReader batch) {
     Producer producer = producers.findOpen(batch.getProducerEpoch());
     if (producer == null || batch.getBaseSequence() != producer.getLastSequence() + 1) {
-      return true;
-    }
-    if (!isWithinFairShare(producer, batch)) {
-      return false;
+      return;
     }
     flushTask.request();
     batch.copyBatchTo(nextEntry);
@@ -160,7 +171,6 @@ public final class Sequencer {
     if (nextEntry.readableBytes() >= tuning.entryBytes()) {
       sealBatches();
     }
-    return true;
   }
 
   /** Appends the entry that opens or closes a producer. */
@@ -217,6 +227,7 @@ public final class Sequencer {
     while (!waiters.isEmpty() && waiters.getFirst().index <= log.getCommitIndex()) {
       waiters.removeFirst().onCommitted.run();
     }
+    queues.serveQueues();
   }
 
   public void update() {
@@ -257,19 +268,8 @@ public final class Sequencer {
 
   public void close() {
     closed = true;
+    queues.clear();
     nextEntry.release();
-  }
-
-  private boolean isWithinFairShare(Producer producer, BatchReader batch) {
-    long unusedBytes = tuning.uncommittedBytes() - cache.getUncommittedBytes();
-    if (cache.getUncommittedBytes() * FAIR_SHARE_DIVISOR < unusedBytes) {
-      return true;
-    }
-    Producer committed = log.getProducers().findOpen(batch.getProducerEpoch());
-    long uncommittedRecords =
-        committed == null ? 0 : producer.getLastSequence() - committed.getLastSequence();
-    long estimatedBytes = uncommittedRecords * batch.getLength() / batch.getRecordCount();
-    return estimatedBytes * FAIR_SHARE_DIVISOR < unusedBytes;
   }
 
   private void flush() {
@@ -350,6 +350,24 @@ public final class Sequencer {
     } else if (log.getLastIndex() - checkpointIndex >= MAX_ENTRIES_PER_CHECKPOINT
         && bytesSinceCheckpoint / CHECKPOINT_OVERHEAD_DIVISOR >= checkpointLength) {
       appendCheckpoint();
+    }
+  }
+
+  private final class LogSink implements ProducerQueues.Sink {
+    /**
+     * A stream may hold as much as all leave unused, so one that is stalled blocks no other. A
+     * stream without capacity has an uncommitted entry, whose commit serves the queues.
+     */
+    @Override
+    public boolean hasCapacity() {
+      long streamBytes = log.getUncommittedBytes() + nextEntry.readableBytes() - Entry.HEADER_BYTES;
+      return streamBytes == 0
+          || streamBytes < tuning.getOrderedLimitBytes() - cache.getUncommittedBytes();
+    }
+
+    @Override
+    public void acceptBatch(BatchReader batch) {
+      orderBatch(batch);
     }
   }
 }

@@ -12,6 +12,8 @@ class AdmissionControlTest {
   private final AdmissionControl admission =
       new AdmissionControl(TimeUnit.MILLISECONDS.toNanos(1500), 0);
   private long nowMillis;
+  private long bytesPerMilli = BYTES_PER_MILLI;
+  private long appendedBytes;
   private long ackedBytes;
 
   @Test
@@ -49,12 +51,45 @@ class AdmissionControlTest {
   }
 
   @Test
-  void limitsBacklogWhenBrokerDropsBatchWithoutStall() {
-    isLimitReachedDuringSlowdown(100);
+  void limitsBacklogWhenBrokerDropsBatchOfSurge() {
+    runSteadyLoad();
+    bytesPerMilli *= 2;
+    runTicks(200, BYTES_PER_MILLI);
 
     admission.handleDrop();
+    runTick(BYTES_PER_MILLI * TICK_MILLIS);
 
     assertThat(admission.getLimitBytes()).isLessThan(400 * BYTES_PER_MILLI);
+  }
+
+  /** The latency reaches 400 ms. */
+  @Test
+  void refusesNothingDuringASlowdownOfOneSecond() {
+    runSteadyLoad();
+
+    assertThat(runTicks(1000, BYTES_PER_MILLI * 6 / 10)).isFalse();
+    assertThat(runTicks(1000, BYTES_PER_MILLI * 14 / 10)).isFalse();
+  }
+
+  @Test
+  void refusesNothingOfNewProducerWithConstantHighLatency() {
+    assertThat(runTicks(190, 0)).isFalse();
+    assertThat(runTicks(2000, BYTES_PER_MILLI)).isFalse();
+  }
+
+  @Test
+  void limitsSurgeDuringStall() {
+    runSteadyLoad();
+    bytesPerMilli *= 10;
+
+    assertThat(runTicks(400, 0)).isTrue();
+  }
+
+  @Test
+  void startsNoOverloadLimitBelowTheShare() {
+    admission.setShare(2 * BYTES_PER_MILLI * 1000);
+
+    assertThat(isLimitReachedDuringSlowdown(1000)).isFalse();
   }
 
   /** The latency rises to 250 ms, and stays there. */
@@ -81,19 +116,22 @@ class AdmissionControlTest {
     assertThat(admission.getLimitBytes()).isEqualTo(AdmissionControl.NO_LIMIT);
   }
 
-  @Test
-  void endsLimitOfMissedDeadlineWhileIdle() {
-    admission.handleExpiry(1 << 20);
-    assertThat(admission.getLimitBytes()).isLessThan(1 << 20);
+  private void runSteadyLoad() {
+    runTicks(2000, BYTES_PER_MILLI);
+  }
 
-    runIdleTicks(200);
-
-    assertThat(admission.getLimitBytes()).isEqualTo(AdmissionControl.NO_LIMIT);
+  /** Returns whether the backlog has reached the limit at any tick. */
+  private boolean runTicks(long durationMillis, long ackedBytesPerMilli) {
+    boolean isLimitReached = false;
+    for (long millis = 0; millis < durationMillis; millis += TICK_MILLIS) {
+      isLimitReached |= runTick(ackedBytesPerMilli * TICK_MILLIS);
+    }
+    return isLimitReached;
   }
 
   /** Acknowledges the whole backlog, and appends nothing more. */
   private void runIdleTicks(long durationMillis) {
-    ackedBytes = nowMillis * BYTES_PER_MILLI;
+    ackedBytes = appendedBytes;
     for (long endMillis = nowMillis + durationMillis; nowMillis < endMillis; ) {
       nowMillis += TICK_MILLIS;
       admission.update(TimeUnit.MILLISECONDS.toNanos(nowMillis), 0, 0, ackedBytes);
@@ -123,11 +161,12 @@ class AdmissionControlTest {
   private boolean runTick(long newlyAckedBytes) {
     nowMillis += TICK_MILLIS;
     ackedBytes += newlyAckedBytes;
-    long backlogBytes = nowMillis * BYTES_PER_MILLI - ackedBytes;
+    appendedBytes += bytesPerMilli * TICK_MILLIS;
+    long backlogBytes = appendedBytes - ackedBytes;
     admission.update(
         TimeUnit.MILLISECONDS.toNanos(nowMillis),
         backlogBytes,
-        TimeUnit.MILLISECONDS.toNanos(backlogBytes / BYTES_PER_MILLI),
+        TimeUnit.MILLISECONDS.toNanos(backlogBytes / bytesPerMilli),
         ackedBytes);
     return backlogBytes >= admission.getLimitBytes();
   }

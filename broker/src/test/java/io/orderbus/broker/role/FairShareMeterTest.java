@@ -1,4 +1,4 @@
-package io.orderbus.transport;
+package io.orderbus.broker.role;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;

@@ -1,4 +1,4 @@
-package io.orderbus.transport;
+package io.orderbus.broker.role;
 
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
@@ -16,8 +16,8 @@ public final class FairShareMeter {
   /** A commit with a lower latency shows no bottleneck, and is not recorded. */
   public static final long LATE_LATENCY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
 
-  /** How long a recorded commit counts, at most, and a reported share applies. */
-  public static final long WINDOW_NANOS = TimeUnit.SECONDS.toNanos(1);
+  /** How long a recorded commit counts, at most. */
+  public static final long WINDOW_NANOS = FairShare.VALIDITY_NANOS;
 
   /** The share changes at most once in this time. */
   public static final long UPDATE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(50);

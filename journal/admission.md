@@ -1,0 +1,58 @@
+# Admission: refuse only what cannot commit
+
+## Problem
+
+At b8e272fe, the peak lost 1,000 to 21,000 orders to `BACKPRESSURE` after a restart or a heal, and twice the peak lost 90,588 at a p99 of only 178 ms. The write timeout is 1.5 s, so all of them could have committed.
+Two rules refused that early:
+
+- A follower dropped a batch when 4 MiB waited for the owner, which is about 100 ms of its appends. The drop started an overload limit in the client.
+- A backlog of 375 ms that grew for two intervals counted as an overload.
+
+The client's estimator had 25 mutable fields and five limits, with constants [fitted to the tests](overload.md).
+
+## The plan, and where it changed
+
+The design review proposed that the owner schedules by deficit round robin, detects a standing queue as CoDel does, and states a rate that the client only obeys. The queues are built. The decision stayed in the client, for these reasons, which are calculated and not measured:
+
+| Obstacle | Reason |
+|---|---|
+| A broker sees the delay too late. | At *k* times the capacity, the delay of the batch that leaves a queue at time *t* is (1 − 1/*k*) *t*, while a write that is accepted then waits (*k* − 1) *t*. At ten times, the broker has seen 135 ms when new writes already need 1.35 s. Only the backlog shows that, and most of it is in the client. |
+| A report of the backlog waits in the same socket. | When a loop is the limit, that is where the queue stands. |
+| A standing queue is no reason to refuse. | With a broker down, the delay stays at 100 to 300 ms for seconds, and every write commits. CoDel would refuse there, and during the catch-up after a stall. A latency of 240 ms without any queue looks the same. |
+| A rate does not bound the backlog. | After a loss of capacity, a token bucket keeps admitting until the next notice. A limit of the rate times a duration stops by itself. |
+
+The broker knows one thing that the client cannot: the fair share. So it states that rate, in the existing `FairShare`, and the wire format is unchanged.
+
+## Design
+
+- **One measure.** The queueing delay is the growth of the oldest write's age while acknowledgements arrive. The longest stall is subtracted, and that deduction shrinks with the age. So a catch-up has no queueing delay, however long it takes.
+- **One trigger,** near the deadline: a backlog of 0.9 s, or 0.6 s in a surge. A delay of 750 ms also triggers, so that all producers behind one queue get a limit. Otherwise the first ones would drain the queue for the others.
+- **One law.** The limit is 0.15 s of the own rate plus 0.15 s of the share, as in FAST TCP. Behind one queue with the delay *d*, the rate *r* satisfies *r* (*d* − 0.15 s) = 0.15 s × share, so it is the same for all.
+- **Queues** (`ProducerQueues`) stand before the two places that dropped batches: the owner's log, and a follower's link. The uncongested path costs one test of a map and one comparison.
+
+## Steps
+
+Cases are those of `OverloadTest` (29, seed 1). *Step* is `PeakCluster` from 2.2 to 4 times the peak, and *ramp* and *jump* start at the peak, with four seeds each.
+
+| Version | Result |
+|---|---|
+| Every wait over 100 ms is a stall, and stalls add up | 9 cases failed, with up to 25,631 failed writes. A group commit of 256 KiB at 2 MB/s takes 128 ms, so an overload looked like one long stall. |
+| Only the longest stall counts; the rate omits only waits over 200 ms | 4 cases failed. |
+| Queues; a drop triggers; late outcomes count toward the rate | 2 failed. Before, a producer with 64 KiB batches had an acknowledgement every 300 ms, and its rate was ten times too high. |
+| No limit at all in a stall | 1,558 unknown writes: a sixfold surge queued 6 MB before its first acknowledgement. The stall has a limit of two write timeouts now. A minimum of 2 MiB for it failed `BoundedMemoryTest`, so it is 256 KiB as before. |
+| Every drop triggers | 4 to 809 refusals in a slowdown of 0.6 s at 1.2 to 1.6 times the peak, with a broker down. |
+| No drop triggers below a backlog of 0.9 s | 0, 0, 0 and 157 refusals there. But 5 of 12 overload runs had unknown writes: the producer's rate fell by half again after the trigger. |
+| A surge triggers at 0.6 s; the queues omit retransmitted duplicates | 2 of 12, both in the step. After a drop, the smaller send window cut the rate to a third. |
+| A drop triggers in a surge (chosen) | 0 of 4 in the step, with a longest latency of 1,388 ms. |
+
+The margin of the step is thin, and a sudden tenfold loss of capacity still fails writes, as it [must](bugs/overload-fails-accepted-writes.md).
+
+## Count
+
+| | Before | After |
+|---|---|---|
+| Rules that start an overload limit | 5: growth in two intervals, severe growth, small backlogs, a missed deadline, a drop | 3: the backlog, the delay, a drop in a surge |
+| Mutable fields of `AdmissionControl` | 25 | 13 |
+| Estimators of the share | 2, in the broker and in the client | 1 |
+| Rules that drop a batch | 2 | 1 |
+| Timers | The throttle | The same |
