@@ -127,33 +127,30 @@ class LoadBalanceTest {
   }
 
   @Test
-  void leavesModerateImbalanceOfGroupsUntilBrokerIsSaturated() {
+  void evensOutModerateImbalanceOfGroupsWithoutLoadingSaturatedBroker() {
     IntToLongFunction rates = createRates(stream -> getGroup(stream).equals("1") ? 8 : 5);
-    setRates(rates);
-    verifyNoMoveFor(40_000);
-
-    saturateBroker("broker-a1");
     saturateBroker("broker-b3");
-    cluster.runMillis(10_000);
+    setRates(rates);
+    cluster.runMillis(15_000);
 
     Map<String, Long> ratesByGroup = sumRates(rates, LoadBalanceTest::getGroup);
-    assertThat(ratesByGroup.get("1")).isLessThan(8 * MEGABYTE * STREAM_COUNT / GROUP_COUNT);
+    assertThat((double) ratesByGroup.get("1")).isLessThan(1.15 * ratesByGroup.get("2"));
     assertThat(ratesByGroup.get("3"))
         .isLessThanOrEqualTo(5 * MEGABYTE * STREAM_COUNT / GROUP_COUNT);
+    verifyNoMoveFor(40_000);
   }
 
   @Test
-  void evensOutOwnersWithinGroupSoonAfterLoadStarts() {
+  void evensOutOwnersSoonAfterLoadStarts() {
     IntToLongFunction rates = createRates(stream -> stream.ownerId().equals("broker-a1") ? 15 : 5);
-    Map<String, Long> ratesByGroup = sumRates(rates, LoadBalanceTest::getGroup);
     setRates(rates);
     verifyNoMoveFor(1_500);
 
     cluster.runMillis(15_000);
 
     assertThat(sumRates(rates, StreamMetadata::ownerId))
-        .containsEntry("broker-a1", 3 * 15 * MEGABYTE);
-    assertThat(sumRates(rates, LoadBalanceTest::getGroup)).isEqualTo(ratesByGroup);
+        .containsEntry("broker-a1", 2 * 15 * MEGABYTE);
+    assertThat(getSpread(sumRates(rates, LoadBalanceTest::getGroup))).isLessThan(1.15);
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.orderbus.controller.ownership;
 
-import io.orderbus.controller.ownership.MovePolicy.Verdict;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import java.time.Duration;
 import java.util.List;
@@ -44,12 +43,6 @@ final class Balancer {
   private long nextReliefNanos;
   private long nextRoundNanos;
   private long lastBalancedNanos;
-  private long lastNonUrgentNanos;
-
-  /**
-   * What the moves of the current series need. An urgent series continues until the loads are even.
-   */
-  private Verdict minVerdict = Verdict.COSTLY;
 
   /** The moves that the current round may still make. A large round takes several plans. */
   private int remainingMoveCount;
@@ -74,10 +67,9 @@ final class Balancer {
     lastLoadedMoveNanos = nowNanos;
   }
 
-  /** Restarts the periods for which an imbalance must last, which only a leader observes. */
+  /** Restarts the period for which an imbalance must last, which only a leader observes. */
   void restartObservation(long nowNanos) {
     lastBalancedNanos = nowNanos;
-    lastNonUrgentNanos = nowNanos;
     remainingMoveCount = 0;
   }
 
@@ -107,7 +99,6 @@ final class Balancer {
     planMovesToPreferredZones(round, policy, selector);
     if (round.getAssignments().isEmpty() && isRoundDue(round, policy, nowNanos)) {
       lastBalancedNanos = nowNanos;
-      lastNonUrgentNanos = nowNanos;
       remainingMoveCount = getMaxMoveCount(round);
       continueRound(round, policy, nowNanos);
     }
@@ -127,44 +118,28 @@ final class Balancer {
     }
   }
 
-  /** Returns whether an imbalance has lasted for its delay. Sets {@link #minVerdict}. */
+  /** Returns whether an imbalance has lasted for its delay. */
   private boolean isRoundDue(AssignmentRound round, MovePolicy policy, long nowNanos) {
     long timeSinceMoveNanos = nowNanos - lastLoadedMoveNanos;
     if (getMeasuredFraction(round) == 0 || timeSinceMoveNanos <= SETTLING_NANOS) {
       return true;
     }
     double tolerance = START_TOLERANCE * getMeasuredFraction(round);
-    if (!new MoveSearch(round, policy.createScope(Verdict.URGENT), tolerance).hasMove()) {
-      lastNonUrgentNanos = nowNanos;
-      if (!new MoveSearch(round, policy.createScope(Verdict.CHEAP), tolerance).hasMove()) {
-        lastBalancedNanos = nowNanos;
-      }
+    if (!new MoveSearch(round, policy, tolerance).hasMove()) {
+      lastBalancedNanos = nowNanos;
     }
     boolean isRepeat = timeSinceMoveNanos < REPEAT_WINDOW_NANOS;
-    long delayNanos = isRepeat ? REPEAT_DELAY_NANOS : FIRST_DELAY_NANOS;
-    if (nowNanos - lastNonUrgentNanos >= delayNanos) {
-      minVerdict = Verdict.COSTLY;
-    } else if (nowNanos - lastBalancedNanos >= delayNanos) {
-      minVerdict = Verdict.CHEAP;
-    } else {
-      return false;
-    }
-    return true;
+    return nowNanos - lastBalancedNanos >= (isRepeat ? REPEAT_DELAY_NANOS : FIRST_DELAY_NANOS);
   }
 
   private void continueRound(AssignmentRound round, MovePolicy policy, long nowNanos) {
     double measuredFraction = getMeasuredFraction(round);
-    boolean isLoaded = measuredFraction > 0;
-    var search =
-        new MoveSearch(
-            round,
-            policy.createScope(isLoaded ? minVerdict : Verdict.HARMFUL),
-            STOP_TOLERANCE * measuredFraction);
+    var search = new MoveSearch(round, policy, STOP_TOLERANCE * measuredFraction);
     boolean mayHaveMoves =
         search.addMoves(Math.min(remainingMoveCount, StreamCursor.MAX_VISITS_PER_PLAN), "balance");
     int moveCount = round.getAssignments().size();
     remainingMoveCount = mayHaveMoves ? remainingMoveCount - moveCount : 0;
-    if (moveCount > 0 && isLoaded) {
+    if (moveCount > 0 && measuredFraction > 0) {
       lastLoadedMoveNanos = nowNanos;
     } else if (moveCount > 0 && stability.isStarting()) {
       nextRoundNanos = nowNanos;

@@ -20,7 +20,10 @@ import java.util.stream.Collectors;
  * The model serves successive plans, until a node changes.
  */
 final class LoadModel {
-  /** An owner sends each entry to three targets. A follower or target sends it about once. */
+  /**
+   * An owner also orders and uploads each entry, and it or its local target sends three copies. A
+   * follower or another target sends about one.
+   */
   private static final int OWNER_FACTOR = 3;
 
   private static final class NodeLoad {

@@ -7,26 +7,11 @@ import java.util.Set;
 import java.util.stream.Collectors;
 
 /**
- * Weighs the move of a loaded stream against its cost. Every move stalls the stream. One to a
- * broker that is no follower stalls it for longer, since its followers and clients move too. See
- * journal/placement.md.
+ * The moves that balancing may make. Under load, none adds load to a saturated broker. While a
+ * broker is down or in its hold-down, its return would undo a move, so a move must then relieve a
+ * saturated broker. See journal/placement.md.
  */
-final class MovePolicy {
-  /** In ascending order. */
-  enum Verdict {
-    /**
-     * It loads a saturated broker, or a broker's return would undo it. Only idle streams move so.
-     */
-    HARMFUL,
-    /** The destination is no follower. */
-    COSTLY,
-    CHEAP,
-    /** It relieves a saturated broker, or nodes with a multiple of the destination's load. */
-    URGENT
-  }
-
-  private static final double URGENT_LOAD_RATIO = 2;
-
+final class MovePolicy implements MoveSearch.Scope {
   private final AssignmentRound round;
   private final BrokerStability stability;
   private final Set<String> saturatedBrokerIds;
@@ -52,42 +37,20 @@ final class MovePolicy {
     return allBrokersStable;
   }
 
-  boolean isDestination(NodeHealth broker) {
+  @Override
+  public boolean isDestination(NodeHealth broker) {
     return stability.isStable(broker) && !stability.sharesZoneWithFailedPath(broker);
   }
 
-  /** Returns the scope of the moves with at least {@code minVerdict}. */
-  MoveSearch.Scope createScope(Verdict minVerdict) {
-    return new MoveSearch.Scope() {
-      @Override
-      public boolean isDestination(NodeHealth broker) {
-        return MovePolicy.this.isDestination(broker);
-      }
-
-      @Override
-      public boolean permitsTransfer(NodeHealth source, NodeHealth destination) {
-        return evaluateMove(source, destination).compareTo(minVerdict) >= 0;
-      }
-    };
-  }
-
-  private Verdict evaluateMove(NodeHealth source, NodeHealth destination) {
-    LoadModel loads = round.getLoads();
-    if (loadsSaturatedBroker(source, destination)) {
-      return Verdict.HARMFUL;
+  @Override
+  public boolean permitsTransfer(NodeHealth source, NodeHealth destination) {
+    // Without load, a move costs nothing.
+    if (round.getStreams().getTotalWeight() == round.getStreams().getStreamCount()) {
+      return true;
     }
-    if (loadsSaturatedBroker(/* source= */ destination, /* destination= */ source)) {
-      return Verdict.URGENT;
-    }
-    if (!allBrokersStable) {
-      return Verdict.HARMFUL;
-    }
-    if (loads.getMeanLoad(source) >= URGENT_LOAD_RATIO * loads.getMeanLoad(destination)) {
-      return Verdict.URGENT;
-    }
-    return loads.getFollowerIds(source).contains(destination.getNodeId())
-        ? Verdict.CHEAP
-        : Verdict.COSTLY;
+    return !loadsSaturatedBroker(source, destination)
+        && (allBrokersStable
+            || loadsSaturatedBroker(/* source= */ destination, /* destination= */ source));
   }
 
   /** Only the destination and its followers can gain load. */
