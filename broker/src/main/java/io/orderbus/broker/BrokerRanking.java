@@ -20,6 +20,9 @@ import java.util.Map;
  * <p>The brokers of the stream's group precede all others, even those in the client's zone. They
  * already have the stream in memory. Any other broker would copy it in addition to the streams of
  * its own group, and would read the targets for the entries that its new clients lack.
+ *
+ * <p>In other zones, the owner precedes the follower, which would receive and forward each append
+ * in addition.
  */
 final class BrokerRanking {
   private BrokerRanking() {}
@@ -36,11 +39,6 @@ final class BrokerRanking {
         zones.stream()
             .flatMap(zone -> Placement.findServingBroker(metadata, stream, zone).stream())
             .toList();
-    // A client without a local broker stays on a remote one. A follower is as fast as the owner
-    // then, and its loop has less work for each entry.
-    boolean prefersOwner =
-        !zones.contains(clientZone)
-            || group.stream().anyMatch(node -> node.zone().equals(clientZone));
     // The sort is stable, so each zone keeps the order of Placement.rankNodes.
     List<NodeInfo> brokers =
         zones.stream()
@@ -50,7 +48,7 @@ final class BrokerRanking {
                 Comparator.comparing((NodeMetadata node) -> node.status() != NodeStatus.UP)
                     .thenComparing(node -> !group.contains(node.info()))
                     .thenComparing(node -> !node.info().zone().equals(clientZone))
-                    .thenComparing(node -> stream.isOwnedBy(node.info()) != prefersOwner))
+                    .thenComparing(node -> !stream.isOwnedBy(node.info())))
             .map(NodeMetadata::info)
             .toList();
     return preferEachZone(brokers);
