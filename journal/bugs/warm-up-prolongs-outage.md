@@ -5,7 +5,7 @@ while every takeover waited for it.
 
 **Cause.** Only a node of another zone that was not up counted as an outage.
 
-**Fix.** The watch asks the leader for the cluster's status, and any `UNAVAILABLE` verdict counts too. The cost is that an unrelated move during a warm-up can end it early.
+**Fix.** The watch asks the leader for the cluster's status, and any `UNAVAILABLE` verdict counts too. The cost was that an unrelated move [ended a warm-up early](handover-ends-warm-up.md).
 
 **What failed.** Rules on the metadata alone, three times:
 
