@@ -106,6 +106,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [The CPU time of an idle controller](controller-idle-cost.md)
 - [One scheduler for background work](background-scheduler.md)
 - [Recovery must not take what appends need](recovery-load.md)
+- [A broker's loss and return at the peak](return-at-peak.md)
 - [2,000 streams](many-streams.md)
 - [Control traffic](control-traffic.md)
 

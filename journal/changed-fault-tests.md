@@ -37,6 +37,17 @@ The other changes follow renamed classes or new parameters.
 A second model read the change of its fault injection. Four cases now remove the objects while the servers are stopped, and a new case keeps the
 former order. One case fails every upload that contains offset 29, which includes the former ones. No assertion, limit or seed changed, so they are as strict.
 
+## Placement, routes and the warm-up
+
+These tested policies that [were replaced](return-at-peak.md).
+
+| Test | Replacement |
+|---|---|
+| `LoadBalanceTest.leavesModerateImbalanceOfGroupsUntilBrokerIsSaturated` | `evensOutModerateImbalanceOfGroupsWithoutLoadingSaturatedBroker`, with the same rates. It requires even groups, no load for the saturated one, and then no move for 40 s. |
+| `LoadBalanceTest.evensOutOwnersWithinGroupSoonAfterLoadStarts` | `evensOutOwnersSoonAfterLoadStarts`. The busy owner keeps two streams instead of three, and the groups end within 15% instead of unchanged. |
+| `ProducerMoveTest.usesFollowerOfAnotherZoneUntilItsBrokerReturns` | `usesOwnerUntilItsBrokerReturns`, which expects the owner. |
+| `OutageWatchTest` | `OutageDetectorTest`, with the same cases and results. Their reports now include a connected broker, because one method makes both checks. |
+
 ## `EvictionOrderTest`
 
 `commitsEveryWriteOfMoreActiveProducersThanRows` was expected to fail, and required that an eleventh producer is served by ten rows. The product now refuses that open.

@@ -198,6 +198,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A command that timed out overrode a later, confirmed one](unchanged-command-not-ordered.md)
 - [An unreachable owner kept its streams](unreachable-owner-keeps-streams.md)
 - [The last target's warm-up prolonged a total outage](warm-up-prolongs-outage.md)
+- [A handover ended a restarted broker's warm-up](handover-ends-warm-up.md)
 - [`node drain` of a lost target never ended](drain-of-lost-target.md)
 - [A duplicate process witnessed a controller's clean stop](duplicate-is-zone-witness.md)
 - [A target stayed down after its duplicate had ended](duplicate-keeps-target-down.md)

@@ -34,12 +34,11 @@ final class ProducerMoveTest {
   private final ServerHost follower = getGroupBroker(zone);
 
   @Test
-  void usesFollowerOfAnotherZoneUntilItsBrokerReturns() {
-    ServerHost remoteFollower = getGroupBroker(venue.getFollowerZones().getLast());
+  void usesOwnerUntilItsBrokerReturns() {
     follower.kill();
     venue.runFor(ofSeconds(1));
 
-    assertThat(listBrokersInUse()).containsExactly(remoteFollower.getName());
+    assertThat(listBrokersInUse()).containsExactly(venue.getOwner().getName());
 
     follower.start();
     venue.runFor(ofSeconds(4));
