@@ -11,6 +11,7 @@ import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Identity;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes one connection's frames back to back into direct buffers, until they are written to the
@@ -22,6 +23,7 @@ final class FrameWriter {
   /** A buffer of this size takes no further frame, which bounds the copying as buffers grow. */
   private static final int FULL_BUFFER_BYTES = 128 << 10;
 
+  private static final int MAX_EXPECTED_BYTES = 256 << 10;
   private static final int MAX_CLOSE_REASON_LENGTH = 1024;
 
   /** One for each write in flight, and one to encode into. */
@@ -119,11 +121,18 @@ final class FrameWriter {
       if (!spareBuffers.isEmpty() && spareBuffers.getFirst().refCnt() == 1) {
         output = spareBuffers.removeFirst().clear();
       } else {
-        output = allocator.directBuffer(output == null ? MIN_BUFFER_BYTES : 2 * FULL_BUFFER_BYTES);
+        output = allocateBufferAfter(output == null ? spareBuffers.peekLast() : output);
       }
       buffers.addLast(output);
     }
     return output;
+  }
+
+  /** Expects as many bytes as {@code previous} took, because a buffer that grows is copied. */
+  private ByteBuf allocateBufferAfter(@Nullable ByteBuf previous) {
+    int expectedBytes = previous == null ? 0 : Math.min(previous.writerIndex(), MAX_EXPECTED_BYTES);
+    return allocator.directBuffer(
+        Math.max(MIN_BUFFER_BYTES, 2 * Integer.highestOneBit(expectedBytes)));
   }
 
   private static int beginFrame(ByteBuf output, int type) {
