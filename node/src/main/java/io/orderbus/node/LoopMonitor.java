@@ -3,7 +3,10 @@ package io.orderbus.node;
 import io.orderbus.transport.EventLoop;
 import java.util.concurrent.TimeUnit;
 
-/** Measures the queueing delay of an event loop, as the mean lateness of a timer. */
+/**
+ * Measures the queueing delay of an event loop, as the mean lateness of a timer. Socket threads and
+ * read limits keep the iterations of a saturated node short, so their delay counts too.
+ */
 public final class LoopMonitor {
   /** An order passes a broker's loop about three times, and should be acknowledged within 10 ms. */
   private static final long SATURATION_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(2);
@@ -33,9 +36,8 @@ public final class LoopMonitor {
   private void addSample() {
     long elapsedNanos = eventLoop.getTimeNanos() - sampleNanos;
     sampleNanos += elapsedNanos;
+    long latenessNanos = Math.max(elapsedNanos - intervalNanos, eventLoop.getSocketDelayNanos());
     // A pause of any length counts as one interval.
-    delayNanos +=
-        (Math.clamp(elapsedNanos - intervalNanos, 0, intervalNanos) - delayNanos)
-            / windowSampleCount;
+    delayNanos += (Math.clamp(latenessNanos, 0, intervalNanos) - delayNanos) / windowSampleCount;
   }
 }

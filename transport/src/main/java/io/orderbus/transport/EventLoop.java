@@ -45,6 +45,15 @@ public interface EventLoop {
    */
   boolean hasUnreadRequests();
 
+  /**
+   * Returns the queueing that a timer's lateness does not show: the delay of the slowest socket
+   * thread, or for how long every iteration has left {@linkplain #hasUnreadRequests requests
+   * unread}. The default is for a loop without real sockets.
+   */
+  default long getSocketDelayNanos() {
+    return 0;
+  }
+
   /** Runs {@code task} once, after {@code delayNanos}. */
   Cancellable schedule(long delayNanos, Runnable task);
 

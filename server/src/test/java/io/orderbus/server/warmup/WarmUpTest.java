@@ -44,7 +44,7 @@ class WarmUpTest {
             new WarmUp.Options(
                 role,
                 usesTls,
-                new NettyRuntime.Options(Duration.ZERO, role == Role.BROKER ? 1 : 0)),
+                new NettyRuntime.Options(Duration.ZERO, role == Role.CONTROLLER ? 0 : 1)),
             Duration.ZERO,
             // A server's own timeout would make this a test of the machine's speed.
             new CompletableFuture<>().orTimeout(5, TimeUnit.MINUTES));

@@ -53,6 +53,7 @@ final class NettyEventLoop implements EventLoop {
   private boolean working;
   private boolean readLimitReached;
   private boolean previousReadLimitReached;
+  private long unreadSinceNanos;
   private long workStartNanos;
   private long outputBytes;
   private volatile boolean stopped;
@@ -134,6 +135,12 @@ final class NettyEventLoop implements EventLoop {
   @Override
   public boolean hasUnreadRequests() {
     return readLimitReached || previousReadLimitReached;
+  }
+
+  @Override
+  public long getSocketDelayNanos() {
+    long unreadNanos = previousReadLimitReached ? System.nanoTime() - unreadSinceNanos : 0;
+    return Math.max(unreadNanos, socketThreads.getDelayNanos());
   }
 
   @Override
@@ -297,6 +304,9 @@ final class NettyEventLoop implements EventLoop {
     }
     runAll(deferredTasks);
     runAll(flushTasks);
+    if (readLimitReached && !previousReadLimitReached) {
+      unreadSinceNanos = System.nanoTime();
+    }
     previousReadLimitReached = readLimitReached;
     readLimitReached = false;
     if (working) {

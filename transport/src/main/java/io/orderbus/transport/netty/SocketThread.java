@@ -12,6 +12,8 @@ class SocketThread extends SingleThreadIoEventLoop {
   private final SocketBuffers buffers;
   private final Consumer<Throwable> errorHandler;
   private final CompletableFuture<Void> termination = new CompletableFuture<>();
+  private long probeStartNanos;
+  private CompletableFuture<Long> probeDelay = CompletableFuture.completedFuture(0L);
 
   /**
    * @param errorHandler receives the error that ends the thread, on that thread
@@ -37,6 +39,19 @@ class SocketThread extends SingleThreadIoEventLoop {
   /** Returns a future that completes when the thread has stopped and closed its sockets. */
   final CompletableFuture<Void> getTermination() {
     return termination;
+  }
+
+  /**
+   * Returns how long the last probe has waited for this thread, and starts the next one if that has
+   * run. Call it on the event loop.
+   */
+  final long measureDelayNanos(long nowNanos) {
+    long delayNanos = probeDelay.getNow(nowNanos - probeStartNanos);
+    if (probeDelay.isDone() && !isShuttingDown()) {
+      probeStartNanos = nowNanos;
+      probeDelay = CompletableFuture.supplyAsync(() -> System.nanoTime() - nowNanos, this);
+    }
+    return delayNanos;
   }
 
   final void requestStop() {

@@ -52,6 +52,7 @@ final class SocketThreads {
   private final List<Meter> meters = new ArrayList<>();
   private long intervalStartNanos = System.nanoTime();
   private int unregisteredCount;
+  private long delayNanos;
 
   SocketThreads(List<SocketThread> threads, SocketPlacement placement) {
     this.threads = List.copyOf(threads);
@@ -79,6 +80,11 @@ final class SocketThreads {
     return unregisteredCount > 0;
   }
 
+  /** Returns how long a task has recently waited for the slowest other thread with a socket. */
+  long getDelayNanos() {
+    return delayNanos;
+  }
+
   /** Call it every {@link #INTERVAL_NANOS}. */
   void placeSockets() {
     long nowNanos = System.nanoTime();
@@ -88,6 +94,14 @@ final class SocketThreads {
     for (Meter meter : meters) {
       loads.add(meter.finishInterval(seconds));
     }
+    delayNanos =
+        loads.stream()
+            .mapToInt(SocketPlacement.Load::threadIndex)
+            .filter(index -> index != 0)
+            .distinct()
+            .mapToLong(index -> threads.get(index).measureDelayNanos(nowNanos))
+            .max()
+            .orElse(0);
     int[] threadIndexes = placement.assignThreads(loads, threads.size());
     for (int index = 0; index < threadIndexes.length; index++) {
       Meter meter = meters.get(index);

@@ -3,6 +3,7 @@ package io.orderbus.transport.netty;
 import static io.orderbus.transport.netty.TestRuntime.LONG_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.Address;
@@ -23,6 +24,7 @@ import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -299,6 +301,37 @@ class ConnectionTest extends LoopbackTestBase {
     await().untilTrue(wasBehind);
     server.runOnLoop(slowTask::cancel);
     await().until(() -> !server.runtime.invokeAndWait(server.eventLoop::hasUnreadRequests));
+  }
+
+  @Test
+  void reportsDelayWhileEveryIterationLeavesRequestsUnread() throws Exception {
+    Connection connection = openConnection(server.listen(LONG_TIMEOUT, serverHandler));
+    Message message = createAppend(64 << 10);
+    AtomicLong maxDelayNanos = new AtomicLong();
+    Cancellable slowTask =
+        server.eventLoop.scheduleRepeating(
+            1,
+            () -> {
+              maxDelayNanos.accumulateAndGet(server.eventLoop.getSocketDelayNanos(), Math::max);
+              LockSupport.parkNanos(Duration.ofMillis(10).toNanos());
+            });
+
+    client.runOnLoop(() -> IntStream.range(0, 512).forEach(index -> connection.send(message)));
+
+    await().until(() -> maxDelayNanos.get() >= Duration.ofMillis(30).toNanos());
+    server.runOnLoop(slowTask::cancel);
+    await().until(() -> server.getSocketDelay().toMillis() < 30);
+  }
+
+  @Test
+  void reportsDelayWhileSocketThreadIsBusy() throws Exception {
+    assumeTrue(hasSocketThread);
+    openConnection(server.listen(LONG_TIMEOUT, serverHandler));
+
+    client.pauseSocketThread(Duration.ofSeconds(1));
+
+    await().until(() -> client.getSocketDelay().toMillis() >= 200);
+    await().until(() -> client.getSocketDelay().toMillis() < 200);
   }
 
   @Test

@@ -172,6 +172,10 @@ final class TestRuntime implements AutoCloseable {
     started.join();
   }
 
+  Duration getSocketDelay() {
+    return Duration.ofNanos(runtime.invokeAndWait(eventLoop::getSocketDelayNanos));
+  }
+
   long getAllocatedBytes() {
     return allocator.metric().usedDirectMemory() + allocator.metric().usedHeapMemory();
   }
