@@ -52,3 +52,25 @@ each producer's buffers, probably cache misses: a gateway's batch has about two 
 With TLS, in an overloaded run, the library and its copies took about a quarter of the loop, and writes with encryption 44%.
 [A second thread for sockets and TLS](socket-thread.md) would take about 40% off the loop. But a zone's servers already use 4.5 of their 5 cores in this rig, so
 I expect it to raise one stream's limit, and not to fix venue peak here. That is an estimate.
+
+## Re-examined with forwarding
+
+**Question.** At the peak, client loops wait 2.7 cores for a CPU while 9 threads idle. Do other rules for pacing, polling or placement help?
+One run of `venue-peak.yaml` with TLS went through these variants for 4 s each, on an idle machine without steal time. The commit "Trace the age of each write in the prototype" has the switches.
+Cells are ack p50 and p99 in ms, and thousands of packets per second. No phase rejected an order.
+
+| Variant | First round | Second round | At 1.5 times the peak |
+|---|---|---|---|
+| Unchanged | 5.7, 13.5; 292 | 5.5, 12.3; 303 | 8.9, 24.2; 248 |
+| Clients may also use the servers' two shared cores | 6.1, 28.0; 278 | 5.9, 12.3; 266 | 11.4, 30.2; 219 |
+| A client's period is at least 1.2 ms | 6.4, 22.4; 245 | 6.0, 11.2; 262 | 10.5, 30.7; 208 |
+| A pinned target polls | 5.4, 11.5; 312 | 5.5, 12.6; 300 | |
+| A target's period is at least 0.4 ms | 6.1, 13.6; 270 | 5.9, 10.8; 282 | |
+| Read limits are 8 times as high | 5.2, 11.4; 331 | | 7.5, 23.9; 269 |
+
+**No variant differs from the others by more than the unchanged phases do,** which had a p99 of 12.3 to 35.6 ms. So no rule changed. The median follows the packet rate across all variants,
+which suggests that it follows the host's speed. In an earlier run, a broker period of 0.6 ms gained nothing either.
+
+The trace still points at the brokers. At the peak, the p99 of a broker's iteration was 3.7 ms, of a client's 2.4 and of a target's 0.9. A write's age, when the receiver handled it, had a p99 of
+3.4 ms between brokers, 2.7 from a client, 2.4 from a target, 2.2 to a client, 1.4 between targets and 0.9 from a broker to a target.
+At 1.5 times the peak, bytes from clients had a p99 of 33 ms. That is probably the hot matcher's connection at its read limit: 256 KiB in an iteration of 6.6 ms are 40 MB/s, and it sends 63.
