@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.feed.FeedServer;
 import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.role.BrokerContext;
-import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.session.ClientConnection;
 import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.node.access.AccessPolicy;
@@ -30,7 +29,6 @@ import java.util.Optional;
 /** Handles the connections that clients and followers open to this broker. */
 final class InboundConnections implements ConnectionHandler {
   private final EventLoop eventLoop;
-  private final BrokerCounters counters;
   private final StreamRegistry streams;
   private final RequestRouter requests;
   private final ClientAuthorizer authorizer;
@@ -47,7 +45,7 @@ final class InboundConnections implements ConnectionHandler {
     this.feeds = feeds;
     this.authorizer = new ClientAuthorizer(broker.eventLoop(), broker.metadata(), policy);
     this.eventLoop = broker.eventLoop();
-    this.counters = broker.counters();
+    broker.counters().setClients(clients.keySet());
     this.streams = streams;
     this.requests = new RequestRouter(broker, streams, pathMonitor);
   }
@@ -88,7 +86,6 @@ final class InboundConnections implements ConnectionHandler {
     switch (connection.getPeer().role()) {
       case CLIENT -> {
         clients.put(connection, new ClientConnection(connection, eventLoop, streams::findStream));
-        counters.setClientCount(clients.size());
       }
       case BROKER -> {}
       case STORAGE, CONTROLLER -> connection.close("this address belongs to a broker");
@@ -126,7 +123,6 @@ final class InboundConnections implements ConnectionHandler {
     ClientConnection client = clients.remove(connection);
     if (client != null) {
       client.handleClose();
-      counters.setClientCount(clients.size());
     } else {
       streams.getOwners().forEach(owner -> owner.removeFollower(connection));
       feeds.handleClose(connection);

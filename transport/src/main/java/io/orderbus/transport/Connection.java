@@ -84,11 +84,16 @@ public interface Connection {
   }
 
   /**
-   * Sets whether an outbound connection between nodes enters standby whenever this end has nothing
-   * to send. In standby, the keepalive interval and the idle timeout of both ends are 100 times as
-   * long. So an unused connection costs almost nothing, but may be dead although it is open.
+   * Sets whether an outbound connection enters standby whenever this end has nothing to send. In
+   * standby, the keepalive interval and the idle timeout of both ends are 100 times as long. So an
+   * unused connection costs almost nothing, but may be dead although it is open.
    */
   default void setStandby(boolean standby) {}
+
+  /** Returns whether this end is in {@linkplain #setStandby standby}. */
+  default boolean isInStandby() {
+    return false;
+  }
 
   /**
    * Records that an outbound connection, open or closed, has reached the wrong process, so that the

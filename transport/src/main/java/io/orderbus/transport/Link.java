@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,21 @@ public final class Link {
     default void handleDisconnect(String reason) {}
   }
 
+  /** How soon a link without a connection dials. */
+  public enum Dialing {
+    NEVER,
+
+    /** With longer delays, so that thousands of unused links leave a restarted peer time. */
+    SLOWLY,
+    PROMPTLY
+  }
+
   private record PendingCall(Consumer<Result> callback, Cancellable timeout) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(Link.class);
+
+  private static final int SLOW_REDIAL_FACTOR = 32;
+  private static final String CONNECTING = "connecting";
 
   private final EventLoop eventLoop;
   private final Network network;
@@ -49,7 +62,9 @@ public final class Link {
   private final ConnectionHandler handler = new Handler();
   private final Map<Long, PendingCall> pendingCalls = new LinkedHashMap<>();
 
-  private Connection connection;
+  private @Nullable Connection connection;
+  private Dialing dialing;
+  private boolean redialPending;
   private Cancellable redialTimer = Cancellable.NONE;
   private long nextRequestId;
   private boolean connected;
@@ -61,7 +76,7 @@ public final class Link {
 
   private boolean closed;
   private boolean standby;
-  private String disconnectReason = "connecting";
+  private String disconnectReason = CONNECTING;
 
   /** Starts to connect to any peer, which sends nothing but responses. */
   public Link(EventLoop eventLoop, Network network, Address address) {
@@ -85,12 +100,26 @@ public final class Link {
       Address address,
       @Nullable ExpectedPeer expectedPeer,
       Listener listener) {
+    this(eventLoop, network, address, expectedPeer, listener, Dialing.PROMPTLY);
+  }
+
+  /** The same, but it connects only if {@code dialing} allows that. */
+  public Link(
+      EventLoop eventLoop,
+      Network network,
+      Address address,
+      @Nullable ExpectedPeer expectedPeer,
+      Listener listener,
+      Dialing dialing) {
     this.eventLoop = eventLoop;
     this.network = network;
     this.address = address;
     this.expectedPeer = expectedPeer;
     this.listener = listener;
-    this.connection = dial();
+    this.dialing = dialing;
+    if (dialing != Dialing.NEVER) {
+      dial();
+    }
   }
 
   public Address getAddress() {
@@ -116,12 +145,12 @@ public final class Link {
   }
 
   public boolean isWritable() {
-    return connected && connection.isWritable();
+    return connected && getConnection().isWritable();
   }
 
   /** See {@link Connection#prioritizeInput}. Call it after each connect. */
   public void prioritizeInput() {
-    connection.prioritizeInput();
+    getConnection().prioritizeInput();
   }
 
   /** See {@link Connection#markRemote}. Call it after each connect. */
@@ -131,22 +160,22 @@ public final class Link {
 
   /** See {@link Connection#isSilent}. */
   public boolean isSilent() {
-    return connected && connection.isSilent();
+    return connected && getConnection().isSilent();
   }
 
   /** See {@link Connection#isSilentFor}. */
   public boolean isSilentFor(long durationNanos) {
-    return connected && connection.isSilentFor(durationNanos);
+    return connected && getConnection().isSilentFor(durationNanos);
   }
 
   /** Returns the other end of a link that {@link #isConnected is connected}. */
   public Identity getPeer() {
-    return connection.getPeer();
+    return getConnection().getPeer();
   }
 
   /** Returns the wire version of a link that {@link #isConnected is connected}. */
   public int getWireVersion() {
-    return connection.getWireVersion();
+    return getConnection().getWireVersion();
   }
 
   /** Returns why the last connection closed or failed to open. */
@@ -160,10 +189,23 @@ public final class Link {
     updateStandby();
   }
 
+  /** Sets the policy, and dials at once if it is a sooner one and the link waits to dial. */
+  public void setDialing(Dialing newDialing) {
+    boolean isSooner = newDialing.compareTo(dialing) > 0;
+    dialing = newDialing;
+    if (isSooner && !closed && (connection == null || redialPending)) {
+      redialTimer.cancel();
+      // The last failure may be seconds old, so it is no evidence any more.
+      failedDialStartNanos = OptionalLong.empty();
+      disconnectReason = CONNECTING;
+      dial();
+    }
+  }
+
   /** Sends {@code message} if the link is connected, and otherwise drops it. */
   public void send(Message message) {
     if (connected) {
-      connection.send(message);
+      getConnection().send(message);
     }
   }
 
@@ -188,7 +230,9 @@ public final class Link {
 
   /** Closes the current connection, so that the link dials again. */
   public void reconnect(String reason) {
-    connection.close(reason);
+    if (connection != null) {
+      connection.close(reason);
+    }
   }
 
   /** Closes the connection for good. Pending calls fail later. */
@@ -196,7 +240,7 @@ public final class Link {
     closed = true;
     connected = false;
     redialTimer.cancel();
-    connection.close("link closed");
+    reconnect("link closed");
   }
 
   private static void rejectMessage(Message message) {
@@ -205,7 +249,7 @@ public final class Link {
 
   private void updateStandby() {
     if (connected) {
-      connection.setStandby(standby && pendingCalls.isEmpty());
+      getConnection().setStandby(standby && pendingCalls.isEmpty());
     }
   }
 
@@ -223,13 +267,23 @@ public final class Link {
   }
 
   private void scheduleRedial() {
+    redialPending = true;
     long delayNanos = Backoff.applyJitter(redialBackoff.increaseDelay(), eventLoop.getRandom());
-    redialTimer = eventLoop.schedule(delayNanos, () -> connection = dial());
+    switch (dialing) {
+      case NEVER -> {}
+      case SLOWLY -> redialTimer = eventLoop.schedule(SLOW_REDIAL_FACTOR * delayNanos, this::dial);
+      case PROMPTLY -> redialTimer = eventLoop.schedule(delayNanos, this::dial);
+    }
   }
 
-  private Connection dial() {
+  private void dial() {
+    redialPending = false;
     dialStartNanos = eventLoop.getTimeNanos();
-    return network.connect(address, handler);
+    connection = network.connect(address, handler);
+  }
+
+  private Connection getConnection() {
+    return Objects.requireNonNull(connection, "the link has never dialed");
   }
 
   private final class Handler implements ConnectionHandler {

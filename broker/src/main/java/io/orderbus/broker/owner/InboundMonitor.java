@@ -35,7 +35,7 @@ final class InboundMonitor {
       return false;
     }
     // The replacement can take any time. While nobody is connected, nobody waits for an event.
-    if (followers.isEmpty() && broker.counters().getClientCount() == 0) {
+    if (followers.isEmpty() && !broker.counters().hasActiveClient()) {
       reachableNanos = broker.clock().getTimeNanos();
     }
     return !broker.clock().hasElapsed(failoverTimeoutNanos, reachableNanos);

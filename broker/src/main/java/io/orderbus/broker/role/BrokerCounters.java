@@ -1,6 +1,9 @@
 package io.orderbus.broker.role;
 
 import io.orderbus.node.LatencyRecorder;
+import io.orderbus.transport.Connection;
+import java.util.Collection;
+import java.util.List;
 
 /** What the owners and producer sessions of all streams count. It outlives sessions and streams. */
 public final class BrokerCounters {
@@ -8,7 +11,7 @@ public final class BrokerCounters {
   private final FairShareMeter fairShares = new FairShareMeter();
   private long throttleCount;
   private long confirmedBytes;
-  private int clientCount;
+  private Collection<Connection> clients = List.of();
 
   public LatencyRecorder getAckLatency() {
     return ackLatency;
@@ -37,11 +40,13 @@ public final class BrokerCounters {
     return throttleCount;
   }
 
-  public int getClientCount() {
-    return clientCount;
+  /** A connection in standby does not count: it may be dead, and has no reader. */
+  public boolean hasActiveClient() {
+    return clients.stream().anyMatch(client -> !client.isInStandby());
   }
 
-  public void setClientCount(int count) {
-    clientCount = count;
+  /** Takes a live view of the clients' connections. */
+  public void setClients(Collection<Connection> view) {
+    clients = view;
   }
 }

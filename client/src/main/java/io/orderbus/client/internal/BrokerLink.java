@@ -11,6 +11,7 @@ import io.orderbus.transport.Connection;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Link;
+import io.orderbus.transport.Link.Dialing;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
 import java.util.EnumMap;
@@ -29,9 +30,6 @@ final class BrokerLink {
   /** Bounds the size of a frame while producers send a backlog. */
   private static final int FULL_APPEND_BYTES = 256 << 10;
 
-  /** A first connection normally opens within this time, so it is waited for. */
-  private static final long STARTUP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
-
   /** After a partition heals, the brokers of the client's zone recover within about this time. */
   private static final long RECOVERY_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
@@ -48,7 +46,7 @@ final class BrokerLink {
   private final Link link;
   private final PeerCheck peerCheck;
   private final DeliveryMonitor deliveries;
-  private final long creationNanos;
+  private final LinkActivity activity;
   private final MessageBatcher appends;
   private final BatchWriter batchWriter = new BatchWriter();
   private final Set<DeferredTask> blockedTasks = new LinkedHashSet<>();
@@ -58,8 +56,9 @@ final class BrokerLink {
   private boolean everConnected;
   private long reconnectNanos;
   private boolean flapping;
+  private boolean wasImpaired;
 
-  /** Starts to connect the link for {@link TrafficClass#WRITES}. */
+  /** Creates the link for {@link TrafficClass#WRITES}, which dials on demand. */
   BrokerLink(EventLoop eventLoop, Network network, Address address, SessionTable sessions) {
     this(
         eventLoop,
@@ -82,14 +81,16 @@ final class BrokerLink {
     this.trafficClass = trafficClass;
     this.linksByClass = linksByClass;
     this.sessions = sessions;
-    this.creationNanos = eventLoop.getTimeNanos();
-    this.reconnectNanos = creationNanos - FLAPPING_WINDOW_NANOS;
-    this.link = new Link(eventLoop, network, address, new LinkListener());
+    this.reconnectNanos = eventLoop.getTimeNanos() - FLAPPING_WINDOW_NANOS;
+    var listener = new LinkListener();
+    this.link =
+        new Link(eventLoop, network, address, /* expectedPeer= */ null, listener, Dialing.NEVER);
+    this.activity = new LinkActivity(eventLoop, link, listener::handleWritable);
     this.peerCheck = new PeerCheck(eventLoop, network, link);
     this.deliveries = new DeliveryMonitor(eventLoop, link);
     this.appends =
         new MessageBatcher(
-            eventLoop, FULL_APPEND_BYTES, batches -> link.send(new ClientMessage.Append(batches)));
+            eventLoop, FULL_APPEND_BYTES, batches -> sendNow(new ClientMessage.Append(batches)));
     linksByClass.put(trafficClass, this);
   }
 
@@ -97,7 +98,7 @@ final class BrokerLink {
     return trafficClass;
   }
 
-  /** Returns this broker's link for {@code linkClass}, and connects it at the first call. */
+  /** Returns this broker's link for {@code linkClass}. */
   BrokerLink getLink(TrafficClass linkClass) {
     if (linksByClass.isEmpty()) {
       return this;
@@ -123,6 +124,28 @@ final class BrokerLink {
 
   Address getAddress() {
     return link.getAddress();
+  }
+
+  /** See {@link LinkActivity#connect}. */
+  void connect() {
+    activity.connect();
+  }
+
+  /** See {@link LinkActivity#activate}. Sending a message does this too. */
+  void activate() {
+    activity.activate();
+  }
+
+  /** Handles a tick of the client for all links to this broker. */
+  void handleTick(long nowNanos) {
+    for (BrokerLink each : linksByClass.values()) {
+      each.activity.handleTick(nowNanos);
+      boolean isImpaired = each.isSilent() || each.deliveries.isDelayed();
+      if (isImpaired && !each.wasImpaired) {
+        sessions.resumeAllTicks();
+      }
+      each.wasImpaired = isImpaired;
+    }
   }
 
   boolean isConnected() {
@@ -154,7 +177,7 @@ final class BrokerLink {
 
   /** Returns whether the first connection is about to open. */
   boolean isStarting(long nowNanos) {
-    return !everConnected && nowNanos - creationNanos < STARTUP_NANOS;
+    return !everConnected && activity.hasJustStartedDialing(nowNanos);
   }
 
   boolean hasJustReconnected(long nowNanos) {
@@ -176,12 +199,13 @@ final class BrokerLink {
   }
 
   boolean isWritable() {
-    return link.isWritable();
+    return activity.isConfirmed() && link.isWritable();
   }
 
   /** Requests {@code task} when the link is writable again. Tasks run in the order of the calls. */
   void requestWhenWritable(DeferredTask task) {
     blockedTasks.add(task);
+    activate();
   }
 
   /** Starts a batch of {@code length} bytes in this iteration's append. The caller finishes it. */
@@ -194,7 +218,7 @@ final class BrokerLink {
   /** Sends {@code message} after the batches added so far. */
   void send(ClientMessage message) {
     appends.flush();
-    link.send(message);
+    sendNow(message);
   }
 
   Cancellable call(Command command, long timeoutNanos, Consumer<Result> callback) {
@@ -212,6 +236,11 @@ final class BrokerLink {
     linksByClass.clear();
   }
 
+  private void sendNow(ClientMessage message) {
+    activate();
+    link.send(message);
+  }
+
   private final class LinkListener implements Link.Listener {
     @Override
     public void handleConnect() {
@@ -221,6 +250,7 @@ final class BrokerLink {
         reconnectNanos = nowNanos;
       }
       everConnected = true;
+      activity.handleConnect();
       uploads = new UploadMonitor();
       peerCheck.restart();
       sessions.handleLinkChange(BrokerLink.this);

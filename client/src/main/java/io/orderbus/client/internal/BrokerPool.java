@@ -16,14 +16,18 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
 /**
- * A link to each bootstrap address and to each broker that a route names. They are all kept
- * connected, so that a failover does not wait for a handshake.
+ * A link to each bootstrap address and to each broker that a route names. Those to the bootstrap
+ * addresses and to each route's preferred brokers are kept connected, so that a failover does not
+ * wait for a handshake. The others dial only once the preferred brokers have not sufficed.
  */
 final class BrokerPool {
   /** A broker that is unreachable, and that no route has named for this long, is forgotten. */
   private static final long EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(1);
 
   private static final long LOOKUP_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** A failover ends within this time, and must not compete with handshakes for all brokers. */
+  private static final long FALLBACK_DIAL_DELAY_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final EventLoop eventLoop;
   private final Network network;
@@ -43,7 +47,7 @@ final class BrokerPool {
     this.network = network;
     this.bootstrap = bootstrap;
     this.sessions = sessions;
-    bootstrap.forEach(this::getOrCreateLink);
+    bootstrap.forEach(address -> getOrCreateLink(address).connect());
     bootstrap.forEach(name -> linkAllAddresses(name, new HashSet<>()));
   }
 
@@ -68,7 +72,31 @@ final class BrokerPool {
     }
     closeExpiredLinks(address -> true);
     ranked.addAll(links.values());
-    return List.copyOf(ranked);
+    return connectPreferred(List.copyOf(ranked));
+  }
+
+  /** Connects the preferred links of {@code ranked}, and returns that list. */
+  static List<BrokerLink> connectPreferred(List<BrokerLink> ranked) {
+    getPreferred(ranked).forEach(BrokerLink::connect);
+    return ranked;
+  }
+
+  /**
+   * Activates the links that a session or request needs after {@code waitNanos} without success.
+   */
+  static void activateCandidates(List<BrokerLink> ranked, long waitNanos, long nowNanos) {
+    List<BrokerLink> preferred = getPreferred(ranked);
+    preferred.forEach(BrokerLink::activate);
+    if (waitNanos >= FALLBACK_DIAL_DELAY_NANOS
+        || preferred.stream().noneMatch(link -> link.isConnected() || link.isStarting(nowNanos))) {
+      ranked.forEach(BrokerLink::activate);
+    }
+  }
+
+  void handleTick(long nowNanos) {
+    for (BrokerLink link : links.values()) {
+      link.handleTick(nowNanos);
+    }
   }
 
   void close() {
@@ -93,7 +121,7 @@ final class BrokerPool {
           }
           seenAddresses.addAll(addresses);
           if (seenAddresses.size() > 1) {
-            addresses.forEach(this::getOrCreateLink);
+            addresses.forEach(address -> getOrCreateLink(address).connect());
             // Only a newer route shows that a routed broker is gone, and not just unreachable.
             closeExpiredLinks(address -> !routedAddresses.contains(address));
           }
@@ -101,6 +129,10 @@ final class BrokerPool {
               name,
               eventLoop.schedule(LOOKUP_DELAY_NANOS, () -> linkAllAddresses(name, seenAddresses)));
         });
+  }
+
+  private static List<BrokerLink> getPreferred(List<BrokerLink> ranked) {
+    return ranked.subList(0, Math.min(BrokerSelector.PREFERRED_BROKER_COUNT, ranked.size()));
   }
 
   private BrokerLink getOrCreateLink(Address address) {

@@ -46,6 +46,11 @@ final class BrokerSelector {
       return route.getBrokers();
     }
 
+    /** Returns whether nothing would be late if the selected broker had failed unnoticed. */
+    default boolean allowsStandby() {
+      return false;
+    }
+
     /** Returns whether the status of a new session would show that {@code broker} works. */
     default boolean canTestBroker(BrokerLink broker) {
       return true;
@@ -131,6 +136,15 @@ final class BrokerSelector {
 
   boolean isRunning() {
     return running;
+  }
+
+  /** Returns whether the only session is on the best broker, and no timer of this class runs. */
+  boolean isStable() {
+    return selected != null
+        && sessions.size() == 1
+        && demoted.isEmpty()
+        && !route.isStale()
+        && selected.equals(owner.getLinks(route).get(0));
   }
 
   @Nullable BrokerLink getSelected() {
@@ -219,6 +233,9 @@ final class BrokerSelector {
       fallbackStartNanos = OptionalLong.empty();
       selectedAtStop = null;
       attachAboveSelected(ranked, bestRank, nowNanos);
+      if (!owner.allowsStandby()) {
+        best.activate();
+      }
     }
     if (changed) {
       route.markStale();
@@ -288,6 +305,10 @@ final class BrokerSelector {
     if (fallbackStartNanos.isEmpty()) {
       fallbackStartNanos = OptionalLong.of(nowNanos);
     }
+    long waitNanos = nowNanos - fallbackStartNanos.orElseThrow();
+    if (overdueNanos >= 0 || !ranked.get(0).isConnected()) {
+      BrokerPool.activateCandidates(ranked, waitNanos, nowNanos);
+    }
     BrokerLink fallback = chooseFallback(ranked, nowNanos);
     for (int rank = 0; rank < ranked.size(); rank++) {
       BrokerLink broker = ranked.get(rank);
@@ -344,8 +365,9 @@ final class BrokerSelector {
       Session session = sessions.get(broker);
       if (rank >= PREFERRED_BROKER_COUNT && !broker.hasSameBroker(selected)) {
         detachSession(broker);
-      } else if (broker.isConnected()
-          && owner.canTestBroker(broker)
+      } else if (!broker.isConnected()) {
+        broker.activate();
+      } else if (owner.canTestBroker(broker)
           && (session == null || nowNanos - session.attachNanos > WAITING_SESSION_LIFETIME_NANOS)) {
         attachSession(broker, nowNanos);
       }

@@ -120,6 +120,8 @@ final class ClientContext {
   }
 
   void handleTick() {
-    sessions.handleTick(eventLoop.getTimeNanos());
+    long nowNanos = eventLoop.getTimeNanos();
+    brokers.handleTick(nowNanos);
+    sessions.handleTick(nowNanos);
   }
 }

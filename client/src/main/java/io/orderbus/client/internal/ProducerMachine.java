@@ -63,8 +63,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   static final long CLOSE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
   /** A producer that gets no write for this long releases its buffers. */
-  private static final long IDLE_TICK_COUNT =
-      TimeUnit.SECONDS.toNanos(10) / ClientContext.TICK_NANOS;
+  private static final long BUFFER_RELEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final EventLoop eventLoop;
   private final SessionTable sessions;
@@ -86,6 +85,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private Cancellable recoveryRequest = Cancellable.NONE;
   private @Nullable Cancellable closeTimer;
   private long idleTickCount;
+  private long idleStartNanos;
   private boolean streamEnded;
   private long denialExpiryNanos;
 
@@ -145,7 +145,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   /** Handles an accepted write: the remaining bytes of {@code write}, in {@link WriteFormat}. */
   void handleWrite(ByteBuffer write) {
-    idleTickCount = 0;
+    recordEvent();
     if (phase == Phase.FENCED) {
       pipeline.rejectWrite(write, RejectReason.FENCED);
     } else if (phase == Phase.CLOSED) {
@@ -165,11 +165,13 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   @Override
   public void handleReady(BrokerLink broker) {
+    recordEvent();
     sender.handleReady(broker);
   }
 
   @Override
   public void handleSuspended(BrokerLink broker, SuspendReason reason) {
+    recordEvent();
     if (reason == SuspendReason.OVERLOADED) {
       admission.handleDrop();
     }
@@ -187,6 +189,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   /** The epoch has ended: at this instance's request, by an outcome query, or by a new instance. */
   @Override
   public void handleEnded(ClientMessage.ProducerEnded ended) {
+    recordEvent();
     pipeline.checkEnd(ended.lastSequence());
     leaveEpoch();
     if (ended.superseded()) {
@@ -224,11 +227,23 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     }
     updateAdmission(nowNanos);
     sender.handleTick(nowNanos, admission.getLatencyNanos());
-    if (++idleTickCount == IDLE_TICK_COUNT && pipeline.isEmpty()) {
+    if (idleTickCount++ == 0) {
+      idleStartNanos = nowNanos;
+    } else if (nowNanos - idleStartNanos >= BUFFER_RELEASE_NANOS && pipeline.isEmpty()) {
+      idleStartNanos = nowNanos;
       pipeline.clear();
     }
     endedEpochs.removeIf(EndedEpoch::isStopped);
     advanceClose();
+  }
+
+  @Override
+  public boolean isIdle() {
+    return idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT
+        && phase == Phase.ACTIVE
+        && admission.getLimitBytes() == AdmissionControl.NO_LIMIT
+        && endedEpochs.isEmpty()
+        && sender.isIdle();
   }
 
   @Override
@@ -238,6 +253,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   @Override
   public void beginClose() {
+    recordEvent();
     gate.close();
     advanceClose();
   }
@@ -254,6 +270,14 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     }
     pipeline.clear();
     reporter.reportTermination();
+  }
+
+  private void recordEvent() {
+    if (idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT) {
+      sessions.resumeTicks(this);
+      sender.restartStallTimeoutIfIdle();
+    }
+    idleTickCount = 0;
   }
 
   /** No broker can report the outcomes of the transmitted writes, so they stay unknown. */

@@ -130,6 +130,18 @@ final class ProducerSender implements BrokerSelector.Sessions {
     transmitTask.request();
   }
 
+  /** Returns whether no write, heartbeat or choice of a broker is pending. */
+  boolean isIdle() {
+    return pipeline.isEmpty() && heartbeatIntervalNanos == 0 && selector.isStable();
+  }
+
+  /** The ticks do this too, but an idle producer gets few. */
+  void restartStallTimeoutIfIdle() {
+    if (pipeline.isEmpty()) {
+      waitingSinceNanos = eventLoop.getTimeNanos();
+    }
+  }
+
   boolean hasReadyBroker() {
     return selector.getSelected() != null;
   }
@@ -261,6 +273,11 @@ final class ProducerSender implements BrokerSelector.Sessions {
     if (broker != null && pipeline.getWindow().advanceSlowStart()) {
       requestTransmission();
     }
+  }
+
+  @Override
+  public boolean allowsStandby() {
+    return transmissionEnabled && pipeline.isEmpty();
   }
 
   @Override

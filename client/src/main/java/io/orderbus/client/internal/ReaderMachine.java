@@ -78,6 +78,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private final long startOffset;
   private long receivedBytes;
   private int invalidEntryCount;
+  private long idleTickCount;
 
   /** False after a move that has not ended the delay, since the client's own link is then slow. */
   private boolean hadTimelyBroker;
@@ -118,6 +119,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   }
 
   void handleStatus(BrokerLink broker, ClientMessage.SubscriptionStatus status) {
+    recordEvent();
     SubscriptionState state = status.state();
     handle.raiseKnownEnd(status.endOffset(), options.hasProducerEvents() ? status.endIndex() : 0);
     if (state == SubscriptionState.PERMISSION_DENIED) {
@@ -130,6 +132,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   }
 
   void handleExpired(BrokerLink broker, LogPosition retainedStart) {
+    recordEvent();
     Subscription subscription = getSubscription(broker);
     if (subscription.maySkipExpiredEvents) {
       nextIndex = Math.max(nextIndex, retainedStart.index());
@@ -158,6 +161,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   }
 
   void handleUnreadable(BrokerLink broker, UnreadableRange range) {
+    recordEvent();
     LogPosition end = range.end();
     boolean lacksEvents =
         options.hasProducerEvents() && nextOffset == end.offset() && nextIndex < end.index();
@@ -171,6 +175,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   }
 
   void handleEntry(BrokerLink broker, Entry entry) {
+    recordEvent();
     try {
       verifyEntry(entry);
     } catch (MalformedDataException e) {
@@ -250,6 +255,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
 
   @Override
   public void handleTick(long nowNanos) {
+    idleTickCount++;
     Route.End end = route.findEnd();
     if (end == null) {
       demoteDelayedBroker();
@@ -260,6 +266,11 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
       selector.stop();
       handle.failAfterEntries(end.code(), end.message());
     }
+  }
+
+  @Override
+  public boolean isIdle() {
+    return idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT && selector.isStable();
   }
 
   @Override
@@ -276,6 +287,13 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   @Override
   public void abort(String message) {
     handle.discardEntries(message);
+  }
+
+  private void recordEvent() {
+    if (idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT) {
+      sessions.resumeTicks(this);
+    }
+    idleTickCount = 0;
   }
 
   private void stop() {

@@ -112,6 +112,12 @@ final class RetriedRequest implements Cancellable {
       return;
     }
     List<BrokerLink> candidates = brokers.get();
+    long nowNanos = eventLoop.getTimeNanos();
+    if (!denials.isEmpty()) {
+      candidates.forEach(BrokerLink::activate);
+    } else if (nextBrokerIndex > 0 || candidates.stream().noneMatch(BrokerLink::isConnected)) {
+      BrokerPool.activateCandidates(candidates, nowNanos - startNanos, nowNanos);
+    }
     if (isDeniedByAllReachable(candidates)) {
       if (attempts.isEmpty()) {
         completeWithRefusal(denials.values().iterator().next());
@@ -123,7 +129,7 @@ final class RetriedRequest implements Cancellable {
       BrokerLink broker = candidates.get(index);
       if (broker.isConnected() && !attempts.containsKey(broker)) {
         nextBrokerIndex = index + 1;
-        long timeoutNanos = MIN_ATTEMPT_TIMEOUT_NANOS + eventLoop.getTimeNanos() - startNanos;
+        long timeoutNanos = MIN_ATTEMPT_TIMEOUT_NANOS + nowNanos - startNanos;
         attempts.put(
             broker, broker.call(command, timeoutNanos, result -> handleResult(broker, result)));
         scheduleAttempt(HEDGE_DELAY_NANOS);

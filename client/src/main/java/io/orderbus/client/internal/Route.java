@@ -78,12 +78,12 @@ final class Route {
     return brokers;
   }
 
-  /** Returns the links of {@link #getBrokers} for {@code trafficClass}, which stay connected. */
+  /** Returns the links of {@link #getBrokers} for {@code trafficClass}. */
   List<BrokerLink> getLinks(TrafficClass trafficClass) {
     List<BrokerLink> links = linksByClass.get(trafficClass);
     if (links == null) {
       links = brokers.stream().map(broker -> broker.getLink(trafficClass)).toList();
-      linksByClass.put(trafficClass, links);
+      linksByClass.put(trafficClass, BrokerPool.connectPreferred(links));
     }
     return links;
   }
@@ -143,6 +143,10 @@ final class Route {
   boolean isOutdated(long nowNanos) {
     long maxAgeNanos = getDelayFactor() * REFRESH_INTERVAL_NANOS + REFRESH_TIMEOUT_NANOS;
     return nowNanos - lastLookupNanos > maxAgeNanos;
+  }
+
+  boolean isStale() {
+    return stale || refresh != null;
   }
 
   /** Makes the next refresh due soon. */

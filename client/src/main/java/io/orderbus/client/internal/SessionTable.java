@@ -10,11 +10,7 @@ import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.SuspendReason;
 import java.nio.ByteBuffer;
-import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The client's producers and readers. Passes each write, message and tick to the right one. A
@@ -24,6 +20,14 @@ final class SessionTable {
   /** A producer, a pending open or an ended epoch of one, or a reader. */
   interface Participant {
     void handleTick(long nowNanos);
+
+    /**
+     * Returns whether nothing is pending that needs a prompt tick. An event that ends this state
+     * must call {@link SessionTable#resumeTicks}.
+     */
+    default boolean isIdle() {
+      return false;
+    }
 
     void handleLinkChange(BrokerLink broker);
 
@@ -53,10 +57,7 @@ final class SessionTable {
   private final IntObjectMap<ReaderMachine> readersBySubscriptionId = new IntObjectHashMap<>();
   private final ClientMessage.Acks.Handler ackHandler = this::handleAck;
 
-  private final Set<Participant> participants = new LinkedHashSet<>();
-
-  /** A copy, so that a participant can leave during an iteration. Null after a change. */
-  private @Nullable List<Participant> snapshot;
+  private final TickSchedule participants = new TickSchedule();
 
   private int readerCount;
   private int lastId;
@@ -67,7 +68,7 @@ final class SessionTable {
   }
 
   boolean isEmpty() {
-    return participants.isEmpty();
+    return participants.getCount() == 0;
   }
 
   /** Returns whether one connection could carry another reader, as it must after a failover. */
@@ -77,28 +78,29 @@ final class SessionTable {
 
   /** The same, for another producer or ended epoch. */
   boolean canAddProducerSession() {
-    return participants.size() - readerCount < Limits.MAX_PRODUCER_SESSIONS;
+    return participants.getCount() - readerCount < Limits.MAX_PRODUCER_SESSIONS;
   }
 
   void addParticipant(Participant participant) {
     if (participants.add(participant)) {
       readerCount += participant instanceof ReaderMachine ? 1 : 0;
-      snapshot = null;
     }
   }
 
   void removeParticipant(Participant participant) {
     if (participants.remove(participant)) {
       readerCount -= participant instanceof ReaderMachine ? 1 : 0;
-      snapshot = null;
     }
   }
 
-  private List<Participant> getSnapshot() {
-    if (snapshot == null) {
-      snapshot = List.copyOf(participants);
-    }
-    return snapshot;
+  /** See {@link Participant#isIdle}. */
+  void resumeTicks(Participant participant) {
+    participants.resumeTicks(participant);
+  }
+
+  /** Lets the idle participants see a change that only a tick detects. */
+  void resumeAllTicks() {
+    participants.resumeAllTicks();
   }
 
   void addProducer(int producerId, ProducerMachine producer) {
@@ -132,22 +134,24 @@ final class SessionTable {
   }
 
   void handleTick(long nowNanos) {
-    List<Participant> current = getSnapshot();
-    for (int index = 0; index < current.size(); index++) {
-      current.get(index).handleTick(nowNanos);
-    }
+    participants.handleTick(nowNanos);
   }
 
   void handleLinkChange(BrokerLink broker) {
-    getSnapshot().forEach(participant -> participant.handleLinkChange(broker));
+    for (Participant participant : participants.listParticipants()) {
+      participant.handleLinkChange(broker);
+      if (!participant.isIdle()) {
+        resumeTicks(participant);
+      }
+    }
   }
 
   void closeAll() {
-    getSnapshot().forEach(Participant::beginClose);
+    participants.listParticipants().forEach(Participant::beginClose);
   }
 
   void abortAll(String message) {
-    getSnapshot().forEach(participant -> participant.abort(message));
+    participants.listParticipants().forEach(participant -> participant.abort(message));
   }
 
   void handleMessage(BrokerLink broker, Message message) {

@@ -24,9 +24,17 @@ import java.util.function.Supplier;
  */
 public final class ClientHost extends Host {
   private OrderbusClient client;
+  private ServerHost bootstrapBroker;
 
   ClientHost(SimulatedCluster cluster, String name, String zone) {
     super(cluster, name, zone, Role.CLIENT);
+  }
+
+  /** Restarts the client with the address of only {@code broker}, instead of all brokers'. */
+  public void restartWithBootstrap(ServerHost broker) {
+    bootstrapBroker = broker;
+    kill();
+    start();
   }
 
   /** Returns the client of the current process. Use only its non-blocking methods. */
@@ -110,7 +118,9 @@ public final class ClientHost extends Host {
   @Override
   void startProcess() {
     List<Address> bootstrap =
-        cluster.getServers(Role.BROKER).stream().map(ServerHost::getAddress).toList();
+        bootstrapBroker == null
+            ? cluster.getServers(Role.BROKER).stream().map(ServerHost::getAddress).toList()
+            : List.of(bootstrapBroker.getAddress());
     client =
         new DefaultClient(
             ClientConfig.create(bootstrap, getZone()),

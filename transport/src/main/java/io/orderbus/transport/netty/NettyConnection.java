@@ -155,6 +155,11 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   }
 
   @Override
+  public boolean isInStandby() {
+    return tickTimer.isStandby();
+  }
+
+  @Override
   public void setStandby(boolean standby) {
     standbyRequested = standby;
     if (state == State.OPEN && !standby && tickTimer.isStandby()) {
@@ -317,11 +322,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   }
 
   private boolean handleFrame(int type, ByteBuf body) {
-    boolean isStandby =
-        type == WireFormat.STANDBY
-            && state == State.OPEN
-            && !outbound
-            && getPeer().role() != Role.CLIENT;
+    boolean isStandby = type == WireFormat.STANDBY && state == State.OPEN && !outbound;
     if (!outbound) {
       tickTimer.setStandby(isStandby);
     }

@@ -176,6 +176,11 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public boolean isInStandby() {
+    return tickTimer.isStandby();
+  }
+
+  @Override
   public void setStandby(boolean standby) {
     standbyRequested = standby;
     if (state == State.OPEN && !standby && tickTimer.isStandby()) {

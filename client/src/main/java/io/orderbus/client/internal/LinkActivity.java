@@ -1,0 +1,108 @@
+package io.orderbus.client.internal;
+
+import io.netty.buffer.Unpooled;
+import io.orderbus.protocol.message.Command.PingBroker;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Link;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Dials a link to a broker on demand, and puts it in {@linkplain Link#setStandby standby} while
+ * nothing uses it. So an idle client costs the brokers almost nothing.
+ *
+ * <p>A connection in standby may have been dead for seconds. A write that it carried would be
+ * unknown instead of rejected, so the broker must first confirm it by answering a ping.
+ */
+final class LinkActivity {
+  /** An idle reader activates its link in each of its ticks, which must suffice. */
+  private static final long STANDBY_DELAY_NANOS = 2 * TickSchedule.IDLE_INTERVAL_NANOS;
+
+  /** A first connection normally opens within this time, so it is waited for. */
+  private static final long STARTUP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+
+  /** An older broker closes a client's connection that enters standby. */
+  private static final int MIN_STANDBY_WIRE_VERSION = 4;
+
+  private final EventLoop eventLoop;
+  private final Link link;
+  private final Runnable onConfirmed;
+  private Cancellable ping = Cancellable.NONE;
+  private boolean dialed;
+  private long firstDialNanos;
+  private boolean active;
+  private boolean usedSinceTick;
+  private long lastUseNanos;
+  private boolean confirmed;
+
+  /** Takes a {@code link} that has not dialed. */
+  LinkActivity(EventLoop eventLoop, Link link, Runnable onConfirmed) {
+    this.eventLoop = eventLoop;
+    this.link = link;
+    this.onConfirmed = onConfirmed;
+  }
+
+  /** Keeps the link connected from now on, so that its first use waits for no handshake. */
+  void connect() {
+    if (!dialed) {
+      dialed = true;
+      firstDialNanos = eventLoop.getTimeNanos();
+      link.setDialing(Link.Dialing.SLOWLY);
+    }
+  }
+
+  /** Detects failures and redials promptly, until {@link #STANDBY_DELAY_NANOS} from now. */
+  void activate() {
+    usedSinceTick = true;
+    if (!active) {
+      connect();
+      active = true;
+      link.setDialing(Link.Dialing.PROMPTLY);
+      link.setStandby(false);
+      if (link.isConnected()) {
+        ping =
+            link.call(
+                new PingBroker(Unpooled.EMPTY_BUFFER), TimeUnit.HOURS.toNanos(1), this::handlePong);
+      }
+    }
+  }
+
+  boolean isConfirmed() {
+    return confirmed;
+  }
+
+  boolean hasJustStartedDialing(long nowNanos) {
+    return dialed && nowNanos - firstDialNanos < STARTUP_NANOS;
+  }
+
+  void handleConnect() {
+    confirmed = active;
+    updateStandby();
+  }
+
+  void handleTick(long nowNanos) {
+    if (usedSinceTick) {
+      usedSinceTick = false;
+      lastUseNanos = nowNanos;
+    } else if (active && nowNanos - lastUseNanos >= STANDBY_DELAY_NANOS) {
+      active = false;
+      confirmed = false;
+      ping.cancel();
+      link.setDialing(Link.Dialing.SLOWLY);
+      updateStandby();
+    }
+  }
+
+  private void updateStandby() {
+    link.setStandby(
+        !active && link.isConnected() && link.getWireVersion() >= MIN_STANDBY_WIRE_VERSION);
+  }
+
+  private void handlePong(Result result) {
+    if (result instanceof Result.Done) {
+      confirmed = true;
+      onConfirmed.run();
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.orderbus.simulation.scenario;
+
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.broker.BrokerNode;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.ClientHost;
+import io.orderbus.simulation.cluster.ClusterConfig;
+import io.orderbus.simulation.cluster.CommandSender;
+import io.orderbus.simulation.cluster.RecordingProducer;
+import io.orderbus.simulation.cluster.RecordingReader;
+import io.orderbus.simulation.cluster.ServerHost;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.simulation.history.StreamHistory;
+import io.orderbus.simulation.history.Write;
+import io.orderbus.transport.Cancellable;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Clients whose links are in standby, and whose producers and readers get few ticks. */
+final class IdleClientTest {
+  private static final Duration IDLE_DURATION = ofSeconds(5);
+
+  private final SimulatedCluster cluster =
+      new SimulatedCluster(1, ClusterConfig.DEFAULT.withNodesPerZone(4, 4));
+  private final StreamHistory stream = cluster.createStream("orders");
+  private final CommandSender sender =
+      new CommandSender(cluster.startClient("a"), cluster.getServer("broker-a1"));
+
+  @Test
+  void idleProducerCausesFewFrames() {
+    cluster.runFor(IDLE_DURATION);
+    cluster.startClient("a").openProducer(stream, "first");
+    double serverFrameRate = measureIdleFrameRate();
+    int clientCount = 200;
+
+    IntStream.range(0, clientCount)
+        .forEach(index -> cluster.startClient("a").openProducer(stream, "gateway-" + index));
+
+    // One connection that is not in standby has 80 frames a second.
+    assertThat((measureIdleFrameRate() - serverFrameRate) / clientCount).isLessThan(15);
+  }
+
+  @Test
+  void connectsOnlyToPreferredBrokersUntilTheyFail() {
+    cluster.runFor(IDLE_DURATION);
+    int startCount = countClientConnections();
+    ClientHost client = cluster.startClient("a");
+    client.restartWithBootstrap(findClientBroker());
+
+    RecordingProducer producer = openIdleProducer(client);
+
+    assertThat(countClientConnections() - startCount).isEqualTo(6);
+    List<String> preferredIds = listRoute().subList(0, 6);
+    Cancellable cut =
+        cluster
+            .getNetworkFaults()
+            .cutBothWays(client::equals, host -> preferredIds.contains(host.getName()));
+    long cutNanos = cluster.getTimeNanos();
+    producer.startLoad(ofMillis(50), 1, 100);
+    cluster.waitUntil("a commit", ofSeconds(1), () -> producer.hasAckSince(cutNanos));
+    cut.cancel();
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void firstWriteCommitsWithinMilliseconds() {
+    RecordingProducer producer = openIdleProducer(cluster.startClient("a"));
+
+    Write write = producer.append(1, 100);
+
+    cluster.waitUntil("the commit", ofMillis(10), write::isCommitted);
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void rejectsWriteWhoseConnectionHasFailedInStandby() {
+    ClientHost client = cluster.startClient("a");
+    RecordingProducer producer = openIdleProducer(client);
+    Cancellable cut = cluster.getNetworkFaults().isolateHosts(client::equals);
+    cluster.runFor(ofSeconds(1));
+
+    Write write = producer.append(1, 100);
+
+    cluster.waitUntil("the rejection", ofSeconds(2), write::isRejected);
+    cut.cancel();
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void commitsWriteWhoseBrokerHasFailedInStandby() {
+    RecordingProducer producer = openIdleProducer(cluster.startClient("a"));
+    Cancellable cut = cluster.getNetworkFaults().isolateHosts(findClientBroker()::equals);
+    cluster.runFor(ofSeconds(3));
+
+    Write write = producer.append(1, 100);
+
+    cluster.waitUntil("the commit", ofMillis(300), write::isCommitted);
+    cut.cancel();
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void idleReaderLeavesSilentBrokerBeforeItsConnectionTimesOut() {
+    ClientHost client = cluster.startClient("a");
+    RecordingReader reader = client.openReader(stream, 0);
+    RecordingProducer producer = openIdleProducer(cluster.startClient("b"));
+    Cancellable cut =
+        cluster.getNetworkFaults().cutBothWays(client::equals, findClientBroker()::equals);
+
+    producer.append(1, 100);
+
+    cluster.waitUntil("the delivery", ofMillis(300), () -> reader.getNextOffset() == 1);
+    cut.cancel();
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void idleClientsReturnAfterRestartOfAllBrokers() {
+    List<RecordingProducer> producers =
+        IntStream.range(0, 20)
+            .mapToObj(index -> cluster.startClient("a").openProducer(stream, "gateway-" + index))
+            .toList();
+    cluster.runFor(IDLE_DURATION);
+    int connectionCount = countClientConnections();
+
+    cluster.getServers(Role.BROKER).forEach(ServerHost::kill);
+    cluster.runFor(ofSeconds(10));
+    cluster.getServers(Role.BROKER).forEach(ServerHost::start);
+
+    cluster.waitUntil(
+        "all connections", ofSeconds(10), () -> countClientConnections() >= connectionCount);
+    cluster.runFor(ofSeconds(2));
+    List<Write> writes = producers.stream().map(producer -> producer.append(1, 100)).toList();
+    cluster.waitUntil(
+        "all commits", ofSeconds(1), () -> writes.stream().allMatch(Write::isCommitted));
+    cluster.verifyHistories();
+  }
+
+  private RecordingProducer openIdleProducer(ClientHost client) {
+    RecordingProducer producer = client.openProducer(stream, "gateway");
+    cluster.runFor(IDLE_DURATION);
+    return producer;
+  }
+
+  /** Returns the broker that serves the stream's clients in zone a. */
+  private ServerHost findClientBroker() {
+    return cluster.getServer(listRoute().getFirst());
+  }
+
+  /** Returns the brokers' ids, best first for a client in zone a. */
+  private List<String> listRoute() {
+    var lookup = new Command.LookupStream("orders", "a", /* allowsStale= */ false);
+    Result route = cluster.waitForResult("the route", ofSeconds(1), sender.sendCommand(lookup));
+    return ((Result.StreamRoute) route).brokers().stream().map(NodeInfo::nodeId).toList();
+  }
+
+  private double measureIdleFrameRate() {
+    cluster.runFor(IDLE_DURATION);
+    long startCount = cluster.getNetwork().getFrameCount();
+    cluster.runFor(ofSeconds(10));
+    return (cluster.getNetwork().getFrameCount() - startCount) / 10.0;
+  }
+
+  private int countClientConnections() {
+    return cluster.getServers(Role.BROKER).stream()
+        .mapToInt(
+            broker -> ((BrokerNode) broker.getNode()).collectStatistics().clientConnectionCount())
+        .sum();
+  }
+}
