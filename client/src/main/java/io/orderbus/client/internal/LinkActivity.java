@@ -2,7 +2,6 @@ package io.orderbus.client.internal;
 
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.message.Command.PingBroker;
-import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Link;
@@ -63,7 +62,7 @@ final class LinkActivity {
       if (link.isConnected()) {
         ping =
             link.call(
-                new PingBroker(Unpooled.EMPTY_BUFFER), TimeUnit.HOURS.toNanos(1), this::handlePong);
+                new PingBroker(Unpooled.EMPTY_BUFFER), TimeUnit.HOURS.toNanos(1), result -> handlePingEnd());
       }
     }
   }
@@ -99,8 +98,9 @@ final class LinkActivity {
         !active && link.isConnected() && link.getWireVersion() >= MIN_STANDBY_WIRE_VERSION);
   }
 
-  private void handlePong(Result result) {
-    if (result instanceof Result.Done) {
+  /** A call also ends when its connection closes. */
+  private void handlePingEnd() {
+    if (link.isConnected()) {
       confirmed = true;
       onConfirmed.run();
     }

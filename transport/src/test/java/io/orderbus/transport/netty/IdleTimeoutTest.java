@@ -107,11 +107,13 @@ class IdleTimeoutTest extends LoopbackTestBase {
   }
 
   @Test
-  void refusesStandbyOfClient() throws Exception {
+  void toleratesSilentClientInStandby() throws Exception {
     try (RawPeer peer = RawPeer.connect(server.listen(IDLE_TIMEOUT, serverHandler))) {
       peer.writeHex(RawPeer.CLIENT_HANDSHAKE + "00000005 04");
+      serverHandler.takeOpened();
 
-      assertThat(peer.readCloseReason()).isEqualTo("unexpected frame type=4");
+      long waitMillis = 2 * IDLE_TIMEOUT.toMillis();
+      assertThat(serverHandler.events.poll(waitMillis, TimeUnit.MILLISECONDS)).isNull();
     }
   }
 
