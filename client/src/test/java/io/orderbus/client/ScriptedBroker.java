@@ -162,6 +162,9 @@ final class ScriptedBroker implements ConnectionHandler {
   }
 
   private Result executeCommand(Command command) {
+    if (command instanceof Command.PingBroker) {
+      return new Result.Done();
+    }
     if (deniedCommands.test(command)) {
       return new Result.Failure(ErrorCode.PERMISSION_DENIED, "denied");
     }
