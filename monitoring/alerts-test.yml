@@ -227,11 +227,14 @@ tests:
     input_series:
       - {series: 'orderbus_stream_reader_lag_seconds{cluster_id="v", stream="stuck"}', values: 0+15x20}
       - {series: 'orderbus_stream_reader_lag_seconds{cluster_id="v", stream="replay"}', values: 0x2 3600-100x17}
+      - {series: 'orderbus_named_reader_lag_seconds{cluster_id="v", stream="dead", reader="r"}', values: 0+15x20}
+      - {series: 'orderbus_named_reader_lag_seconds{cluster_id="v", stream="replay", reader="r"}', values: 0x2 3600-100x17}
     promql_expr_test:
       - expr: 'group by (alertname, stream) (count_over_time(ALERTS{alertstate="firing"}[5m]))'
         eval_time: 5m
         exp_samples:
           - {labels: '{alertname="OrderbusReaderLagging", stream="stuck"}', value: 1}
+          - {labels: '{alertname="OrderbusNamedReaderLagging", stream="dead"}', value: 1}
 
   - name: a disk fails one write, and certificates expire in 20 and 3 days
     interval: 15s

@@ -169,6 +169,17 @@ groups:
           summary: "A reader of {{ $labels.stream }} is {{ $value | humanizeDuration }} behind, and not catching up."
           action: Check that the application polls fast enough.
 
+      # The lag of a named reader counts from its last commit, so it also grows while it is blocked or dead.
+      - alert: OrderbusNamedReaderLagging
+        expr: |
+          max by (cluster_id, stream, reader) (
+            orderbus_named_reader_lag_seconds > 60 and deriv(orderbus_named_reader_lag_seconds[1m]) >= 0)
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "Reader {{ $labels.reader }} of {{ $labels.stream }} is {{ $value | humanizeDuration }} behind, and not catching up."
+          action: Check that the application runs and commits. If it is retired, run orderbus reader delete.
+
       # A failure and the return of a broker take two changes. A rolling restart can take up to six.
       - alert: OrderbusOwnerChangesFrequent
         expr: |

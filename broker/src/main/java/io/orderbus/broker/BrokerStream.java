@@ -4,6 +4,7 @@ import io.orderbus.broker.follower.Follower;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.owner.Owner;
+import io.orderbus.broker.owner.command.NamedReaders;
 import io.orderbus.broker.owner.takeover.LossAssessment;
 import io.orderbus.broker.read.FetchBudget;
 import io.orderbus.broker.read.GapFinder;
@@ -136,7 +137,8 @@ final class BrokerStream implements ServedStream {
             clients.getProducerCount(),
             acknowledgements,
             clients.getReaderCount(),
-            clients.computeReaderLag(context.log(), nowMicros)));
+            clients.computeReaderLag(context.log(), nowMicros),
+            isOwned ? NamedReaders.collectStatistics(context) : List.of()));
   }
 
   /** Requests a tick, and restarts the time after which an unused stream is discarded. */

@@ -6,6 +6,7 @@ import io.orderbus.cli.bucket.VerifyCommand;
 import io.orderbus.cli.client.ConsumeCommand;
 import io.orderbus.cli.client.OutcomeCommand;
 import io.orderbus.cli.client.ProduceCommand;
+import io.orderbus.cli.client.ReaderCommand;
 import io.orderbus.cli.client.SnapshotCommand;
 import io.orderbus.cli.client.StreamCommand;
 import io.orderbus.cli.cluster.ClusterCommand;
@@ -60,6 +61,7 @@ public final class Main {
           StreamCommand.class,
           ProduceCommand.class,
           ConsumeCommand.class,
+          ReaderCommand.class,
           OutcomeCommand.class,
           SnapshotCommand.class,
           VerifyCommand.class,

@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
  * A connection to a cluster. Thread-safe; one per process is usually enough.
  *
  * <pre>{@code
- * try (OrderbusClient client = OrderbusClient.builder().bootstrap("10.0.1.5:7400").build();
+ * try (OrderbusClient client = OrderbusClient.builder().bootstrap("10.0.1.5:7100").build();
  *     Producer producer = client.openProducer("shard-7", "gateway-1")) {
  *   AppendResult result = producer.appendRecordAsync(order).join();
  * }
@@ -66,6 +66,11 @@ public interface OrderbusClient extends AutoCloseable {
   }
 
   CompletableFuture<StreamReader> openReaderAsync(String streamName, ReaderOptions options);
+
+  /** Returns an empty set, with which one thread polls many of this client's readers. */
+  ReaderSet createReaderSet(ReaderSet.Order order);
+
+  NamedReaders getNamedReaders();
 
   /** Returns the offset after the last record that was committed before this call. */
   long getEndOffset(String streamName);

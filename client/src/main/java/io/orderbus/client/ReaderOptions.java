@@ -1,11 +1,14 @@
 package io.orderbus.client;
 
 import io.orderbus.protocol.Limits;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 
 /**
  * Where a {@link StreamReader} starts, and what it gets. Immutable.
@@ -22,20 +25,36 @@ public final class ReaderOptions {
       Optional<Instant> time,
       boolean isFirstRetained) {}
 
-  private final Start start;
-  private final List<Long> tags;
-  private final boolean producerEvents;
-  private final boolean staleStream;
+  private static final Duration MIN_WATERMARK_INTERVAL = Duration.ofMillis(10);
+  private static final Duration MAX_WATERMARK_INTERVAL = Duration.ofDays(1);
 
-  private ReaderOptions(Start start) {
-    this(start, List.of(), false, false);
+  private enum Flag {
+    PRODUCER_EVENTS,
+    STALE_STREAM,
+    RECORD_METADATA
   }
 
-  private ReaderOptions(Start start, List<Long> tags, boolean producerEvents, boolean staleStream) {
+  private final Start start;
+  private final List<Long> tags;
+  private final Set<Flag> flags;
+  private final Optional<String> name;
+  private final Optional<Duration> watermarkInterval;
+
+  private ReaderOptions(Start start) {
+    this(start, List.of(), EnumSet.noneOf(Flag.class), Optional.empty(), Optional.empty());
+  }
+
+  private ReaderOptions(
+      Start start,
+      List<Long> tags,
+      Set<Flag> flags,
+      Optional<String> name,
+      Optional<Duration> watermarkInterval) {
     this.start = start;
     this.tags = tags;
-    this.producerEvents = producerEvents;
-    this.staleStream = staleStream;
+    this.flags = flags;
+    this.name = name;
+    this.watermarkInterval = watermarkInterval;
   }
 
   /**
@@ -99,12 +118,12 @@ public final class ReaderOptions {
           "a filter needs 1 to %d tags, not %d".formatted(Limits.MAX_FILTER_TAGS, tags.length));
     }
     return new ReaderOptions(
-        start, Arrays.stream(tags).boxed().toList(), producerEvents, staleStream);
+        start, Arrays.stream(tags).boxed().toList(), flags, name, watermarkInterval);
   }
 
   /** Also delivers the events of all producers, to {@link RecordHandler#handleProducerEvent}. */
   public ReaderOptions withProducerEvents() {
-    return new ReaderOptions(start, tags, true, staleStream);
+    return withFlag(Flag.PRODUCER_EVENTS);
   }
 
   /**
@@ -112,7 +131,44 @@ public final class ReaderOptions {
    * <b>They can be those of a stream that has been deleted, or whose loss has been accepted.</b>
    */
   public ReaderOptions allowStaleStream() {
-    return new ReaderOptions(start, tags, producerEvents, true);
+    return withFlag(Flag.STALE_STREAM);
+  }
+
+  /**
+   * Gives the reader a name, under which the stream stores the position that it {@linkplain
+   * StreamReader#commitPosition commits}. If the name has a position, the reader starts there,
+   * instead of at the start of these options. The open fences the name's previous instance, and
+   * fails with {@code DATA_LOST} if the position is from before a restore or an accepted loss.
+   *
+   * @throws IllegalArgumentException if {@code readerName} is not a valid name
+   */
+  public ReaderOptions withName(String readerName) {
+    Limits.checkName("reader name", readerName);
+    return new ReaderOptions(start, tags, flags, Optional.of(readerName), watermarkInterval);
+  }
+
+  /**
+   * Lets a handler get each record's {@linkplain StreamReader#getCurrentProducerName producer
+   * name}, sequence and end of batch. The first record of each producer epoch then waits for one
+   * request to the stream's owner.
+   */
+  public ReaderOptions withRecordMetadata() {
+    return withFlag(Flag.RECORD_METADATA);
+  }
+
+  /**
+   * Advances the {@linkplain StreamReader#getWatermarkMicros watermark} each {@code interval} while
+   * the stream is idle. Each step is a request that commits an empty entry.
+   *
+   * @throws IllegalArgumentException unless {@code interval} is from 10 ms to one day
+   */
+  public ReaderOptions withWatermarkInterval(Duration interval) {
+    if (interval.compareTo(MIN_WATERMARK_INTERVAL) < 0
+        || interval.compareTo(MAX_WATERMARK_INTERVAL) > 0) {
+      throw new IllegalArgumentException(
+          "watermark interval=%s must be from 10 ms to one day".formatted(interval));
+    }
+    return new ReaderOptions(start, tags, flags, name, Optional.of(interval));
   }
 
   public OptionalLong getStartOffset() {
@@ -141,10 +197,28 @@ public final class ReaderOptions {
   }
 
   public boolean allowsStaleStream() {
-    return staleStream;
+    return flags.contains(Flag.STALE_STREAM);
   }
 
   public boolean hasProducerEvents() {
-    return producerEvents;
+    return flags.contains(Flag.PRODUCER_EVENTS);
+  }
+
+  public boolean hasRecordMetadata() {
+    return flags.contains(Flag.RECORD_METADATA);
+  }
+
+  public Optional<String> getName() {
+    return name;
+  }
+
+  public Optional<Duration> getWatermarkInterval() {
+    return watermarkInterval;
+  }
+
+  private ReaderOptions withFlag(Flag flag) {
+    Set<Flag> extended = EnumSet.of(flag);
+    extended.addAll(flags);
+    return new ReaderOptions(start, tags, extended, name, watermarkInterval);
   }
 }

@@ -17,4 +17,12 @@ public interface RecordHandler {
 
   /** Handles an event of a reader {@link ReaderOptions#withProducerEvents with producer events}. */
   default void handleProducerEvent(ProducerEvent event) {}
+
+  /**
+   * Handles the failure of a reader, which has left its {@link ReaderSet}. By default, the set's
+   * poll throws it.
+   */
+  default void handleFailure(OrderbusException failure) {
+    throw failure;
+  }
 }

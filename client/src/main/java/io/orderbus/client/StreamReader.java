@@ -1,6 +1,7 @@
 package io.orderbus.client;
 
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads the committed records of a stream in order, each once, across failovers. It prefetches a
@@ -52,6 +53,29 @@ public interface StreamReader extends AutoCloseable {
    */
   ReaderPosition getPosition();
 
+  /** Commits {@link #getNextOffset}; see {@link #commitPosition(long)}. */
+  default void commitPosition() {
+    commitPosition(getNextOffset());
+  }
+
+  /**
+   * Stores durably that this {@linkplain ReaderOptions#withName named reader} has processed the
+   * records below {@code offset}. An offset below the stored one changes nothing. For the polling
+   * thread.
+   *
+   * @throws OrderbusException {@code PRECONDITION_FAILED} if another instance has opened the name
+   *     since, or if it was set or deleted
+   * @throws IllegalArgumentException if {@code offset} exceeds {@link #getNextOffset}
+   * @throws IllegalStateException if the reader has no name
+   */
+  void commitPosition(long offset);
+
+  default CompletableFuture<Void> commitPositionAsync() {
+    return commitPositionAsync(getNextOffset());
+  }
+
+  CompletableFuture<Void> commitPositionAsync(long offset);
+
   /** Returns the tag of the record that a handler is handling. Call it from that handler. */
   long getCurrentTag();
 
@@ -59,6 +83,29 @@ public interface StreamReader extends AutoCloseable {
    * The same for the epoch of the producer that wrote it. A {@link ProducerEvent} names its owner.
    */
   long getCurrentProducerEpoch();
+
+  /** The same for that producer's name. Needs {@link ReaderOptions#withRecordMetadata}. */
+  String getCurrentProducerName();
+
+  /**
+   * The same for the record's sequence, which is gapless for each producer name, from 1. Needs
+   * {@link ReaderOptions#withRecordMetadata}.
+   */
+  long getCurrentSequence();
+
+  /**
+   * Returns whether this reader gets no further record of the current record's batch. A batch is
+   * atomic, and holds one or more whole appends of a producer. Needs {@link
+   * ReaderOptions#withRecordMetadata}.
+   */
+  boolean isCurrentBatchEnd();
+
+  /**
+   * Returns a timestamp that no later record or event of this reader precedes, unless an operator
+   * resets the timestamps. It is {@link Long#MIN_VALUE} at first. On an idle stream, it advances
+   * only with {@link ReaderOptions#withWatermarkInterval}. For the polling thread.
+   */
+  long getWatermarkMicros();
 
   /** Tells an idle stream from an outage, which it detects in about 1 s. For the polling thread. */
   State getState();

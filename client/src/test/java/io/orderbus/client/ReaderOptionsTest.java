@@ -33,6 +33,26 @@ class ReaderOptionsTest extends SimulatedClientTestBase {
   }
 
   @Test
+  void endsABatchAtItsLastSelectedRecordInAnEntryThatTheBrokerSentUnchanged() {
+    var batch = new RecordBatch();
+    for (long tag : new long[] {7, 8, 7, 7, 8, 8}) {
+      batch.addRecord(tag, toBuffer("a"));
+    }
+    openProducer().tryAppendBatch(batch, 0);
+    ReaderOptions options = ReaderOptions.fromOffset(0).withTags(7).withRecordMetadata();
+    StreamReader reader = await(client.openReaderAsync(ScriptedStream.NAME, options));
+    runForMillis(10);
+    List<String> records = new ArrayList<>();
+
+    reader.pollRecords(
+        (offset, timestampMicros, payload) ->
+            records.add(reader.getCurrentSequence() + " " + reader.isCurrentBatchEnd()),
+        10);
+
+    assertThat(records).containsExactly("1 false", "3 false", "4 true");
+  }
+
+  @Test
   void rejectsSettingsOutsideTheirLimits() {
     assertThatThrownBy(() -> ReaderOptions.fromOffset(-1)).hasMessageContaining("fromOffset=-1");
     assertThatThrownBy(() -> ReaderOptions.fromEnd().withTags())

@@ -148,8 +148,10 @@ final class ScriptedStream {
       result = newestEpochs.get(close.producerName()).toInfo();
     } else if (command instanceof Command.QueryOutcome query) {
       result = decideOutcome(query);
+    } else if (command instanceof Command.FindProducerName) {
+      result = new Result.ProducerNamed(newestEpochs.keySet().iterator().next());
     } else {
-      result = new Result.EndOffset(endOffset, entries.size() + 1, 0);
+      result = new Result.EndOffset(endOffset, entries.size() + 1, 0, 0);
     }
     updateBrokers();
     return result;

@@ -54,6 +54,8 @@ public final class Limits {
   /** Most producer names of a stream that have a snapshot or an upload. It bounds the metadata. */
   public static final int MAX_SNAPSHOTS_PER_STREAM = 4;
 
+  public static final int MAX_NAMED_READERS_PER_STREAM = 1000;
+
   public static final int MAX_NAME_LENGTH = 128;
 
   private static final Pattern NAME =

@@ -157,6 +157,7 @@ class StreamCommandsIT {
     assertThat(cluster.runCommand("consume", stream, "--from=2", "--count=1", "--json").stdout())
         .matches(
             "\\{\"offset\":2,\"timestamp_us\":[0-9]+,\"tag\":0,\"producer_epoch\":[0-9]+,"
+                + "\"producer\":\"[\\w-]+\",\"sequence\":3,\"batch_end\":(true|false),"
                 + "\"payload_base64\":\"/wEgYQ1i\"}\n");
   }
 

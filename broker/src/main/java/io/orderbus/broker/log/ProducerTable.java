@@ -22,6 +22,7 @@ public final class ProducerTable {
   private final Map<String, Producer> producersByName = new TreeMap<>();
   private final LongObjectMap<Producer> openProducersByEpoch = new LongObjectHashMap<>();
   private final PageDirectory pages;
+  private final ReaderTable readers;
   private EpochShifts epochShifts;
   private LogPosition lastEvent;
   private long lastRecordMicros;
@@ -29,6 +30,7 @@ public final class ProducerTable {
 
   public ProducerTable(Checkpoint checkpoint) {
     pages = new PageDirectory(checkpoint.pages());
+    readers = new ReaderTable(checkpoint.readers());
     epochShifts = checkpoint.epochShifts();
     lastEvent = checkpoint.lastEvent();
     lastRecordMicros = checkpoint.lastRecordMicros();
@@ -102,6 +104,11 @@ public final class ProducerTable {
     return epochShifts;
   }
 
+  /** Returns the named readers, which every checkpoint holds beside the producers. */
+  public ReaderTable getReaders() {
+    return readers;
+  }
+
   public PageDirectory getPages() {
     return pages;
   }
@@ -132,6 +139,7 @@ public final class ProducerTable {
         lastEvent,
         lastRecordMicros,
         lastEventMicros,
-        /* offloadedIndex= */ 0);
+        /* offloadedIndex= */ 0,
+        readers.listRows());
   }
 }

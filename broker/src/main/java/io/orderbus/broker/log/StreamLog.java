@@ -11,6 +11,7 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.ReaderChange;
 import io.orderbus.protocol.log.TimestampResets;
 import java.util.ArrayList;
 import java.util.List;
@@ -360,8 +361,10 @@ public final class StreamLog {
           producers.applyChange(
               PagingChange.CODEC.decode(entry.getBody()),
               new LogPosition(entry.getIndex(), entry.getBaseOffset()));
+      case READER_CHANGE ->
+          producers.getReaders().applyChange(ReaderChange.CODEC.decode(entry.getBody()));
       case BARRIER -> {}
-      case SELECTION ->
+      case SELECTION, DETAILED_SELECTION ->
           throw new InvariantViolationError(
               "the log holds a selection: streamId=%d, index=%d"
                   .formatted(streamId, entry.getIndex()));

@@ -15,6 +15,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.ReaderChange;
 import io.orderbus.protocol.log.RecordReader;
 import io.orderbus.protocol.metadata.Snapshot;
 import java.time.Duration;
@@ -152,8 +153,9 @@ public final class BucketVerifier {
             offloadedIndex =
                 Math.max(offloadedIndex, Checkpoint.CODEC.decode(entry.getBody()).offloadedIndex());
         case PRODUCER_PAGING -> PagingChange.CODEC.decode(entry.getBody());
+        case READER_CHANGE -> ReaderChange.CODEC.decode(entry.getBody());
         case BARRIER -> {}
-        case SELECTION ->
+        case SELECTION, DETAILED_SELECTION ->
             throw new MalformedDataException(
                 "entry index=%d has a type that no log holds".formatted(entry.getIndex()));
       }

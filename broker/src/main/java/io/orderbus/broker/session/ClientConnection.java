@@ -282,6 +282,7 @@ public final class ClientConnection {
         Math.clamp((long) request.creditBytes() + creditBytes, 0, Integer.MAX_VALUE),
         request.tags(),
         request.producerEvents(),
-        request.fromIndex());
+        request.fromIndex(),
+        request.detailedSelections());
   }
 }

@@ -164,11 +164,18 @@ final class DeliveryFilter {
     for (long base = entry.getBaseOffset(); batch.nextBatch(); base += batch.getRecordCount()) {
       if (batch.hasTags() || selectsUntagged) {
         batch.verifyBatch();
+        int earlierCount = selectedCount;
         for (long offset = base; batch.nextRecord(); offset++) {
           if (offset >= sentOffset && tags.isSelected(batch.getRecordTag())) {
             SelectionFormat.writeRecord(selection, (int) (offset - sentOffset), batch, body);
+            if (subscribe.detailedSelections()) {
+              SelectionFormat.writeDetails(selection, batch.getBaseSequence() + offset - base);
+            }
             selectedCount++;
           }
+        }
+        if (subscribe.detailedSelections() && selectedCount > earlierCount) {
+          SelectionFormat.markBatchEnd(selection);
         }
       }
     }
@@ -196,9 +203,10 @@ final class DeliveryFilter {
 
   private void sendSelection(ByteBuf selection, long index, long endOffset, long timestampMicros) {
     int recordCount = (int) (endOffset - sentOffset);
+    EntryType type =
+        subscribe.detailedSelections() ? EntryType.DETAILED_SELECTION : EntryType.SELECTION;
     output.accept(
-        Entry.fillHeader(
-            selection, EntryType.SELECTION, index, sentOffset, recordCount, timestampMicros));
+        Entry.fillHeader(selection, type, index, sentOffset, recordCount, timestampMicros));
     hasProgress = false;
     sentOffset = endOffset;
   }

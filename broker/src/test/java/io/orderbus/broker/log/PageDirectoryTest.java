@@ -9,6 +9,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EpochShifts;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.NamedReaderState;
 import io.orderbus.protocol.log.ProducerPage;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.TimestampResets;
@@ -55,7 +56,10 @@ class PageDirectoryTest {
             Checkpoint.NO_EVENT,
             0,
             0,
-            0);
+            0,
+            Collections.nCopies(
+                Limits.MAX_NAMED_READERS_PER_STREAM,
+                new NamedReaderState(row.name(), 0, 0, 0, 0, 0, 0)));
 
     assertThat(Checkpoint.CODEC.encode(checkpoint).readableBytes())
         .isLessThan(Limits.MAX_ENTRY_BYTES - Entry.HEADER_BYTES);

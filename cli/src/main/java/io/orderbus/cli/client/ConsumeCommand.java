@@ -3,9 +3,12 @@ package io.orderbus.cli.client;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.ReaderPosition;
+import io.orderbus.client.ReaderSet;
+import io.orderbus.client.ReaderSet.Order;
 import io.orderbus.client.StreamReader;
 import io.orderbus.server.process.CommandException;
 import io.orderbus.server.process.ExitCode;
+import java.io.BufferedOutputStream;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -14,9 +17,14 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.time.format.DateTimeParseException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -29,18 +37,20 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "consume",
     description = {
-      "Print a stream's records, by default one per line.",
+      "Print the records of streams, by default one per line. Several streams are merged by time.",
       "Without --count, --follow or --from-end, stops at the stream's current end."
     },
     footer = "%nExample:%n  ./orderbus consume orders --from 0 --count 3 --local /tmp/bus")
 public final class ConsumeCommand implements Callable<Integer> {
   private static final int MAX_POLL_RECORD_COUNT = 16_384;
+  private static final int BUFFER_BYTES = 256 << 10;
+  private static final Duration WATERMARK_INTERVAL = Duration.ofMillis(100);
   private static final Duration POLL_TIMEOUT = Duration.ofMillis(10);
 
   @Spec CommandSpec command;
 
-  @Parameters(paramLabel = "NAME", description = "The stream.")
-  String streamName;
+  @Parameters(paramLabel = "NAME", arity = "1..*", description = StreamPatterns.DESCRIPTION)
+  List<String> streams;
 
   @Option(names = "--from", paramLabel = "OFFSET", description = "The first offset. Default: 0.")
   @Nullable Long fromOffset;
@@ -50,6 +60,20 @@ public final class ConsumeCommand implements Callable<Integer> {
       paramLabel = "TIME",
       description = "Start at this time, such as 2027-01-08T09:30:00Z or 2027-01-08T10:30+01:00.")
   @Nullable String fromTime;
+
+  @Option(
+      names = "--to-time",
+      paramLabel = "TIME",
+      description = "Stop before the first record with this time or a later one.")
+  @Nullable String toTime;
+
+  @Option(
+      names = "--reader",
+      paramLabel = "NAME",
+      description =
+          "Commit the position after the printed records as this named reader, each second and at"
+              + " the end. If it has a position, resume there.")
+  @Nullable String readerName;
 
   @Option(names = "--from-start", description = "Start at the first record that has not expired.")
   boolean fromStart;
@@ -115,14 +139,41 @@ public final class ConsumeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
+    boolean isMerged = streams.size() > 1 || StreamPatterns.isPattern(streams.getFirst());
+    checkArguments(
+        !isMerged || (fromOffset == null && positionPath == null && idleTimeout == null),
+        "--from, --position-file and --idle-timeout need a single stream");
+    checkArguments(
+        readerName == null || positionPath == null, "give --reader or --position-file, not both");
     PositionFile positionFile = positionPath == null ? null : new PositionFile(positionPath);
+    long endMicros = toTime == null ? Long.MAX_VALUE : toMicros(parseTime("--to-time", toTime));
     ReaderOptions options =
         createReaderOptions(Optional.ofNullable(positionFile).flatMap(PositionFile::findPosition));
-    try (OrderbusClient client = cluster.createClient();
-        StreamReader reader = client.openReader(streamName, options)) {
-      long endOffset =
-          count != null || follow || fromEnd ? Long.MAX_VALUE : client.getEndOffset(streamName);
-      printRecords(client, reader, endOffset, positionFile);
+    if (isMerged || toTime != null) {
+      options = options.withWatermarkInterval(WATERMARK_INTERVAL);
+    }
+    var output = new BufferedOutputStream(new FileOutputStream(FileDescriptor.out), BUFFER_BYTES);
+    try (OrderbusClient client = cluster.createClient()) {
+      List<String> streamNames = StreamPatterns.findStreams(client, streams);
+      List<ConsumedStream> consumed = new ArrayList<>();
+      for (String streamName : streamNames) {
+        StreamReader reader = client.openReader(streamName, options);
+        long endOffset =
+            count != null || follow || fromEnd ? Long.MAX_VALUE : client.getEndOffset(streamName);
+        var printer = new RecordPrinter(output, getFormat(), reader, endOffset);
+        printer.setEndMicros(endMicros);
+        if (isMerged) {
+          printer.printStreamName(streamName);
+        }
+        if (options.hasRecordMetadata()) {
+          printer.printMetadata();
+        }
+        consumed.add(new ConsumedStream(reader, printer, events, readerName != null, positionFile));
+      }
+      if (!consumed.isEmpty()) {
+        ReaderSet readers = client.createReaderSet(isMerged ? Order.TIMESTAMP : Order.ARRIVAL);
+        printAndCommit(readers, consumed, createMonitor(client, streamNames.getFirst()));
+      }
     }
     return ExitCode.SUCCESS.getValue();
   }
@@ -142,7 +193,7 @@ public final class ConsumeCommand implements Callable<Integer> {
     checkArguments(getFormat() == RecordFormat.JSON || !events, "--events needs --json");
     ReaderOptions options = ReaderOptions.fromOffset(fromOffset == null ? 0 : fromOffset);
     if (fromTime != null) {
-      options = ReaderOptions.fromTime(parseTime(fromTime));
+      options = ReaderOptions.fromTime(parseTime("--from-time", fromTime));
     } else if (fromEnd) {
       options = ReaderOptions.fromEnd();
     } else if (fromStart) {
@@ -151,6 +202,10 @@ public final class ConsumeCommand implements Callable<Integer> {
     options = savedPosition.map(ReaderOptions::fromPosition).orElse(options);
     options = tags == null ? options : options.withTags(tags);
     options = allowStale ? options.allowStaleStream() : options;
+    options = readerName == null ? options : options.withName(readerName);
+    // The names come from the stream's owner.
+    options =
+        getFormat() == RecordFormat.JSON && !allowStale ? options.withRecordMetadata() : options;
     return events ? options.withProducerEvents() : options;
   }
 
@@ -158,63 +213,94 @@ public final class ConsumeCommand implements Callable<Integer> {
     return Objects.requireNonNullElse(format, json ? RecordFormat.JSON : RecordFormat.LINES);
   }
 
-  private void printRecords(
-      OrderbusClient client,
-      StreamReader reader,
-      long endOffset,
-      @Nullable PositionFile positionFile)
+  private ReaderMonitor createMonitor(OrderbusClient client, String streamName) {
+    return new ReaderMonitor(
+        command.commandLine().getErr(),
+        idleTimeout,
+        disconnectTimeout,
+        () -> AuthenticationProbe.findFailure(client, streamName),
+        () -> client.getEndOffset(streamName),
+        System.nanoTime());
+  }
+
+  private void printAndCommit(
+      ReaderSet readers, List<ConsumedStream> consumed, ReaderMonitor monitor) throws IOException {
+    try {
+      printRecords(readers, consumed, monitor);
+    } catch (CommandException e) {
+      // An idle stream, or a record that the format cannot represent, ends a successful output.
+      if (e.getExitCode() == ExitCode.IDLE || e.getExitCode() == ExitCode.INVALID_INPUT) {
+        consumed.forEach(ConsumedStream::commitFinalPosition);
+      }
+      throw e;
+    }
+    consumed.forEach(ConsumedStream::commitFinalPosition);
+  }
+
+  private void printRecords(ReaderSet readers, List<ConsumedStream> consumed, ReaderMonitor monitor)
       throws IOException {
-    var printer =
-        new RecordPrinter(new FileOutputStream(FileDescriptor.out), getFormat(), reader, endOffset);
-    var monitor =
-        new ReaderMonitor(
-            command.commandLine().getErr(),
-            idleTimeout,
-            disconnectTimeout,
-            () -> AuthenticationProbe.findFailure(client, streamName),
-            () -> client.getEndOffset(streamName),
-            System.nanoTime());
-    long maxRecordCount = count == null ? Long.MAX_VALUE : count;
-    // The printer omits the records from endOffset on, although the reader has passed them.
-    long maxSavedOffset = Math.max(endOffset, reader.getNextOffset());
-    savePosition(positionFile, reader, maxSavedOffset);
-    while (printer.getRecordCount() < maxRecordCount && !hasReached(reader, endOffset)) {
-      int pollLimit =
-          (int) Math.min(maxRecordCount - printer.getRecordCount(), MAX_POLL_RECORD_COUNT);
+    List<ConsumedStream> unfinished = new ArrayList<>(consumed);
+    consumed.forEach(stream -> readers.addReader(stream.getReader(), stream.getPrinter()));
+    savePositions(consumed);
+    long remainingCount = count == null ? Long.MAX_VALUE : count;
+    long maxRecordCount = remainingCount;
+    removeFinished(readers, unfinished);
+    while (remainingCount > 0 && !unfinished.isEmpty()) {
       int polledCount;
       try {
-        polledCount = reader.pollRecords(printer, pollLimit, POLL_TIMEOUT);
+        polledCount =
+            readers.pollRecords(
+                (int) Math.min(remainingCount, MAX_POLL_RECORD_COUNT), POLL_TIMEOUT);
       } finally {
-        printer.flush();
-        savePosition(positionFile, reader, maxSavedOffset);
+        savePositions(consumed);
       }
-      monitor.handlePoll(polledCount, reader.getState(), reader.getNextOffset(), System.nanoTime());
+      remainingCount =
+          maxRecordCount
+              - consumed.stream().mapToLong(stream -> stream.getPrinter().getRecordCount()).sum();
+      // The other streams wait for the one with the lowest watermark.
+      StreamReader slowest =
+          Collections.min(
+                  unfinished,
+                  Comparator.comparingLong(stream -> stream.getReader().getWatermarkMicros()))
+              .getReader();
+      if (remainingCount > 0) {
+        removeFinished(readers, unfinished);
+      }
+      monitor.handlePoll(
+          polledCount, slowest.getState(), slowest.getNextOffset(), System.nanoTime());
     }
   }
 
-  private static void savePosition(@Nullable PositionFile file, StreamReader reader, long maxOffset)
-      throws IOException {
-    if (file != null) {
-      file.savePosition(
-          reader.getPosition().withOffset(Math.min(reader.getNextOffset(), maxOffset)));
+  private static void removeFinished(ReaderSet readers, List<ConsumedStream> unfinished) {
+    for (ConsumedStream stream : List.copyOf(unfinished)) {
+      if (stream.checkFinished()) {
+        unfinished.remove(stream);
+        readers.removeReader(stream.getReader());
+      }
     }
   }
 
-  /** Events can follow the last record. */
-  private boolean hasReached(StreamReader reader, long endOffset) {
-    return reader.getNextOffset() > endOffset
-        || (reader.getNextOffset() == endOffset
-            && (!events || reader.getState() == StreamReader.State.CAUGHT_UP));
+  /** All printers share one output. */
+  private static void savePositions(List<ConsumedStream> consumed) throws IOException {
+    consumed.getFirst().getPrinter().flush();
+    for (ConsumedStream stream : consumed) {
+      stream.savePosition();
+    }
   }
 
-  private static Instant parseTime(String text) {
+  /** Saturates. */
+  private static long toMicros(Instant time) {
+    return TimeUnit.MICROSECONDS.convert(Duration.between(Instant.EPOCH, time).plusNanos(999));
+  }
+
+  private static Instant parseTime(String optionName, String text) {
     try {
       return OffsetDateTime.parse(text.strip().replace(' ', 'T')).toInstant();
     } catch (DateTimeParseException _) {
       throw new CommandException(
           ExitCode.INVALID_INPUT,
-          "--from-time \"%s\" must be a date and time with a UTC offset, such as 2027-01-08T09:30:00Z"
-              .formatted(text));
+          "%s \"%s\" must be a date and time with a UTC offset, such as 2027-01-08T09:30:00Z"
+              .formatted(optionName, text));
     }
   }
 

@@ -31,6 +31,7 @@ final class JsonRecordReader implements RecordSource {
 
   private static final Set<String> EVENT_KEYS =
       Set.of(
+          "stream",
           "offset",
           "timestamp_us",
           "event",

@@ -1,11 +1,11 @@
 package io.orderbus.cli.client;
 
+import io.orderbus.client.OrderbusException;
 import io.orderbus.client.ProducerEvent;
 import io.orderbus.client.RecordHandler;
 import io.orderbus.client.StreamReader;
 import io.orderbus.server.process.CommandException;
 import io.orderbus.server.process.ExitCode;
-import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
@@ -14,26 +14,65 @@ import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Locale;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes records in a {@link RecordFormat}, and stops at one that it cannot delimit. Events are
  * JSON.
  */
 final class RecordPrinter implements RecordHandler {
-  private static final int BUFFER_BYTES = 256 << 10;
-
   private final OutputStream output;
   private final RecordFormat format;
   private final StreamReader reader;
-  private final long endOffset;
+  private long endOffset;
+  private long endMicros = Long.MAX_VALUE;
+  private String streamField = "";
+  private boolean printsMetadata;
   private long recordCount;
+  private @Nullable OrderbusException failure;
 
   /** Prints what {@code reader} delivers, up to the record at {@code endOffset}, exclusive. */
   RecordPrinter(OutputStream output, RecordFormat format, StreamReader reader, long endOffset) {
-    this.output = new BufferedOutputStream(output, BUFFER_BYTES);
+    this.output = output;
     this.format = format;
     this.reader = reader;
     this.endOffset = endOffset;
+  }
+
+  /** Also ends before the first record or event with at least this timestamp. */
+  void setEndMicros(long timestampMicros) {
+    endMicros = timestampMicros;
+  }
+
+  /** Names the stream in each JSON object. A stream's name needs no escapes. */
+  void printStreamName(String streamName) {
+    streamField = "\"stream\":\"" + streamName + "\",";
+  }
+
+  /** Adds the fields of a reader with record metadata to each JSON record. */
+  void printMetadata() {
+    printsMetadata = true;
+  }
+
+  long getEndOffset() {
+    return endOffset;
+  }
+
+  long getEndMicros() {
+    return endMicros;
+  }
+
+  /** Throws the reader's failure, if it has had one. */
+  void throwFailure() {
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /** A failure beyond the end is no failure of the command. */
+  @Override
+  public void handleFailure(OrderbusException readerFailure) {
+    failure = readerFailure;
   }
 
   long getRecordCount() {
@@ -42,6 +81,9 @@ final class RecordPrinter implements RecordHandler {
 
   @Override
   public void handleRecord(long offset, long timestampMicros, ByteBuffer payload) {
+    if (timestampMicros >= endMicros) {
+      endOffset = Math.min(endOffset, offset);
+    }
     if (offset < endOffset) {
       byte[] bytes = new byte[payload.remaining()];
       payload.get(payload.position(), bytes);
@@ -57,13 +99,14 @@ final class RecordPrinter implements RecordHandler {
 
   @Override
   public void handleProducerEvent(ProducerEvent event) {
-    if (event.offset() <= endOffset) {
+    if (event.offset() <= endOffset && event.timestampMicros() < endMicros) {
       // A producer's name needs no escapes.
       String object =
           String.format(
               Locale.ROOT,
-              "{\"offset\":%d,\"timestamp_us\":%d,\"event\":\"%s\",\"event_id\":%d,"
+              "{%s\"offset\":%d,\"timestamp_us\":%d,\"event\":\"%s\",\"event_id\":%d,"
                   + "\"producer\":\"%s\",\"producer_epoch\":%d,\"last_sequence\":%d}",
+              streamField,
               event.offset(),
               event.timestampMicros(),
               event.type().name().toLowerCase(Locale.ROOT),
@@ -134,7 +177,9 @@ final class RecordPrinter implements RecordHandler {
 
   private byte[] formatJson(long offset, long timestampMicros, byte[] payload) {
     String object =
-        "{\"offset\":"
+        "{"
+            + streamField
+            + "\"offset\":"
             + offset
             + ",\"timestamp_us\":"
             + timestampMicros
@@ -142,10 +187,20 @@ final class RecordPrinter implements RecordHandler {
             + reader.getCurrentTag()
             + ",\"producer_epoch\":"
             + reader.getCurrentProducerEpoch()
+            + (printsMetadata ? formatMetadata() : "")
             + ",\"payload_base64\":\""
             + Base64.getEncoder().encodeToString(payload)
             + "\"}";
     return object.getBytes(StandardCharsets.US_ASCII);
+  }
+
+  private String formatMetadata() {
+    return ",\"producer\":\""
+        + reader.getCurrentProducerName()
+        + "\",\"sequence\":"
+        + reader.getCurrentSequence()
+        + ",\"batch_end\":"
+        + reader.isCurrentBatchEnd();
   }
 
   private static UncheckedIOException createWriteError(IOException cause) {

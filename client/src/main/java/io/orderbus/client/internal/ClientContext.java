@@ -4,12 +4,15 @@ import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.internal.snapshot.DefaultSnapshotStore;
 import io.orderbus.client.internal.write.MemoryBudget;
 import io.orderbus.client.internal.write.WriteRing;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Network;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /** The parts that a client's producers, readers and requests share. */
@@ -85,6 +88,15 @@ final class ClientContext {
 
   RouteTable getRoutes() {
     return routes;
+  }
+
+  /** Runs {@code action} on the event loop with the stream's route, which may be cached. */
+  <T> CompletableFuture<T> submitToStream(
+      String streamName, BiConsumer<Operation<T>, Route> action) {
+    Limits.checkName("stream name", streamName);
+    return operations.submit(
+        operation ->
+            routes.resolveRoute(streamName, operation, route -> action.accept(operation, route)));
   }
 
   DefaultSnapshotStore getSnapshots() {

@@ -3,11 +3,13 @@ package io.orderbus.client.internal;
 import io.netty.util.internal.PlatformDependent;
 import io.orderbus.client.Admin;
 import io.orderbus.client.AppendResult;
+import io.orderbus.client.NamedReaders;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.ReaderOptions;
+import io.orderbus.client.ReaderSet;
 import io.orderbus.client.RejectReason;
 import io.orderbus.client.SnapshotStore;
 import io.orderbus.client.StreamHistory;
@@ -30,7 +32,6 @@ import io.orderbus.transport.tls.CredentialStore;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -164,6 +165,19 @@ public final class DefaultClient implements OrderbusClient {
   }
 
   @Override
+  public ReaderSet createReaderSet(ReaderSet.Order order) {
+    return switch (order) {
+      case ARRIVAL -> new ArrivalReaderSet(context);
+      case TIMESTAMP -> new MergingReaderSet(context);
+    };
+  }
+
+  @Override
+  public NamedReaders getNamedReaders() {
+    return new DefaultNamedReaders(context);
+  }
+
+  @Override
   public StreamHistory getStreamHistory(String streamName) {
     return operations.awaitResult(() -> getStreamHistoryAsync(streamName));
   }
@@ -189,7 +203,7 @@ public final class DefaultClient implements OrderbusClient {
 
   @Override
   public CompletableFuture<Long> getEndOffsetAsync(String streamName) {
-    return submitToStream(
+    return context.submitToStream(
         streamName,
         (operation, route) ->
             operation.call(
@@ -206,7 +220,7 @@ public final class DefaultClient implements OrderbusClient {
 
   @Override
   public CompletableFuture<AppendResult.Outcome> getAppendOutcomeAsync(WriteId writeId) {
-    return submitToStream(
+    return context.submitToStream(
         writeId.streamName(),
         (operation, route) -> {
           if (route.getStreamId() == writeId.streamId()) {
@@ -234,7 +248,7 @@ public final class DefaultClient implements OrderbusClient {
   public CompletableFuture<Boolean> isEpochOfProducerAsync(
       String streamName, String producerName, long producerEpoch) {
     Limits.checkName("producer name", producerName);
-    return submitToStream(
+    return context.submitToStream(
         streamName,
         (operation, route) ->
             operation.call(
@@ -271,16 +285,6 @@ public final class DefaultClient implements OrderbusClient {
 
   private static MemoryBudget createMemoryBudget() {
     return new MemoryBudget(PlatformDependent.maxDirectMemory());
-  }
-
-  private <T> CompletableFuture<T> submitToStream(
-      String streamName, BiConsumer<Operation<T>, Route> action) {
-    Limits.checkName("stream name", streamName);
-    return operations.submit(
-        operation ->
-            context
-                .getRoutes()
-                .resolveRoute(streamName, operation, route -> action.accept(operation, route)));
   }
 
   private static void queryOutcome(

@@ -62,7 +62,9 @@ final class LinkActivity {
       if (link.isConnected()) {
         ping =
             link.call(
-                new PingBroker(Unpooled.EMPTY_BUFFER), TimeUnit.HOURS.toNanos(1), result -> handlePingEnd());
+                new PingBroker(Unpooled.EMPTY_BUFFER),
+                TimeUnit.HOURS.toNanos(1),
+                result -> handlePingEnd());
       }
     }
   }

@@ -158,6 +158,7 @@ final class Operation<T> {
       case LIMIT_EXCEEDED -> Code.LIMIT_EXCEEDED;
       case PERMISSION_DENIED -> Code.PERMISSION_DENIED;
       case EXPIRED -> Code.EXPIRED;
+      case DATA_LOST -> Code.DATA_LOST;
       case UNREADABLE -> Code.UNREADABLE;
       default -> Code.UNAVAILABLE;
     };

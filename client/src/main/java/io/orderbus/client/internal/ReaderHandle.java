@@ -3,6 +3,7 @@ package io.orderbus.client.internal;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.ProducerEvent;
+import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.RecordHandler;
 import io.orderbus.client.StreamReader;
@@ -10,41 +11,55 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.RecordReader;
 import io.orderbus.protocol.log.TagFilter;
+import io.orderbus.protocol.message.Command.CommitReader;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.transport.EventLoop;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;
-import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The {@link StreamReader} that an application holds: a queue of verified entries, which the event
  * loop fills and one polling thread consumes.
  *
- * <p>Whoever takes an entry out of {@link #entries} or {@link #parkedEntry} owns it, so a close on
- * another thread never releases the bytes that a handler is reading.
+ * <p>Whoever takes an entry out of {@link #deliveries} or {@link #parkedDelivery} owns it, so a
+ * close on another thread never releases the bytes that a handler is reading.
  */
 final class ReaderHandle implements StreamReader {
+  /** The tasks of the reader's state machine. Both run on the event loop. */
+  interface Machine {
+    /** Runs as entries are consumed. */
+    void grantCredits();
+
+    void stop();
+  }
+
   private record Failure(Code code, String message) {}
 
   private final EventLoop eventLoop;
   private final OperationRunner operations;
+  private final Route route;
+  private final ReaderOptions options;
+  private final long readerEpoch;
   private final ReaderPosition startPosition;
   private final TagFilter tags;
   private final Runnable creditTask;
   private final Runnable closeTask;
-  private final Queue<Entry> entries = new ConcurrentLinkedQueue<>();
+  private final Queue<Delivery> deliveries = new ConcurrentLinkedQueue<>();
 
   /** The partly consumed entry, between polls. */
-  private final AtomicReference<@Nullable Entry> parkedEntry = new AtomicReference<>();
+  private final AtomicReference<@Nullable Delivery> parkedDelivery = new AtomicReference<>();
 
-  private final AtomicReference<@Nullable Thread> waitingThread = new AtomicReference<>();
+  private final PollWaiter waiter;
+  private final AtomicReference<@Nullable Runnable> inputListener = new AtomicReference<>();
   private final AtomicLong consumedBytes = new AtomicLong();
   private volatile @Nullable Failure failure;
   private volatile boolean closed;
@@ -54,72 +69,58 @@ final class ReaderHandle implements StreamReader {
   /** Stays 0 for a reader without events, which gets no control entries. */
   private volatile long knownEndIndex;
 
+  /** The stream's end at the latest request for a watermark. */
+  private volatile @Nullable EndOffset idleEnd;
+
   /** Entries below this index precede the reader's start time, and only advance its position. */
   private volatile long startIndex = Long.MAX_VALUE;
 
   // Confined to the polling thread.
   private final RecordReader records = new RecordReader();
-  private ByteBuffer payload = ByteBuffer.allocate(0);
-  private long timestampMicros;
-  private final Queue<ProducerEvent> events = new ArrayDeque<>();
+  private final RecordReader lookahead = new RecordReader();
+  private long timestampMicros = Long.MIN_VALUE;
+  private long watermarkMicros = Long.MIN_VALUE;
+  private List<ProducerEvent> events = List.of();
+  private int eventIndex;
+  private List<String> producerNames = List.of();
+  private int producerNameIndex;
+  private long namedEpoch;
   private long nextIndex;
   private long nextOffset;
   private long creditedBytes;
 
-  /** Both tasks will run on the event loop: one as entries are consumed, the other on a close. */
+  /** {@code readerEpoch} is that of the claim of a named reader. */
   ReaderHandle(
       ClientContext context,
       Route route,
+      ReaderOptions options,
+      long readerEpoch,
       LogPosition start,
-      TagFilter tags,
-      Runnable creditTask,
-      Runnable closeTask) {
+      Machine machine) {
     this.eventLoop = context.getEventLoop();
     this.operations = context.getOperations();
+    this.waiter = new PollWaiter(context);
+    this.route = route;
+    this.options = options;
+    this.readerEpoch = readerEpoch;
     this.startPosition = context.createPosition(route, start.offset());
     this.nextOffset = start.offset();
     this.nextIndex = Math.max(1, start.index());
-    this.tags = tags;
-    this.creditTask = creditTask;
-    this.closeTask = closeTask;
+    this.tags = new TagFilter(options.getTags());
+    this.creditTask = machine::grantCredits;
+    this.closeTask = machine::stop;
   }
 
   @Override
   public int pollRecords(RecordHandler handler, int maxRecordCount) {
-    if (maxRecordCount < 1) {
-      throw new IllegalArgumentException("maxRecordCount=%d is below 1".formatted(maxRecordCount));
-    }
-    // Read first: every entry that precedes a failure is then visible below.
-    Failure knownFailure = failure;
+    PollWaiter.checkMaxRecordCount(maxRecordCount);
     int recordCount = 0;
-    Entry entry = parkedEntry.getAndSet(null);
-    try {
-      while (recordCount < maxRecordCount && !closed) {
-        if (entry == null && (entry = takeEntry()) == null) {
-          break;
-        }
-        if (!events.isEmpty()) {
-          handler.handleProducerEvent(events.element());
-          events.remove();
-        } else {
-          int index = records.getPayloadIndex();
-          payload.order(ByteOrder.BIG_ENDIAN).limit(index + records.getPayloadLength());
-          nextOffset = records.getOffset();
-          handler.handleRecord(nextOffset, timestampMicros, payload.position(index));
-          nextOffset++;
-        }
-        recordCount++;
-        if (events.isEmpty() && !moveToNextRecord()) {
-          finishEntry(entry);
-          entry = null;
-        }
-      }
-    } finally {
-      parkedEntry.set(entry);
-      releaseEntriesIfClosed();
+    while (recordCount < maxRecordCount && prepareRecord()) {
+      recordCount += pollEntry(handler, maxRecordCount - recordCount);
     }
-    if (recordCount == 0 && knownFailure != null) {
-      throw new OrderbusException(knownFailure.code(), knownFailure.message());
+    OrderbusException finalFailure = recordCount == 0 ? findFinalFailure() : null;
+    if (finalFailure != null) {
+      throw finalFailure;
     }
     return recordCount;
   }
@@ -127,23 +128,12 @@ final class ReaderHandle implements StreamReader {
   @Override
   public int pollRecords(RecordHandler handler, int maxRecordCount, Duration timeout) {
     operations.checkBlockingAllowed();
-    long startNanos = eventLoop.getTimeNanos();
-    long timeoutNanos = Math.max(0, TimeUnit.NANOSECONDS.convert(timeout));
-    while (true) {
-      int recordCount = pollRecords(handler, maxRecordCount);
-      long remainingNanos = timeoutNanos - (eventLoop.getTimeNanos() - startNanos);
-      if (recordCount > 0 || remainingNanos <= 0) {
-        return recordCount;
-      }
-      if (Thread.currentThread().isInterrupted()) {
-        throw new OrderbusException(Code.INTERRUPTED, "interrupted while waiting for a record");
-      }
-      waitingThread.set(Thread.currentThread());
-      if (entries.isEmpty() && failure == null) {
-        LockSupport.parkNanos(this, remainingNanos);
-      }
-      waitingThread.set(null);
+    waiter.startTimeout(timeout);
+    int recordCount = pollRecords(handler, maxRecordCount);
+    while (recordCount == 0 && waiter.awaitSignal()) {
+      recordCount = pollRecords(handler, maxRecordCount);
     }
+    return recordCount;
   }
 
   @Override
@@ -157,6 +147,30 @@ final class ReaderHandle implements StreamReader {
   }
 
   @Override
+  public void commitPosition(long offset) {
+    operations.awaitResult(() -> commitPositionAsync(offset));
+  }
+
+  @Override
+  public CompletableFuture<Void> commitPositionAsync(long offset) {
+    String name =
+        options
+            .getName()
+            .orElseThrow(() -> new IllegalStateException("only a named reader can commit"));
+    if (offset < 0 || offset > nextOffset) {
+      throw new IllegalArgumentException(
+          "offset=%d must be from 0 to nextOffset=%d".formatted(offset, nextOffset));
+    }
+    long reachedMicros = offset == nextOffset ? Math.max(0, timestampMicros) : 0;
+    var commit =
+        new CommitReader(startPosition.streamId(), name, readerEpoch, offset, reachedMicros);
+    return operations.submit(
+        operation ->
+            operation.call(
+                route::getBrokers, commit, Result.Done.class, done -> operation.complete(null)));
+  }
+
+  @Override
   public long getCurrentTag() {
     return records.getTag();
   }
@@ -167,14 +181,52 @@ final class ReaderHandle implements StreamReader {
   }
 
   @Override
+  public String getCurrentProducerName() {
+    checkRecordMetadata();
+    return producerNames.get(producerNameIndex);
+  }
+
+  @Override
+  public long getCurrentSequence() {
+    checkRecordMetadata();
+    return records.getSequence();
+  }
+
+  @Override
+  public boolean isCurrentBatchEnd() {
+    checkRecordMetadata();
+    if (records.isBatchEnd() || tags.isSelectingAll()) {
+      return records.isBatchEnd();
+    }
+    // A broker may have sent the entry unfiltered, with omitted records at the end of the batch.
+    while (lookahead.getOffset() <= records.getOffset()
+        || !(lookahead.isBatchEnd() || tags.isSelected(lookahead.getTag()))) {
+      lookahead.nextRecord();
+    }
+    return !tags.isSelected(lookahead.getTag());
+  }
+
+  @Override
+  public long getWatermarkMicros() {
+    EndOffset end = idleEnd;
+    if (end != null
+        && nextOffset == Math.max(end.endOffset(), startPosition.offset())
+        && parkedDelivery.get() == null
+        && (!options.hasProducerEvents() || nextIndex >= end.endIndex())) {
+      watermarkMicros = Math.max(watermarkMicros, end.timestampMicros());
+    }
+    return watermarkMicros;
+  }
+
+  @Override
   public State getState() {
     if (!connected || failure != null) {
       return State.DISCONNECTED;
     }
     long endOffset = knownEndOffset;
     boolean lacksEvents =
-        !events.isEmpty() || (nextOffset == endOffset && nextIndex < knownEndIndex);
-    return nextOffset < endOffset || lacksEvents || !entries.isEmpty()
+        eventIndex < events.size() || (nextOffset == endOffset && nextIndex < knownEndIndex);
+    return nextOffset < endOffset || lacksEvents || !deliveries.isEmpty()
         ? State.BEHIND
         : State.CAUGHT_UP;
   }
@@ -188,6 +240,73 @@ final class ReaderHandle implements StreamReader {
   public void close() {
     discardEntries("the reader is closed");
     eventLoop.execute(closeTask);
+  }
+
+  /** Moves to the next record or event, and returns whether there is one. */
+  boolean prepareRecord() {
+    if (parkedDelivery.get() == null && !closed) {
+      parkedDelivery.set(takeDelivery());
+      releaseEntriesIfClosed();
+    }
+    return parkedDelivery.get() != null && !closed;
+  }
+
+  /** Polls what remains of the entry that {@link #prepareRecord} has moved to. */
+  int pollEntry(RecordHandler handler, int maxRecordCount) {
+    int recordCount = 0;
+    Delivery delivery = parkedDelivery.getAndSet(null);
+    try {
+      while (delivery != null && recordCount < maxRecordCount && !closed) {
+        if (eventIndex < events.size()) {
+          handler.handleProducerEvent(events.get(eventIndex));
+          eventIndex++;
+        } else {
+          int index = records.getPayloadIndex();
+          ByteBuffer payload = delivery.payload();
+          payload.order(ByteOrder.BIG_ENDIAN).limit(index + records.getPayloadLength());
+          nextOffset = records.getOffset();
+          handler.handleRecord(nextOffset, timestampMicros, payload.position(index));
+          nextOffset++;
+        }
+        recordCount++;
+        if (eventIndex == events.size() && !moveToNextRecord()) {
+          finishDelivery(delivery);
+          delivery = null;
+        }
+      }
+    } finally {
+      parkedDelivery.set(delivery);
+      releaseEntriesIfClosed();
+    }
+    return recordCount;
+  }
+
+  /** Returns the reader's failure, once no record precedes it. */
+  @Nullable OrderbusException findFinalFailure() {
+    // Read first: every entry that precedes a failure is then visible below.
+    Failure knownFailure = failure;
+    return knownFailure == null || prepareRecord()
+        ? null
+        : new OrderbusException(knownFailure.code(), knownFailure.message());
+  }
+
+  boolean isOpenedBy(OperationRunner clientOperations) {
+    return operations.equals(clientOperations);
+  }
+
+  boolean hasWatermarkInterval() {
+    return options.getWatermarkInterval().isPresent();
+  }
+
+  /** Sets what runs, on any thread, after each new entry, watermark or failure. */
+  void setInputListener(Runnable listener) {
+    if (!inputListener.compareAndSet(null, listener)) {
+      throw new IllegalArgumentException("the reader is already in a set");
+    }
+  }
+
+  void removeInputListener() {
+    inputListener.set(null);
   }
 
   long getConsumedBytes() {
@@ -204,6 +323,11 @@ final class ReaderHandle implements StreamReader {
     knownEndOffset = Math.max(knownEndOffset, endOffset);
   }
 
+  void setIdleEnd(EndOffset end) {
+    idleEnd = end;
+    signalInput();
+  }
+
   /** Passes the entries from {@code index} on to the handler. For the event loop. */
   void startDelivery(long index) {
     startIndex = index;
@@ -213,18 +337,18 @@ final class ReaderHandle implements StreamReader {
     return startIndex != Long.MAX_VALUE;
   }
 
-  /** Takes ownership of a verified entry that continues the stream. */
-  void addEntry(Entry entry) {
-    knownEndOffset = Math.max(knownEndOffset, entry.getEndOffset());
-    entries.add(entry); // From here on, the polling thread may release it.
+  /** Takes ownership of a {@code delivery} that continues the stream. */
+  void addDelivery(Delivery delivery) {
+    knownEndOffset = Math.max(knownEndOffset, delivery.entry().getEndOffset());
+    deliveries.add(delivery); // From here on, the polling thread may release it.
     releaseEntriesIfClosed();
-    wakePollingThread();
+    signalInput();
   }
 
   /** Makes polls throw once they have consumed the entries added so far. */
   void failAfterEntries(Code code, String message) {
     failure = new Failure(code, message);
-    wakePollingThread();
+    signalInput();
   }
 
   /** Makes polls throw from now on. Thread-safe. */
@@ -234,26 +358,46 @@ final class ReaderHandle implements StreamReader {
     releaseEntriesIfClosed();
   }
 
+  private void checkRecordMetadata() {
+    if (!options.hasRecordMetadata()) {
+      throw new IllegalStateException("the reader lacks ReaderOptions.withRecordMetadata");
+    }
+  }
+
   /** Takes the next entry that has an event or a record for the handler, and moves to that. */
-  private @Nullable Entry takeEntry() {
-    for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
+  private @Nullable Delivery takeDelivery() {
+    for (Delivery next = deliveries.poll(); next != null; next = deliveries.poll()) {
+      Entry entry = next.entry();
       timestampMicros = entry.getTimestampMicros();
+      watermarkMicros = Math.max(watermarkMicros, timestampMicros);
       if (entry.getIndex() >= startIndex) {
-        records.reset(entry);
-        ProducerEvents.decodeEvents(entry).forEach(events::add);
+        records.reset(entry, next.body());
+        if (options.hasRecordMetadata()) {
+          lookahead.reset(entry, next.body());
+        }
+        events = next.events();
+        eventIndex = 0;
+        producerNames = next.producerNames();
+        producerNameIndex = -1;
+        namedEpoch = 0;
         if (!events.isEmpty() || moveToNextRecord()) {
-          payload = records.getBody().nioBuffer().slice().asReadOnlyBuffer();
-          return entry;
+          watermarkMicros = timestampMicros; // It is lower after a reset of the timestamps.
+          return next;
         }
       }
-      finishEntry(entry);
+      finishDelivery(next);
     }
     return null;
   }
 
   /** An entry may start before the reader's offset, and a broker may send one unfiltered. */
   private boolean moveToNextRecord() {
+    boolean hasNames = !producerNames.isEmpty();
     while (records.nextRecord()) {
+      if (hasNames && records.getProducerEpoch() != namedEpoch) {
+        namedEpoch = records.getProducerEpoch();
+        producerNameIndex++;
+      }
       if (records.getOffset() >= nextOffset && tags.isSelected(records.getTag())) {
         return true;
       }
@@ -261,11 +405,12 @@ final class ReaderHandle implements StreamReader {
     return false;
   }
 
-  private void finishEntry(Entry entry) {
+  private void finishDelivery(Delivery delivery) {
+    Entry entry = delivery.entry();
     nextOffset = entry.getEndOffset();
     nextIndex = entry.getIndex() + 1;
     long totalBytes = consumedBytes.addAndGet(entry.getLength());
-    entry.bytes().release();
+    delivery.release();
     if (totalBytes - creditedBytes >= ReaderMachine.CREDIT_STEP_BYTES) {
       creditedBytes = totalBytes;
       eventLoop.execute(creditTask);
@@ -276,18 +421,20 @@ final class ReaderHandle implements StreamReader {
     if (!closed) {
       return;
     }
-    Entry parked = parkedEntry.getAndSet(null);
+    Delivery parked = parkedDelivery.getAndSet(null);
     if (parked != null) {
-      parked.bytes().release();
+      parked.release();
     }
-    for (Entry entry = entries.poll(); entry != null; entry = entries.poll()) {
-      entry.bytes().release();
+    for (Delivery next = deliveries.poll(); next != null; next = deliveries.poll()) {
+      next.release();
     }
   }
 
-  private void wakePollingThread() {
-    if (waitingThread.get() != null) {
-      LockSupport.unpark(waitingThread.getAndSet(null));
+  private void signalInput() {
+    waiter.signal();
+    Runnable listener = inputListener.get();
+    if (listener != null) {
+      listener.run();
     }
   }
 }

@@ -8,7 +8,6 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.RecordReader;
-import io.orderbus.protocol.log.TagFilter;
 import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
@@ -25,7 +24,8 @@ import org.slf4j.LoggerFactory;
  * The subscriptions of one reader. It verifies each entry, drops the duplicates that overlapping
  * subscriptions deliver, and grants credit as the application consumes.
  */
-final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Sessions {
+final class ReaderMachine
+    implements SessionTable.Participant, BrokerSelector.Sessions, ReaderHandle.Machine {
   /** Credit is granted in steps of at least this size. */
   static final int CREDIT_STEP_BYTES = PrefetchWindow.MIN_BYTES / 4;
 
@@ -62,6 +62,8 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private final BrokerSelector selector;
   private final DeniedSessions deniedSessions;
   private final ReaderHandle handle;
+  private final @Nullable ProducerNames names;
+  private final @Nullable WatermarkRequests watermarks;
   private final ReaderOptions options;
   private final long minTimestampMicros;
   private final RecordReader records = new RecordReader();
@@ -79,6 +81,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   private long receivedBytes;
   private int invalidEntryCount;
   private long idleTickCount;
+  private long tickOffset;
 
   /** False after a move that has not ended the delay, since the client's own link is then slow. */
   private boolean hadTimelyBroker;
@@ -88,7 +91,8 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
       Route route,
       ReaderOptions options,
       LogPosition start,
-      long minTimestampMicros) {
+      long minTimestampMicros,
+      long readerEpoch) {
     context.reserveMemory();
     this.eventLoop = context.getEventLoop();
     this.window = new PrefetchWindow(eventLoop.getTimeNanos());
@@ -102,14 +106,22 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     this.nextIndex = start.index();
     this.selector = new BrokerSelector(context.getEventLoop(), route, this);
     this.deniedSessions = new DeniedSessions(selector, this, eventLoop.getTimeNanos());
-    this.handle =
-        new ReaderHandle(
-            context,
-            route,
-            start,
-            new TagFilter(options.getTags()),
-            this::grantCredits,
-            this::stop);
+    this.handle = new ReaderHandle(context, route, options, readerEpoch, start, this);
+    this.names =
+        options.hasRecordMetadata()
+            ? new ProducerNames(
+                eventLoop,
+                route,
+                handle::addDelivery,
+                error -> fail(error.getCode(), String.valueOf(error.getMessage())))
+            : null;
+    this.watermarks =
+        options
+            .getWatermarkInterval()
+            .map(
+                interval ->
+                    new WatermarkRequests(eventLoop, route, interval.toNanos(), handle::setIdleEnd))
+            .orElse(null);
     sessions.addParticipant(this);
     selector.start();
   }
@@ -149,8 +161,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
       getSubscription(broker).knownRetainedStart = retainedStart;
       return;
     }
-    selector.stop();
-    handle.failAfterEntries(
+    fail(
         Code.EXPIRED,
         "%s %d has expired: the first retained offset of stream \"%s\" is %d"
             .formatted(
@@ -170,8 +181,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
       attach(broker);
       return;
     }
-    selector.stop();
-    handle.failAfterEntries(Code.UNREADABLE, range.describe(route.getStreamName()));
+    fail(Code.UNREADABLE, range.describe(route.getStreamName()));
   }
 
   void handleEntry(BrokerLink broker, Entry entry) {
@@ -194,9 +204,12 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
       if (!handle.hasStartedDelivery() && isStart(entry)) {
         handle.startDelivery(entry.getIndex());
       }
-      handle.addEntry(entry.copy(eventLoop.getAllocator()));
+      addEntry(entry.copy(eventLoop.getAllocator()));
     }
-    Subscription subscription = getSubscription(broker);
+    Subscription subscription = subscriptions.get(broker);
+    if (subscription == null) {
+      return; // The entry has failed the reader.
+    }
     subscription.maySkipExpiredEvents =
         entry.getIndex() == 0
             && !handle.hasStartedDelivery()
@@ -223,7 +236,8 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
             creditBytes,
             options.getTags(),
             options.hasProducerEvents(),
-            fromIndex));
+            fromIndex,
+            options.hasRecordMetadata()));
   }
 
   @Override
@@ -255,6 +269,11 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
 
   @Override
   public void handleTick(long nowNanos) {
+    if (watermarks != null && selector.isRunning()) {
+      watermarks.handleTick(
+          nowNanos, nextOffset == tickOffset && nextOffset >= handle.getKnownEndOffset());
+      tickOffset = nextOffset;
+    }
     idleTickCount++;
     Route.End end = route.findEnd();
     if (end == null) {
@@ -263,14 +282,15 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
       selector.updateSessions();
       deniedSessions.restartIfDue(nowNanos, DeniedSessions.IDLE_INTERVAL_NANOS);
     } else if (selector.isRunning()) {
-      selector.stop();
-      handle.failAfterEntries(end.code(), end.message());
+      fail(end.code(), end.message());
     }
   }
 
   @Override
   public boolean isIdle() {
-    return idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT && selector.isStable();
+    return idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT
+        && watermarks == null
+        && selector.isStable();
   }
 
   @Override
@@ -296,9 +316,40 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     idleTickCount = 0;
   }
 
-  private void stop() {
-    selector.stop();
+  @Override
+  public void stop() {
+    stopRequests();
     sessions.removeParticipant(this);
+  }
+
+  @Override
+  public void grantCredits() {
+    subscriptions.forEach(this::grantCredit);
+  }
+
+  private void fail(Code code, String message) {
+    stopRequests();
+    handle.failAfterEntries(code, message);
+  }
+
+  private void stopRequests() {
+    selector.stop();
+    if (names != null) {
+      names.close();
+    }
+    if (watermarks != null) {
+      watermarks.close();
+    }
+  }
+
+  private void addEntry(Entry copy) {
+    if (names == null) {
+      handle.addDelivery(Delivery.create(copy, List.of()));
+    } else {
+      handle.raiseKnownEnd(
+          copy.getEndOffset(), options.hasProducerEvents() ? copy.getIndex() + 1 : 0);
+      names.addEntry(copy);
+    }
   }
 
   private Subscription getSubscription(BrokerLink broker) {
@@ -308,7 +359,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
   /** Returns whether {@code entry} covers a record or an event, and has reached the start time. */
   private boolean isStart(Entry entry) {
     return entry.getTimestampMicros() >= minTimestampMicros
-        && (entry.getType() != EntryType.SELECTION || entry.getRecordCount() > 0);
+        && (!entry.getType().isSelection() || entry.getRecordCount() > 0);
   }
 
   /** Each broker has its own copy of the rights, so only a denial by all ends the reader. */
@@ -321,8 +372,7 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
             .limit(BrokerSelector.PREFERRED_BROKER_COUNT)
             .filter(link -> link.mayBeReachable(broker))
             .allMatch(link -> subscriptions.containsKey(link) && getSubscription(link).denied)) {
-      selector.stop();
-      handle.failAfterEntries(
+      fail(
           Code.PERMISSION_DENIED,
           "the client has no right to read stream " + route.getStreamName());
     }
@@ -354,15 +404,18 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     boolean isExpectedType =
         switch (entry.getType()) {
           case DATA -> true;
-          case SELECTION -> options.hasProducerEvents() || !options.getTags().isEmpty();
+          case SELECTION, DETAILED_SELECTION ->
+              (options.hasProducerEvents() || !options.getTags().isEmpty())
+                  && options.hasRecordMetadata()
+                      == (entry.getType() == EntryType.DETAILED_SELECTION);
           case PRODUCER_OPENED, PRODUCER_CLOSED -> options.hasProducerEvents();
-          case CHECKPOINT, BARRIER, PRODUCER_PAGING -> false;
+          case CHECKPOINT, BARRIER, PRODUCER_PAGING, READER_CHANGE -> false;
         };
     if (!isExpectedType || entry.getBaseOffset() > nextOffset) {
       throw new MalformedDataException(
           "entry has type=%s and baseOffset=%d".formatted(entry.getType(), entry.getBaseOffset()));
     }
-    // The polling thread decodes it again, and must not fail.
+    // Its delivery decodes it again, and must not fail.
     ProducerEvents.decodeEvents(entry);
   }
 
@@ -375,13 +428,8 @@ final class ReaderMachine implements SessionTable.Participant, BrokerSelector.Se
     if (++invalidEntryCount < MAX_INVALID_ENTRY_COUNT) {
       selector.demoteBroker(broker);
     } else {
-      selector.stop();
-      handle.failAfterEntries(Code.CORRUPT_DATA, message);
+      fail(Code.CORRUPT_DATA, message);
     }
-  }
-
-  private void grantCredits() {
-    subscriptions.forEach(this::grantCredit);
   }
 
   private void grantCredit(BrokerLink broker, Subscription subscription) {

@@ -7,11 +7,14 @@ import io.orderbus.client.StreamHistory;
 import io.orderbus.client.StreamReader;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.NamedReaderState;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Result;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 
 /** Finds the position at which a reader starts, and opens it there. */
 final class ReaderOpener {
@@ -35,31 +38,78 @@ final class ReaderOpener {
   }
 
   void start(StreamHistory history) {
+    if (options.getName().isEmpty()) {
+      findStart(history, start -> openReader(start, minTimestampMicros, /* readerEpoch= */ 0));
+      return;
+    }
+    var requests =
+        new NamedReaderRequests(context.getEventLoop(), operation, route, options.getName().get());
+    requests.findRow(
+        row -> {
+          if (row.isEmpty()) {
+            findStart(history, start -> claimName(requests, row, start, history));
+          } else if (row.get().generation() == route.getGeneration()) {
+            claimName(requests, row, LogPosition.atOffset(row.get().offset()), history);
+          } else {
+            ReaderPosition current = context.createPosition(route, 0);
+            var saved =
+                new ReaderPosition(
+                    current.incarnation(),
+                    current.streamId(),
+                    row.get().generation(),
+                    row.get().offset());
+            operation.fail(Code.DATA_LOST, describeStalePosition(saved, current, history));
+          }
+        });
+  }
+
+  private void claimName(
+      NamedReaderRequests requests,
+      Optional<NamedReaderState> row,
+      LogPosition start,
+      StreamHistory history) {
+    requests.claimName(
+        row,
+        start.offset(),
+        /* replacesPosition= */ false,
+        claimed -> {
+          if (row.isEmpty()) {
+            openReader(start, minTimestampMicros, claimed.readerEpoch());
+          } else {
+            // The previous instance can have committed until the claim.
+            openReader(
+                LogPosition.atOffset(claimed.offset()), Long.MIN_VALUE, claimed.readerEpoch());
+          }
+        },
+        () -> start(history));
+  }
+
+  private void findStart(StreamHistory history, Consumer<LogPosition> callback) {
     // The route is newer than the history if a broker has answered from stale metadata.
     ReaderPosition current = context.createPosition(route, 0);
     ReaderPosition saved = options.getStartPosition().orElse(current);
     if (!saved.withOffset(0).equals(current)) {
       operation.fail(Code.DATA_LOST, describeStalePosition(saved, current, history));
     } else if (options.startsAtFirstRetained()) {
-      openReader(LogPosition.atOffset(history.start().offset()));
+      callback.accept(LogPosition.atOffset(history.start().offset()));
     } else if (options.getStartOffset().isPresent()) {
-      openReader(LogPosition.atOffset(options.getStartOffset().getAsLong()));
+      callback.accept(LogPosition.atOffset(options.getStartOffset().getAsLong()));
     } else if (options.getStartTime().isPresent()) {
       operation.call(
           route::getBrokers,
           new Command.FindOffset(route.getStreamId(), minTimestampMicros),
           Result.OffsetFound.class,
-          found -> openReader(LogPosition.atOffset(found.offset())));
+          found -> callback.accept(LogPosition.atOffset(found.offset())));
     } else {
       operation.call(
           route::getBrokers,
           new Command.GetEndOffset(route.getStreamId()),
           Result.EndOffset.class,
-          end -> openReader(new LogPosition(end.endIndex(), end.endOffset())));
+          end -> callback.accept(new LogPosition(end.endIndex(), end.endOffset())));
     }
   }
 
-  private void openReader(LogPosition start) {
+  private void openReader(LogPosition start, long startMicros, long readerEpoch) {
     if (!context.getSessions().canAddReader()) {
       operation.fail(
           Code.LIMIT_EXCEEDED,
@@ -67,7 +117,7 @@ final class ReaderOpener {
       return;
     }
     StreamReader reader =
-        new ReaderMachine(context, route, options, start, minTimestampMicros).getHandle();
+        new ReaderMachine(context, route, options, start, startMicros, readerEpoch).getHandle();
     if (!operation.complete(reader)) {
       reader.close();
     }
@@ -80,7 +130,7 @@ final class ReaderOpener {
             ? "belongs to another stream, such as a deleted one of this name"
             : saved.incarnation() != current.incarnation()
                 ? "belongs to another cluster, such as the one before a restore"
-                : "belongs to another generation, such as the one before an accepted loss";
+                : "belongs to another generation, such as the one before a restore or an accepted loss";
     return ("position %s %s, so its offset can name another record of stream \"%s\", which has"
             + " start_offset=%d and resumed_offsets=%s")
         .formatted(

@@ -55,6 +55,11 @@ public final class Permissions {
       case Command.LookupStream lookup -> new Right(Action.LOOK_UP, lookup.name());
       case Command.GetEndOffset get -> new RightById(Action.LOOK_UP, get.streamId());
       case Command.CheckEpoch check -> new RightById(Action.READ, check.streamId());
+      case Command.FindProducerName find -> new RightById(Action.READ, find.streamId());
+      case Command.ListReaders list -> new RightById(Action.LOOK_UP, list.streamId());
+      case Command.ClaimReader claim -> new RightById(Action.READ, claim.streamId());
+      case Command.CommitReader commit -> new RightById(Action.READ, commit.streamId());
+      case Command.DeleteReader delete -> new RightById(Action.READ, delete.streamId());
       case Command.FindOffset find -> new RightById(Action.READ, find.streamId());
       case Command.DescribeProducer describe ->
           new RightById(Action.APPEND, describe.streamId(), describe.producerName());

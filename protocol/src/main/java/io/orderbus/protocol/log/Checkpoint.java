@@ -3,12 +3,13 @@ package io.orderbus.protocol.log;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.codec.Since;
 import java.util.List;
 import java.util.Map;
 
 /**
- * The body of a checkpoint entry: the producer table and the timestamp resets after all earlier
- * entries.
+ * The body of a checkpoint entry: the producer table, the named readers and the timestamp resets
+ * after all earlier entries.
  *
  * @param pages the locations of the evicted rows, oldest first
  * @param lastEvent the last earlier entry that opened or closed a producer, or an upper bound of it
@@ -26,7 +27,8 @@ public record Checkpoint(
     LogPosition lastEvent,
     long lastRecordMicros,
     long lastEventMicros,
-    long offloadedIndex) {
+    long offloadedIndex,
+    @Since(4) List<NamedReaderState> readers) {
   public static final LogPosition NO_EVENT = LogPosition.atIndex(0);
 
   /** Stands for the field in formats that lack it, until {@link #decodeEntry} replaces it. */
@@ -64,13 +66,15 @@ public record Checkpoint(
           UNKNOWN_EVENT,
           0,
           0,
-          0);
+          0,
+          List.of());
     }
   }
 
   /** Creates the checkpoint of a table that has evicted no row, and shifted no epoch. */
   public Checkpoint(List<ProducerState> producers) {
-    this(producers, List.of(), TimestampResets.NONE, EpochShifts.NONE, NO_EVENT, 0, 0, 0);
+    this(
+        producers, List.of(), TimestampResets.NONE, EpochShifts.NONE, NO_EVENT, 0, 0, 0, List.of());
   }
 
   /** Decodes the body of {@code entry}, and bounds the fields that its format lacks. */
@@ -97,7 +101,8 @@ public record Checkpoint(
             : new LogPosition(entry.getIndex(), maxOffset),
         entry.getTimestampMicros(),
         entry.getTimestampMicros(),
-        body.offloadedIndex);
+        body.offloadedIndex,
+        body.readers);
   }
 
   public Checkpoint withTimestampResets(TimestampResets resets) {
@@ -109,7 +114,8 @@ public record Checkpoint(
         lastEvent,
         lastRecordMicros,
         lastEventMicros,
-        offloadedIndex);
+        offloadedIndex,
+        readers);
   }
 
   public Checkpoint withLastEvent(LogPosition position) {
@@ -121,7 +127,8 @@ public record Checkpoint(
         position,
         lastRecordMicros,
         lastEventMicros,
-        offloadedIndex);
+        offloadedIndex,
+        readers);
   }
 
   public Checkpoint withOffloadedIndex(long index) {
@@ -133,6 +140,7 @@ public record Checkpoint(
         lastEvent,
         lastRecordMicros,
         lastEventMicros,
-        index);
+        index,
+        readers);
   }
 }

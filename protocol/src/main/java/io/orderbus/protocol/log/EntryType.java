@@ -1,5 +1,7 @@
 package io.orderbus.protocol.log;
 
+import io.orderbus.protocol.codec.Since;
+
 /** What an {@link Entry} holds. Only {@link #DATA} entries take offsets. */
 public enum EntryType {
   /** One or more producer batches; see {@link BatchReader}. */
@@ -20,5 +22,17 @@ public enum EntryType {
   SELECTION,
 
   /** A {@link PagingChange}. */
-  PRODUCER_PAGING
+  PRODUCER_PAGING,
+
+  /** A {@link ReaderChange}. */
+  @Since(4)
+  READER_CHANGE,
+
+  /** A {@link #SELECTION} that also has each record's sequence, and the ends of batches. */
+  @Since(4)
+  DETAILED_SELECTION;
+
+  public boolean isSelection() {
+    return this == SELECTION || this == DETAILED_SELECTION;
+  }
 }

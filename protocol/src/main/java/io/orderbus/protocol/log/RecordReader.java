@@ -18,16 +18,24 @@ public final class RecordReader {
   private long tag;
   private int payloadIndex;
   private int payloadLength;
+  private long batchOffset;
+  private int selectionIndex;
 
   /** Positions this reader before the first record of {@code entry}. */
   public void reset(Entry entry) {
-    body = entry.getBody();
+    reset(entry, entry.getBody());
+  }
+
+  /** The same without allocation, given the result of {@link Entry#getBody}. */
+  public void reset(Entry entry, ByteBuf entryBody) {
+    body = entryBody;
     type = entry.getType();
     baseOffset = entry.getBaseOffset();
     endOffset = entry.getEndOffset();
     offset = baseOffset - 1;
     payloadIndex = 0;
     payloadLength = 0;
+    selectionIndex = 0;
     batch.reset(body);
   }
 
@@ -47,7 +55,7 @@ public final class RecordReader {
       }
       recordCount += batch.getRecordCount();
     }
-    if (type == EntryType.SELECTION) {
+    if (type.isSelection()) {
       while (nextSelectedRecord()) {
         recordCount++;
       }
@@ -61,11 +69,13 @@ public final class RecordReader {
   /** Moves to the next record of a verified entry, or returns false at its end. */
   public boolean nextRecord() {
     if (type != EntryType.DATA) {
-      return type == EntryType.SELECTION && nextSelectedRecord();
+      return type.isSelection() && nextSelectedRecord();
     }
-    if (!((offset >= baseOffset && batch.nextRecord())
-        || (batch.nextBatch() && batch.nextRecord()))) {
-      return false;
+    if (offset < baseOffset || !batch.nextRecord()) {
+      if (!batch.nextBatch() || !batch.nextRecord()) {
+        return false;
+      }
+      batchOffset = offset + 1;
     }
     offset++;
     tag = batch.getRecordTag();
@@ -94,6 +104,23 @@ public final class RecordReader {
             payloadIndex - SelectionFormat.RECORD_HEADER_BYTES + SelectionFormat.PRODUCER_EPOCH);
   }
 
+  /** Requires an entry that is not a plain {@link EntryType#SELECTION}. */
+  public long getSequence() {
+    return type == EntryType.DATA
+        ? batch.getBaseSequence() + offset - batchOffset
+        : body.getLong(payloadIndex + payloadLength);
+  }
+
+  /**
+   * Returns whether this entry has no later record of the batch. Requires an entry that is not a
+   * plain {@link EntryType#SELECTION}.
+   */
+  public boolean isBatchEnd() {
+    return type == EntryType.DATA
+        ? getSequence() == batch.getLastSequence()
+        : body.getBoolean(payloadIndex + payloadLength + Long.BYTES);
+  }
+
   public int getPayloadIndex() {
     return payloadIndex;
   }
@@ -103,12 +130,13 @@ public final class RecordReader {
   }
 
   private boolean nextSelectedRecord() {
-    int header = payloadIndex + payloadLength;
+    int header = selectionIndex;
     if (header == body.writerIndex()) {
       return false;
     }
     payloadIndex = header + SelectionFormat.RECORD_HEADER_BYTES;
-    int available = body.writerIndex() - payloadIndex;
+    int detailBytes = type == EntryType.DETAILED_SELECTION ? SelectionFormat.DETAIL_BYTES : 0;
+    int available = body.writerIndex() - payloadIndex - detailBytes;
     payloadLength = available < 0 ? -1 : body.getInt(header + SelectionFormat.LENGTH);
     if (payloadLength < 0 || payloadLength > available) {
       throw new MalformedDataException(
@@ -122,6 +150,7 @@ public final class RecordReader {
               .formatted(nextOffset, offset, endOffset));
     }
     offset = nextOffset;
+    selectionIndex = payloadIndex + payloadLength + detailBytes;
     tag = body.getLong(header + SelectionFormat.TAG);
     return true;
   }

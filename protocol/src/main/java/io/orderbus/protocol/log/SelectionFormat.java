@@ -14,6 +14,9 @@ import io.netty.buffer.ByteBuf;
  * 12  int64  producerEpoch
  * 20  int32  length of the payload
  * 24         the payload
+ * in a {@link EntryType#DETAILED_SELECTION}, then:
+ *     int64  sequence
+ *     uint8  1 if it is the last selected record of its batch, otherwise 0
  * </pre>
  */
 public final class SelectionFormat {
@@ -22,7 +25,19 @@ public final class SelectionFormat {
   static final int LENGTH = 20;
   static final int RECORD_HEADER_BYTES = 24;
 
+  static final int DETAIL_BYTES = Long.BYTES + 1;
+
   private SelectionFormat() {}
+
+  /** Appends the details of the record that was just written. */
+  public static void writeDetails(ByteBuf output, long sequence) {
+    output.writeLong(sequence).writeBoolean(false);
+  }
+
+  /** Marks the record whose details were written last as the end of its batch. */
+  public static void markBatchEnd(ByteBuf output) {
+    output.setBoolean(output.writerIndex() - 1, true);
+  }
 
   /** Appends the current record of {@code batch}, which reads {@code batches}, to a selection. */
   public static void writeRecord(

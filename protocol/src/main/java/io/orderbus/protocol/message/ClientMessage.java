@@ -2,6 +2,7 @@ package io.orderbus.protocol.message;
 
 import io.netty.buffer.ByteBuf;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
@@ -134,6 +135,7 @@ public sealed interface ClientMessage extends Message {
    *     the first with base offset {@code fromOffset}
    * @param fromIndex the index of the entry to start with, whose base offset is {@code fromOffset};
    *     or {@link LogPosition#UNKNOWN_INDEX}
+   * @param detailedSelections whether selections must have sequences and the ends of batches
    */
   @TypeId(17)
   record Subscribe(
@@ -144,8 +146,30 @@ public sealed interface ClientMessage extends Message {
       int creditBytes,
       List<Long> tags,
       boolean producerEvents,
-      long fromIndex)
+      long fromIndex,
+      @Since(4) boolean detailedSelections)
       implements ClientMessage {
+    public Subscribe(
+        int subscriptionId,
+        int streamId,
+        int generation,
+        long fromOffset,
+        int creditBytes,
+        List<Long> tags,
+        boolean producerEvents,
+        long fromIndex) {
+      this(
+          subscriptionId,
+          streamId,
+          generation,
+          fromOffset,
+          creditBytes,
+          tags,
+          producerEvents,
+          fromIndex,
+          false);
+    }
+
     public Subscribe {
       if (fromOffset < 0) {
         throw new IllegalArgumentException("fromOffset=%d is negative".formatted(fromOffset));

@@ -1,5 +1,7 @@
 package io.orderbus.protocol.message;
 
+import io.orderbus.protocol.codec.Since;
+
 /** Why a command failed. */
 public enum ErrorCode {
   /** No answer is possible now, and the command may have taken effect. Retry it. */
@@ -7,7 +9,7 @@ public enum ErrorCode {
   INVALID_ARGUMENT,
   STREAM_NOT_FOUND,
   STREAM_EXISTS,
-  /** The producer's newest epoch is not the expected one. */
+  /** The producer's or named reader's newest epoch is not the expected one. */
   PRODUCER_FENCED,
   LIMIT_EXCEEDED,
   ENTRY_NOT_FOUND,
@@ -19,5 +21,9 @@ public enum ErrorCode {
   /** The answer needs entries that are past the retention of their stream. */
   EXPIRED,
   /** The answer needs retained entries that are missing, corrupt or archived. */
-  UNREADABLE
+  UNREADABLE,
+
+  /** The command names a position from before a restore or an accepted loss. */
+  @Since(value = 4, fallback = "PRECONDITION_FAILED")
+  DATA_LOST
 }

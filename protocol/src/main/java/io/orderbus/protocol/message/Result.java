@@ -7,11 +7,13 @@ import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.log.CommittedBatch;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.NamedReaderState;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Snapshot;
+import io.orderbus.protocol.statistics.ReaderStatistics;
 import java.util.List;
 
 /** The body of a response. Each {@link Command} names its results. */
@@ -125,9 +127,31 @@ public sealed interface Result {
    * The offset after the last committed record, and the index after the last committed entry.
    *
    * @param generation as in {@link StreamRoute}
+   * @param timestampMicros that of the last committed entry. No later one has an earlier timestamp,
+   *     except after a reset.
    */
   @TypeId(13)
-  record EndOffset(long endOffset, long endIndex, int generation) implements Result {}
+  record EndOffset(long endOffset, long endIndex, int generation, @Since(4) long timestampMicros)
+      implements Result {}
+
+  /** The answer never changes. */
+  @Since(4)
+  @TypeId(171)
+  record ProducerNamed(String producerName) implements Result {}
+
+  /**
+   * A stream's named readers, ordered by name.
+   *
+   * @param generation as in {@link StreamRoute}
+   */
+  @Since(4)
+  @TypeId(172)
+  record ReadersListed(int generation, List<ReaderStatistics> readers) implements Result {}
+
+  /** The named reader's row after the claim. */
+  @Since(4)
+  @TypeId(173)
+  record ReaderClaimed(NamedReaderState row) implements Result {}
 
   /** The answer to a search by time. */
   @TypeId(18)

@@ -1,5 +1,8 @@
 package io.orderbus.protocol.statistics;
 
+import io.orderbus.protocol.codec.Since;
+import java.util.List;
+
 /**
  * One broker's measurements of one stream.
  *
@@ -7,6 +10,7 @@ package io.orderbus.protocol.statistics;
  * @param endOffset the offset after the last committed record in this broker's copy
  * @param offloadLag behind {@code endOffset}, of the watermark
  * @param readerLag behind {@code endOffset}, of the slowest reader of this broker
+ * @param namedReaders empty unless {@code owned}
  */
 public record StreamStatistics(
     int streamId,
@@ -18,7 +22,8 @@ public record StreamStatistics(
     int producerCount,
     Acknowledgements acknowledgements,
     int readerCount,
-    Lag readerLag) {
+    Lag readerLag,
+    @Since(4) List<ReaderStatistics> namedReaders) {
 
   /** A number of committed records that are still to be processed, and the age of the oldest. */
   public record Lag(long recordCount, long ageMicros) {

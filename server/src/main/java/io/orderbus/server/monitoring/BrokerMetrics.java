@@ -2,6 +2,7 @@ package io.orderbus.server.monitoring;
 
 import io.orderbus.broker.BrokerNode;
 import io.orderbus.protocol.statistics.NodeStatistics.BrokerStatistics;
+import io.orderbus.protocol.statistics.ReaderStatistics;
 import io.orderbus.protocol.statistics.StreamStatistics;
 import io.orderbus.protocol.statistics.StreamStatistics.Acknowledgements;
 import io.orderbus.transport.EventLoop;
@@ -65,6 +66,7 @@ final class BrokerMetrics {
       Labels labels = metrics.getNodeLabels().add("stream", stream.name());
       if (stream.owned()) {
         addOwnedStream(metrics, labels, stream);
+        addNamedReaders(metrics, labels, stream);
       }
       if (stream.producerCount() > 0 || stream.acknowledgements().recordCount() > 0) {
         addProducers(metrics, labels, stream);
@@ -170,5 +172,21 @@ final class BrokerMetrics {
         "Age of the newest state of the primary's stream that this standby has completely.",
         labels,
         MetricSet.toSeconds(lag.ageMicros()));
+  }
+
+  private static void addNamedReaders(MetricSet metrics, Labels labels, StreamStatistics stream) {
+    for (ReaderStatistics reader : stream.namedReaders()) {
+      Labels readerLabels = labels.add("reader", reader.row().name());
+      metrics.addGauge(
+          "orderbus_named_reader_lag_records",
+          "Committed records after the named reader's committed position.",
+          readerLabels,
+          (double) reader.lag().recordCount());
+      metrics.addGauge(
+          "orderbus_named_reader_lag_seconds",
+          "Age of the oldest record after the named reader's committed position.",
+          readerLabels,
+          MetricSet.toSeconds(reader.lag().ageMicros()));
+    }
   }
 }

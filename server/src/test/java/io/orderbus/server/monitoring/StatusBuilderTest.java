@@ -115,7 +115,8 @@ final class StatusBuilderTest {
               1,
               new Acknowledgements(300 * second, 0, 300_000 * second),
               1,
-              Lag.NONE));
+              Lag.NONE,
+              List.of()));
       reports.addStreamReport(
           "broker-b",
           second * SECOND_NANOS,
@@ -129,7 +130,8 @@ final class StatusBuilderTest {
               2,
               new Acknowledgements(100 * second, 4 * second, 500_000 * second),
               1,
-              new Lag(3, 30)));
+              new Lag(3, 30),
+              List.of()));
     }
 
     assertThat(createDocument().streams().getFirst().figures())

@@ -16,9 +16,11 @@ import io.orderbus.protocol.message.Command.CheckEpoch;
 import io.orderbus.protocol.message.Command.CloseProducer;
 import io.orderbus.protocol.message.Command.DescribeProducer;
 import io.orderbus.protocol.message.Command.FindOffset;
+import io.orderbus.protocol.message.Command.FindProducerName;
 import io.orderbus.protocol.message.Command.GetEndOffset;
 import io.orderbus.protocol.message.Command.OpenProducer;
 import io.orderbus.protocol.message.Command.QueryOutcome;
+import io.orderbus.protocol.message.Command.ReaderCommand;
 import io.orderbus.protocol.message.Command.RenewSession;
 import io.orderbus.protocol.message.Command.ResetTimestamps;
 import io.orderbus.protocol.message.Command.StreamCommand;
@@ -31,6 +33,7 @@ import io.orderbus.protocol.metadata.Origin;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,8 @@ public final class CommandExecutor {
   private final OutcomeResolver outcomes;
   private final TimeResolver times;
   private final EpochResolver epochs;
+  private final ProducerNameResolver names;
+  private final NamedReaders readers;
   private final SessionTimeouts timeouts;
 
   public CommandExecutor(StreamContext stream, Sequencer sequencer, SessionTimeouts timeouts) {
@@ -67,6 +72,8 @@ public final class CommandExecutor {
     this.outcomes = new OutcomeResolver(stream, producers);
     this.times = new TimeResolver(stream);
     this.epochs = new EpochResolver(stream, producers);
+    this.names = new ProducerNameResolver(stream);
+    this.readers = new NamedReaders(stream, sequencer);
   }
 
   public void execute(StreamCommand command, Consumer<Result> callback) {
@@ -110,7 +117,12 @@ public final class CommandExecutor {
           return;
         }
       }
-      case DescribeProducer _, GetEndOffset _, FindOffset _, CheckEpoch _ -> {}
+      case ReaderCommand reader -> {
+        Supplier<Result> result = readers.orderCommand(reader);
+        sequencer.awaitBarrier(() -> callback.accept(result.get()));
+        return;
+      }
+      case DescribeProducer _, GetEndOffset _, FindOffset _, CheckEpoch _, FindProducerName _ -> {}
       case RenewSession _ -> throw new IllegalArgumentException("a renewal needs no barrier");
     }
     sequencer.awaitBarrier(() -> answer(command, callback));
@@ -121,6 +133,7 @@ public final class CommandExecutor {
     outcomes.close();
     times.close();
     epochs.close();
+    names.close();
   }
 
   private void answer(StreamCommand command, Consumer<Result> callback) {
@@ -134,9 +147,15 @@ public final class CommandExecutor {
           answerFromRow(describe.producerName(), CommandExecutor::describeProducer, callback);
       case GetEndOffset _ ->
           callback.accept(
-              new EndOffset(log.getCommitOffset(), log.getCommitIndex() + 1, generation));
+              new EndOffset(
+                  log.getCommitOffset(),
+                  log.getCommitIndex() + 1,
+                  generation,
+                  log.getCommitTimestampMicros()));
       case CheckEpoch check -> epochs.checkEpoch(check, callback);
-      case RenewSession _ -> throw new IllegalArgumentException("a renewal needs no barrier");
+      case FindProducerName find -> names.findName(find, callback);
+      case RenewSession _, ReaderCommand _ ->
+          throw new IllegalArgumentException("command=%s is answered elsewhere".formatted(command));
       case ResetTimestamps _ -> callback.accept(new Result.Done());
       case FindOffset find -> times.findOffset(find, callback);
     }

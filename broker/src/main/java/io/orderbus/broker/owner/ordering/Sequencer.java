@@ -19,6 +19,7 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.log.ReaderChange;
 import io.orderbus.protocol.log.TimestampResets;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.transport.DeferredTask;
@@ -193,6 +194,13 @@ public final class Sequencer {
     producers.applyChange(change, getNextPosition());
     PagingChange.CODEC.encode(change, nextEntry);
     appendEntry(EntryType.PRODUCER_PAGING);
+  }
+
+  public void appendReaderChange(ReaderChange change) {
+    sealBatches();
+    producers.getReaders().applyChange(change);
+    ReaderChange.CODEC.encode(change, nextEntry);
+    appendEntry(EntryType.READER_CHANGE);
   }
 
   /**

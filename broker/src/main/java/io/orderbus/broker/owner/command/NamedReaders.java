@@ -1,0 +1,193 @@
+package io.orderbus.broker.owner.command;
+
+import io.orderbus.broker.log.ReaderTable;
+import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.owner.ordering.Sequencer;
+import io.orderbus.broker.role.StreamContext;
+import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.NamedReaderState;
+import io.orderbus.protocol.log.ReaderChange.PutReader;
+import io.orderbus.protocol.log.ReaderChange.RemoveReader;
+import io.orderbus.protocol.message.Command.ClaimReader;
+import io.orderbus.protocol.message.Command.CommitReader;
+import io.orderbus.protocol.message.Command.DeleteReader;
+import io.orderbus.protocol.message.Command.ListReaders;
+import io.orderbus.protocol.message.Command.ReaderCommand;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.statistics.ReaderStatistics;
+import io.orderbus.protocol.statistics.StreamStatistics.Lag;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Executes the commands of named readers on the owner. A client repeats a command through several
+ * brokers, so a copy can arrive after later commands. Each is therefore conditional on the reader's
+ * epoch, and a position only rises within an epoch.
+ */
+public final class NamedReaders {
+  private static final int MIN_FEATURE_LEVEL = 4;
+
+  private final StreamContext stream;
+  private final Sequencer sequencer;
+
+  NamedReaders(StreamContext stream, Sequencer sequencer) {
+    this.stream = stream;
+    this.sequencer = sequencer;
+  }
+
+  /** Returns the committed rows of {@code stream}, with their lag. */
+  public static List<ReaderStatistics> collectStatistics(StreamContext stream) {
+    return stream.log().getProducers().getReaders().listRows().stream()
+        .map(row -> new ReaderStatistics(row, computeLag(stream, row)))
+        .toList();
+  }
+
+  /**
+   * Orders the effect of {@code command}. The result is true once a later barrier has committed.
+   */
+  Supplier<Result> orderCommand(ReaderCommand command) {
+    return switch (command) {
+      case ClaimReader claim -> toSupplier(orderClaim(claim));
+      case CommitReader commit -> toSupplier(orderCommit(commit));
+      case DeleteReader delete -> toSupplier(orderDeletion(delete));
+      case ListReaders _ ->
+          () -> new Result.ReadersListed(getGeneration(), collectStatistics(stream));
+    };
+  }
+
+  private static Supplier<Result> toSupplier(Result result) {
+    return () -> result;
+  }
+
+  private ReaderTable getOrderedRows() {
+    return sequencer.getProducers().getReaders();
+  }
+
+  private Result orderClaim(ClaimReader claim) {
+    NamedReaderState row = getOrderedRows().findRow(claim.readerName());
+    if (stream.broker().metadata().getFeatureLevel() < MIN_FEATURE_LEVEL) {
+      return new Failure(
+          ErrorCode.PRECONDITION_FAILED,
+          "named readers need feature level %d; run: orderbus cluster finalize-upgrade"
+              .formatted(MIN_FEATURE_LEVEL));
+    }
+    if (row != null && row.nonce() == claim.nonce()) {
+      return new Result.ReaderClaimed(row);
+    }
+    if (claim.expectedEpoch() != (row == null ? 0 : row.readerEpoch())) {
+      return createFencedFailure(claim.readerName(), row);
+    }
+    if (claim.generation() != getGeneration()) {
+      return createGenerationFailure(claim.generation());
+    }
+    if (row == null && getOrderedRows().getRowCount() >= Limits.MAX_NAMED_READERS_PER_STREAM) {
+      return new Failure(
+          ErrorCode.LIMIT_EXCEEDED,
+          "a stream may have at most %d named readers; delete one"
+              .formatted(Limits.MAX_NAMED_READERS_PER_STREAM));
+    }
+    NamedReaderState kept = claim.replacesPosition() ? null : row;
+    var claimed =
+        new NamedReaderState(
+            claim.readerName(),
+            sequencer.getNextPosition().index(),
+            claim.nonce(),
+            kept == null ? claim.generation() : kept.generation(),
+            kept == null ? claim.offset() : kept.offset(),
+            kept == null ? estimateTimestampMicros(claim.offset(), 0) : kept.timestampMicros(),
+            getTimeMicros(stream));
+    sequencer.appendReaderChange(new PutReader(claimed));
+    return new Result.ReaderClaimed(claimed);
+  }
+
+  private Result orderCommit(CommitReader commit) {
+    NamedReaderState row = getOrderedRows().findRow(commit.readerName());
+    if (row == null || row.readerEpoch() != commit.readerEpoch()) {
+      return createFencedFailure(commit.readerName(), row);
+    }
+    if (row.generation() != getGeneration()) {
+      return createGenerationFailure(row.generation());
+    }
+    if (commit.offset() > row.offset()) {
+      sequencer.appendReaderChange(
+          new PutReader(
+              new NamedReaderState(
+                  row.name(),
+                  row.readerEpoch(),
+                  row.nonce(),
+                  row.generation(),
+                  commit.offset(),
+                  estimateTimestampMicros(commit.offset(), commit.timestampMicros()),
+                  getTimeMicros(stream))));
+    }
+    return new Result.Done();
+  }
+
+  private Result orderDeletion(DeleteReader delete) {
+    NamedReaderState row = getOrderedRows().findRow(delete.readerName());
+    if (row != null && row.readerEpoch() != delete.readerEpoch()) {
+      return createFencedFailure(delete.readerName(), row);
+    }
+    if (row != null) {
+      sequencer.appendReaderChange(new RemoveReader(row.name()));
+    }
+    return new Result.Done();
+  }
+
+  /** {@code readerMicros} is the timestamp that the reader has reached, or 0. */
+  private long estimateTimestampMicros(long offset, long readerMicros) {
+    StreamLog log = stream.log();
+    if (offset >= log.getCommitOffset()) {
+      return getTimeMicros(stream);
+    }
+    Entry next = log.findEntry(LogPosition.atOffset(offset));
+    if (next != null) {
+      return next.getTimestampMicros();
+    }
+    return readerMicros > 0 ? readerMicros : log.getFirstCachedTimestampMicros();
+  }
+
+  private int getGeneration() {
+    return stream.getMetadata().getGeneration();
+  }
+
+  private Failure createGenerationFailure(int generation) {
+    return new Failure(
+        ErrorCode.DATA_LOST,
+        "the position belongs to generation=%d, and stream %s is at generation=%d"
+            .formatted(generation, stream.getMetadata().name(), getGeneration()));
+  }
+
+  private static Failure createFencedFailure(String name, @Nullable NamedReaderState row) {
+    return new Failure(
+        ErrorCode.PRODUCER_FENCED,
+        "reader %s %s"
+            .formatted(
+                name,
+                row == null ? "was deleted" : "was opened by another instance, or set by command"));
+  }
+
+  private static Lag computeLag(StreamContext stream, NamedReaderState row) {
+    StreamLog log = stream.log();
+    long offset =
+        row.generation() == stream.getMetadata().getGeneration()
+            ? row.offset()
+            : stream.getMetadata().getRetainedStart().offset();
+    if (offset >= log.getCommitOffset()) {
+      return Lag.NONE;
+    }
+    Entry next = log.findEntry(LogPosition.atOffset(offset));
+    long timestampMicros = next == null ? row.timestampMicros() : next.getTimestampMicros();
+    return new Lag(
+        log.getCommitOffset() - offset, Math.max(0, getTimeMicros(stream) - timestampMicros));
+  }
+
+  private static long getTimeMicros(StreamContext stream) {
+    return stream.broker().controllers().getClock().getTimeMicros();
+  }
+}

@@ -1,0 +1,79 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.client.NamedReader;
+import io.orderbus.client.NamedReaders;
+import io.orderbus.protocol.Limits;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
+
+/** Checks the arguments of each call, and starts its requests on the event loop. */
+final class DefaultNamedReaders implements NamedReaders {
+  private final ClientContext context;
+  private final OperationRunner operations;
+
+  DefaultNamedReaders(ClientContext context) {
+    this.context = context;
+    this.operations = context.getOperations();
+  }
+
+  @Override
+  public List<NamedReader> listReaders(String streamName) {
+    return operations.awaitResult(() -> listReadersAsync(streamName));
+  }
+
+  @Override
+  public CompletableFuture<List<NamedReader>> listReadersAsync(String streamName) {
+    return context.submitToStream(streamName, NamedReaderRequests::listReaders);
+  }
+
+  @Override
+  public void setPosition(String streamName, String readerName, long offset) {
+    operations.awaitResult(() -> setPositionAsync(streamName, readerName, offset));
+  }
+
+  @Override
+  public CompletableFuture<Void> setPositionAsync(
+      String streamName, String readerName, long offset) {
+    if (offset < 0) {
+      throw new IllegalArgumentException("offset=%d is negative".formatted(offset));
+    }
+    return submitChange(
+        streamName,
+        readerName,
+        (operation, requests) -> requests.setPosition(offset, () -> operation.complete(null)));
+  }
+
+  @Override
+  public boolean deleteReader(String streamName, String readerName) {
+    return operations.awaitResult(() -> deleteReaderAsync(streamName, readerName));
+  }
+
+  @Override
+  public CompletableFuture<Boolean> deleteReaderAsync(String streamName, String readerName) {
+    return submitChange(
+        streamName,
+        readerName,
+        (operation, requests) -> requests.deleteReader(operation::complete));
+  }
+
+  /** A claim names the route's generation, so a cached route may not do. */
+  private <T> CompletableFuture<T> submitChange(
+      String streamName, String readerName, BiConsumer<Operation<T>, NamedReaderRequests> action) {
+    Limits.checkName("stream name", streamName);
+    Limits.checkName("reader name", readerName);
+    return operations.submit(
+        operation ->
+            context
+                .getRoutes()
+                .lookUpRoute(
+                    streamName,
+                    /* allowsStale= */ false,
+                    operation,
+                    route ->
+                        action.accept(
+                            operation,
+                            new NamedReaderRequests(
+                                context.getEventLoop(), operation, route, readerName))));
+  }
+}
