@@ -395,6 +395,7 @@ public final class BrokerNode implements Node {
       boolean wasOwner = !streams.getOwners().isEmpty();
       streams.applyUpdate(update);
       connections.resumeDeferredRequests(update);
+      connections.reportBrokersChange(update);
       // An update names this broker if its status has changed, as in a partition or a drain.
       if (wasOwner && streams.getOwners().isEmpty()) {
         boolean hasNewStatus =

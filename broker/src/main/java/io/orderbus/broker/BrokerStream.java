@@ -17,6 +17,7 @@ import io.orderbus.broker.role.StreamTimer;
 import io.orderbus.broker.role.TickScheduler;
 import io.orderbus.broker.session.ServedStream;
 import io.orderbus.broker.session.StreamClients;
+import io.orderbus.protocol.message.ClientMessage.RouteChanged;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -201,6 +202,7 @@ final class BrokerStream implements ServedStream {
           metadata.isOwnedBy(broker.self())
               ? createOwnerRole()
               : new Follower(context, peers, this::isFollowerNeeded);
+      reportRouteChange();
     }
     role.update();
   }
@@ -208,10 +210,16 @@ final class BrokerStream implements ServedStream {
   /** Stops all activity and releases the log. The clients see the stream as unavailable. */
   void close() {
     role.close();
+    reportRouteChange();
     clients.closeAll();
     offloadLag.close();
     context.log().close();
     context.timer().close();
+  }
+
+  private void reportRouteChange() {
+    clients.reportRouteChange(
+        new RouteChanged(metadata.streamId(), context.broker().metadata().getVersion()));
   }
 
   private StreamRole createOwnerRole() {

@@ -18,6 +18,7 @@ import io.orderbus.protocol.message.ReplicationMessage.AppendRefused;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
 import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
 import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.EventLoop;
@@ -74,6 +75,13 @@ final class InboundConnections implements ConnectionHandler {
             client
                 .takeDeferredRequests(update.streams())
                 .forEach(request -> handleMessage(connection, request)));
+  }
+
+  /** Tells the clients if {@code update}, which is applied, can change the ranking of routes. */
+  void reportBrokersChange(MetadataUpdate update) {
+    if (update.nodes().stream().anyMatch(node -> node.info().role() == Role.BROKER)) {
+      clients.values().forEach(client -> client.reportBrokersChange(update.version()));
+    }
   }
 
   private void authorizeSessions(Connection connection) {

@@ -185,6 +185,7 @@ final class RequestRouter {
         stream.getGeneration(),
         BrokerRanking.rankBrokers(metadata, stream, lookup.zone()),
         stream.getRetainedStart().offset(),
-        stream.getResumedOffsets());
+        stream.getResumedOffsets(),
+        metadata.getVersion());
   }
 }

@@ -12,6 +12,7 @@ import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.ClientMessage.Acks;
 import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
+import io.orderbus.protocol.message.ClientMessage.BrokersChanged;
 import io.orderbus.protocol.message.ClientMessage.DetachProducer;
 import io.orderbus.protocol.message.ClientMessage.GrantCredit;
 import io.orderbus.protocol.message.ClientMessage.ProducerHeartbeat;
@@ -155,6 +156,18 @@ public final class ClientConnection {
   void send(ClientMessage message) {
     acks.flush();
     connection.send(message);
+  }
+
+  /** Tells a client that has a session or a subscription to look up its routes again. */
+  public void reportBrokersChange(long metadataVersion) {
+    if ((sessions.size() > 0 || !subscriptions.isEmpty())
+        && connection.supports(BrokersChanged.class)) {
+      connection.send(new BrokersChanged(metadataVersion));
+    }
+  }
+
+  Connection getConnection() {
+    return connection;
   }
 
   void disconnect(String reason) {

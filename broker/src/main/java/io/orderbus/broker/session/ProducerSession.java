@@ -26,6 +26,7 @@ import io.orderbus.protocol.message.Result.BatchesListed;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
 import java.util.List;
 import java.util.Objects;
@@ -82,6 +83,10 @@ final class ProducerSession implements Producer.Observer {
     this.attachedSequence = attach.ackedSequence();
     this.ackedSequence = attachedSequence;
     stream.getClients().addSession(this);
+  }
+
+  Connection getConnection() {
+    return client.getConnection();
   }
 
   AttachProducer getRequest() {

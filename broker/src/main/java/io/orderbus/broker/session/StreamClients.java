@@ -9,12 +9,14 @@ import io.orderbus.broker.role.FairShareMeter;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.role.StreamTimer;
 import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.message.ClientMessage.RouteChanged;
 import io.orderbus.protocol.statistics.StreamStatistics.Acknowledgements;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Passes one stream's commits and availability to its producer sessions and subscriptions. */
@@ -180,6 +182,18 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
         .toList()
         .forEach(ProducerSession::close);
     List.copyOf(subscriptions).forEach(Subscription::close);
+  }
+
+  /** Sends {@code change} once to each connection that has a session or a subscription. */
+  public void reportRouteChange(RouteChanged change) {
+    Stream.concat(
+            sessionsByEpoch.values().stream()
+                .flatMap(List::stream)
+                .map(ProducerSession::getConnection),
+            subscriptions.stream().map(Subscription::getConnection))
+        .distinct()
+        .filter(connection -> connection.supports(RouteChanged.class))
+        .forEach(connection -> connection.send(change));
   }
 
   public Availability getAvailability() {

@@ -70,6 +70,10 @@ final class Subscription implements LogCursor.Visitor {
     clients.addSubscription(this);
   }
 
+  Connection getConnection() {
+    return connection;
+  }
+
   Subscribe getRequest() {
     return request;
   }

@@ -221,6 +221,12 @@ final class BrokerLink {
     sendNow(message);
   }
 
+  /** Sends a rare {@code message}, after which an unused link returns to standby at once. */
+  void sendWhileIdle(ClientMessage message) {
+    activity.activateUntilConfirmed();
+    link.send(message);
+  }
+
   Cancellable call(Command command, long timeoutNanos, Consumer<Result> callback) {
     return link.call(command, timeoutNanos, callback);
   }

@@ -207,6 +207,14 @@ final class BrokerSelector {
     }
   }
 
+  /**
+   * Restores the rank of the brokers whose links work. Call it when the stream has a new owner: a
+   * stall of the previous one has made every broker look stalled.
+   */
+  void endDemotions() {
+    demoted.removeIf(broker -> !broker.isSilent() && !broker.isFlapping());
+  }
+
   /** Applies the rules of this class. Allocates nothing while the choice is stable. */
   void updateSessions() {
     if (!running) {

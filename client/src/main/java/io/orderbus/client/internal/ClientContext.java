@@ -51,7 +51,9 @@ final class ClientContext {
         new IncarnationCheckingNetwork(
             network, eventLoop, Role.CLIENT, adopted -> incarnation = adopted);
     this.brokers = new BrokerPool(eventLoop, peers, config.bootstrap(), sessions);
-    this.routes = new RouteTable(eventLoop, brokers, config.zone(), () -> incarnation);
+    this.routes =
+        new RouteTable(
+            eventLoop, brokers, sessions.getRouteChanges(), config.zone(), () -> incarnation);
     this.snapshots =
         new DefaultSnapshotStore(
             eventLoop, peers, new SnapshotServices(operations, routes), config.requestTimeout());
@@ -134,6 +136,7 @@ final class ClientContext {
   void handleTick() {
     long nowNanos = eventLoop.getTimeNanos();
     brokers.handleTick(nowNanos);
+    routes.handleTick(nowNanos);
     sessions.handleTick(nowNanos);
   }
 }

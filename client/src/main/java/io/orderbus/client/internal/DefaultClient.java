@@ -283,6 +283,11 @@ public final class DefaultClient implements OrderbusClient {
     return termination.copy();
   }
 
+  /** Returns the number of producers and readers that get every tick. For the event loop. */
+  public int countActiveSessions() {
+    return context.getSessions().countActiveParticipants();
+  }
+
   private static MemoryBudget createMemoryBudget() {
     return new MemoryBudget(PlatformDependent.maxDirectMemory());
   }

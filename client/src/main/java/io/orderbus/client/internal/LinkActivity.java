@@ -2,7 +2,6 @@ package io.orderbus.client.internal;
 
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.message.Command.PingBroker;
-import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Link;
 import java.util.concurrent.TimeUnit;
@@ -27,7 +26,6 @@ final class LinkActivity {
   private final EventLoop eventLoop;
   private final Link link;
   private final Runnable onConfirmed;
-  private Cancellable ping = Cancellable.NONE;
   private boolean dialed;
   private long firstDialNanos;
   private boolean active;
@@ -40,6 +38,7 @@ final class LinkActivity {
     this.eventLoop = eventLoop;
     this.link = link;
     this.onConfirmed = onConfirmed;
+    this.lastUseNanos = eventLoop.getTimeNanos() - STANDBY_DELAY_NANOS;
   }
 
   /** Keeps the link connected from now on, so that its first use waits for no handshake. */
@@ -54,17 +53,21 @@ final class LinkActivity {
   /** Detects failures and redials promptly, until {@link #STANDBY_DELAY_NANOS} from now. */
   void activate() {
     usedSinceTick = true;
+    activateUntilConfirmed();
+  }
+
+  /** The same, but only until the broker has shown that the connection works. */
+  void activateUntilConfirmed() {
     if (!active) {
       connect();
       active = true;
       link.setDialing(Link.Dialing.PROMPTLY);
       link.setStandby(false);
       if (link.isConnected()) {
-        ping =
-            link.call(
-                new PingBroker(Unpooled.EMPTY_BUFFER),
-                TimeUnit.HOURS.toNanos(1),
-                result -> handlePingEnd());
+        link.call(
+            new PingBroker(Unpooled.EMPTY_BUFFER),
+            TimeUnit.HOURS.toNanos(1),
+            result -> handlePingEnd());
       }
     }
   }
@@ -86,10 +89,11 @@ final class LinkActivity {
     if (usedSinceTick) {
       usedSinceTick = false;
       lastUseNanos = nowNanos;
-    } else if (active && nowNanos - lastUseNanos >= STANDBY_DELAY_NANOS) {
+    } else if (active
+        && (confirmed || !link.isConnected())
+        && nowNanos - lastUseNanos >= STANDBY_DELAY_NANOS) {
       active = false;
       confirmed = false;
-      ping.cancel();
       link.setDialing(Link.Dialing.SLOWLY);
       updateStandby();
     }

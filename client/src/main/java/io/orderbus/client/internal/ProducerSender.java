@@ -67,6 +67,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private final Set<BrokerLink> searchingBrokers = new HashSet<>();
 
   private long searchTickCount;
+  private int routeChangeCount;
   private boolean transmissionEnabled;
   private boolean resuming;
   private RejectReason resumeCause = RejectReason.UNAVAILABLE;
@@ -130,9 +131,9 @@ final class ProducerSender implements BrokerSelector.Sessions {
     transmitTask.request();
   }
 
-  /** Returns whether no write, heartbeat or choice of a broker is pending. */
+  /** Returns whether no write, session timeout or choice of a broker is pending. */
   boolean isIdle() {
-    return pipeline.isEmpty() && heartbeatIntervalNanos == 0 && selector.isStable();
+    return pipeline.isEmpty() && !hasSessionTimeout && selector.isStable();
   }
 
   /** The ticks do this too, but an idle producer gets few. */
@@ -265,6 +266,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
       stallTimeoutFactor = Math.min(2 * stallTimeoutFactor, MAX_STALL_TIMEOUT_FACTOR);
       selector.demoteBroker(broker);
     }
+    if (routeChangeCount != route.getChangeCount()) {
+      routeChangeCount = route.getChangeCount();
+      selector.endDemotions();
+    }
     selector.updateSessions();
     retryDeniedSessions(nowNanos);
     if (nowNanos - heartbeatNanos >= heartbeatIntervalNanos) {
@@ -373,11 +378,11 @@ final class ProducerSender implements BrokerSelector.Sessions {
     BrokerLink selected = selector.getSelected();
     if (selected == null) {
       selector.forEachAttached(broker -> broker.send(heartbeat));
-    } else {
+    } else if (hasSessionTimeout) {
       selected.send(heartbeat);
-      if (hasSessionTimeout) {
-        renewal.handleHeartbeat(selected, pipeline.getProducerEpoch());
-      }
+      renewal.handleHeartbeat(selected, pipeline.getProducerEpoch());
+    } else {
+      selected.sendWhileIdle(heartbeat);
     }
   }
 }

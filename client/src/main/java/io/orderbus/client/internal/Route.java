@@ -16,7 +16,10 @@ import java.util.function.IntSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The brokers of one stream, best first. It is refreshed only while something uses it. */
+/**
+ * The brokers of one stream, best first. It is refreshed only while something uses it. While a
+ * broker serves the stream, that one reports each change, so the route needs no periodic lookup.
+ */
 final class Route {
   /** Why the stream's producers and readers cannot continue. */
   record End(Code code, String message) {}
@@ -29,6 +32,7 @@ final class Route {
 
   private final EventLoop eventLoop;
   private final BrokerPool pool;
+  private final RouteChanges changes;
   private final IntSupplier routeCount;
   private final Command.LookupStream lookup;
   private final int streamId;
@@ -39,6 +43,17 @@ final class Route {
   private @Nullable Cancellable refresh;
   private long lastRefreshNanos;
   private long lastLookupNanos;
+  private long lastUseNanos;
+  private long metadataVersion;
+
+  /** The version of the latest change that a broker has reported for this stream. */
+  private long changedVersion;
+
+  private int changeCount;
+
+  /** Whether a session may have started since the last lookup, and so have missed a change. */
+  private boolean needsLookup;
+
   private boolean stale;
   private long staleNanos;
   private @Nullable End end;
@@ -46,11 +61,15 @@ final class Route {
   Route(
       EventLoop eventLoop,
       BrokerPool pool,
+      RouteChanges changes,
       IntSupplier routeCount,
       Command.LookupStream lookup,
       Result.StreamRoute result) {
     this.eventLoop = eventLoop;
     this.pool = pool;
+    this.changes = changes;
+    this.metadataVersion = result.metadataVersion();
+    this.lastUseNanos = eventLoop.getTimeNanos();
     this.routeCount = routeCount;
     this.lookup = lookup;
     this.streamId = result.streamId();
@@ -122,6 +141,7 @@ final class Route {
       } else if (route.streamId() == streamId) {
         brokers = pool.rankBrokers(route.brokers());
         linksByClass.clear();
+        metadataVersion = route.metadataVersion();
         lastLookupNanos = eventLoop.getTimeNanos();
       }
     } else if (result instanceof Result.Failure failure
@@ -143,6 +163,24 @@ final class Route {
   boolean isOutdated(long nowNanos) {
     long maxAgeNanos = getDelayFactor() * REFRESH_INTERVAL_NANOS + REFRESH_TIMEOUT_NANOS;
     return nowNanos - lastLookupNanos > maxAgeNanos;
+  }
+
+  boolean isUnusedFor(long durationNanos, long nowNanos) {
+    return nowNanos - lastUseNanos >= durationNanos;
+  }
+
+  /** Handles a broker's report of a new owner or generation, or of the deletion. */
+  void handleChange(long newVersion) {
+    if (newVersion > changedVersion) {
+      changedVersion = newVersion;
+      changeCount++;
+      markStale();
+    }
+  }
+
+  /** Returns the number of those reports. */
+  int getChangeCount() {
+    return changeCount;
   }
 
   boolean isStale() {
@@ -169,10 +207,18 @@ final class Route {
     // The lookups of many streams would compete with the failover that has made them stale.
     boolean isDeferred =
         stale && nowNanos - staleNanos < intervalNanos - STALE_REFRESH_INTERVAL_NANOS;
+    lastUseNanos = nowNanos;
     if (refresh != null || isDeferred || nowNanos - lastRefreshNanos < intervalNanos) {
       return;
     }
+    if (!stale && isKeptCurrentBy(servingBroker)) {
+      // The routes stay spread over the interval, for the lookups after a change of a broker.
+      lastRefreshNanos = nowNanos - (nowNanos - lastRefreshNanos) % intervalNanos;
+      lastLookupNanos = nowNanos;
+      return;
+    }
     stale = false;
+    needsLookup = servingBroker == null;
     List<BrokerLink> candidates =
         Stream.concat(
                 Stream.ofNullable(servingBroker).map(link -> link.getLink(TrafficClass.WRITES)),
@@ -194,7 +240,16 @@ final class Route {
     }
   }
 
+  private boolean isKeptCurrentBy(@Nullable BrokerLink servingBroker) {
+    return servingBroker != null
+        && !needsLookup
+        && metadataVersion > 0 // An older broker reports neither versions nor changes.
+        && metadataVersion >= changedVersion
+        && changes.isCurrent(this, metadataVersion);
+  }
+
   private void handleRefresh(Result result) {
+    needsLookup |= !(result instanceof Result.StreamRoute);
     refresh = null;
     lastRefreshNanos = eventLoop.getTimeNanos();
     applyLookup(result);

@@ -6,22 +6,37 @@ import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /** The routes of the streams that the client has used. */
 final class RouteTable {
+  /** A route that nothing has used for this long is dropped, at the latest twice as late. */
+  private static final long EXPIRY_NANOS = TimeUnit.MINUTES.toNanos(1);
+
   private final EventLoop eventLoop;
+  private final RouteChanges changes;
   private final BrokerPool brokers;
   private final String zone;
   private final LongSupplier incarnation;
   private final Map<String, Route> routes = new LinkedHashMap<>();
+  private long lastSweepNanos;
 
-  RouteTable(EventLoop eventLoop, BrokerPool brokers, String zone, LongSupplier incarnation) {
+  RouteTable(
+      EventLoop eventLoop,
+      BrokerPool brokers,
+      RouteChanges changes,
+      String zone,
+      LongSupplier incarnation) {
     this.eventLoop = eventLoop;
     this.brokers = brokers;
+    this.changes = changes;
+    this.lastSweepNanos = eventLoop.getTimeNanos();
     this.zone = zone;
     this.incarnation = incarnation;
   }
@@ -74,8 +89,9 @@ final class RouteTable {
           if (route == null || route.findEnd() != null) {
             // A refresh ignores a stale result.
             var refresh = new Command.LookupStream(streamName, zone, /* allowsStale= */ true);
-            route = new Route(eventLoop, brokers, routes::size, refresh, result);
-            routes.put(streamName, route);
+            route = new Route(eventLoop, brokers, changes, routes::size, refresh, result);
+            Optional.ofNullable(routes.put(streamName, route)).ifPresent(changes::removeRoute);
+            changes.addRoute(route);
           }
           var start =
               new ReaderPosition(
@@ -85,6 +101,19 @@ final class RouteTable {
                   result.startOffset());
           callback.accept(route, new StreamHistory(start, result.resumedOffsets()));
         });
+  }
+
+  /** Drops unused routes, whose number would lengthen the delays of every failover. */
+  void handleTick(long nowNanos) {
+    if (nowNanos - lastSweepNanos >= EXPIRY_NANOS) {
+      lastSweepNanos = nowNanos;
+      for (Route route : List.copyOf(routes.values())) {
+        if (route.isUnusedFor(EXPIRY_NANOS, nowNanos)) {
+          routes.remove(route.getStreamName());
+          changes.removeRoute(route);
+        }
+      }
+    }
   }
 
   void close() {

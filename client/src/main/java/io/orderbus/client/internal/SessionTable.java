@@ -59,12 +59,17 @@ final class SessionTable {
 
   private final TickSchedule participants = new TickSchedule();
 
+  private final RouteChanges routeChanges = new RouteChanges();
   private int readerCount;
   private int lastId;
 
   /** Returns an id for a producer or a subscription. */
   int createId() {
     return ++lastId;
+  }
+
+  RouteChanges getRouteChanges() {
+    return routeChanges;
   }
 
   boolean isEmpty() {
@@ -91,6 +96,10 @@ final class SessionTable {
     if (participants.remove(participant)) {
       readerCount -= participant instanceof ReaderMachine ? 1 : 0;
     }
+  }
+
+  int countActiveParticipants() {
+    return participants.getActiveCount();
   }
 
   /** See {@link Participant#isIdle}. */
@@ -183,6 +192,10 @@ final class SessionTable {
     } else if (message instanceof ClientMessage.ProducerEnded ended) {
       Optional.ofNullable(epochHandlers.get(ended.streamId(), ended.producerEpoch()))
           .ifPresent(handler -> handler.handleEnded(ended));
+    } else if (message instanceof ClientMessage.RouteChanged change) {
+      routeChanges.handleRouteChange(change);
+    } else if (message instanceof ClientMessage.BrokersChanged change) {
+      routeChanges.handleBrokersChange(change);
     } else {
       throw MalformedDataException.createUnexpected(message);
     }

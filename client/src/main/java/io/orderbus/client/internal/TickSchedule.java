@@ -36,6 +36,10 @@ final class TickSchedule {
     return active.size() + idleTickNanos.size();
   }
 
+  int getActiveCount() {
+    return active.size();
+  }
+
   /** Returns a copy. */
   List<Participant> listParticipants() {
     List<Participant> participants = new ArrayList<>(active);

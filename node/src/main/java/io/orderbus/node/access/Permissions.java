@@ -108,6 +108,7 @@ public final class Permissions {
       case ClientMessage.SubscriptionExpired _, ClientMessage.ProducerExpired _ -> Sender.BROKER;
       case ClientMessage.SubscriptionUnreadable _, ClientMessage.AppendProgress _ -> Sender.BROKER;
       case ClientMessage.FairShare _ -> Sender.BROKER;
+      case ClientMessage.RouteChanged _, ClientMessage.BrokersChanged _ -> Sender.BROKER;
       case ClientMessage.ProducerEnded _, ClientMessage.Acks _ -> Sender.BROKER;
       case ClientMessage.Deliver _, ClientMessage.SubscriptionStatus _ -> Sender.BROKER;
     };

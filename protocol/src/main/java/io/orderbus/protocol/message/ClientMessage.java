@@ -285,6 +285,20 @@ public sealed interface ClientMessage extends Message {
     }
   }
 
+  /**
+   * Broker to client: a stream on which the connection has a session or a subscription has a new
+   * owner or generation, or was deleted. Look it up again, until the route has at least {@code
+   * metadataVersion}.
+   */
+  @Since(4)
+  @TypeId(171)
+  record RouteChanged(int streamId, long metadataVersion) implements ClientMessage {}
+
+  /** The same for all routes, whose ranking depends on a broker that has changed. It can wait. */
+  @Since(4)
+  @TypeId(172)
+  record BrokersChanged(long metadataVersion) implements ClientMessage {}
+
   /** Whether a broker can deliver a subscription. */
   enum SubscriptionState {
     UNAVAILABLE,

@@ -91,6 +91,7 @@ public sealed interface Result {
    * @param generation the number of the stream's restores and accepted losses
    * @param startOffset the first retained offset
    * @param resumedOffsets where the stream continued after each of those, oldest first
+   * @param metadataVersion that of the answering broker's metadata
    */
   @TypeId(3)
   record StreamRoute(
@@ -98,8 +99,18 @@ public sealed interface Result {
       int generation,
       List<NodeInfo> brokers,
       @Since(4) long startOffset,
-      @Since(4) List<Long> resumedOffsets)
+      @Since(4) List<Long> resumedOffsets,
+      @Since(4) long metadataVersion)
       implements Result {
+    public StreamRoute(
+        int streamId,
+        int generation,
+        List<NodeInfo> brokers,
+        long startOffset,
+        List<Long> resumedOffsets) {
+      this(streamId, generation, brokers, startOffset, resumedOffsets, /* metadataVersion= */ 0);
+    }
+
     /** The list starts with this many brokers of each zone. A client tries only those quickly. */
     public static final int PREFERRED_BROKERS_PER_ZONE = 2;
   }

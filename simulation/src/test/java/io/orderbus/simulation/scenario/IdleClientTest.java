@@ -5,7 +5,10 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.broker.BrokerNode;
+import io.orderbus.client.internal.DefaultClient;
+import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.Role;
@@ -20,6 +23,7 @@ import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.Write;
 import io.orderbus.transport.Cancellable;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -39,13 +43,13 @@ final class IdleClientTest {
     cluster.runFor(IDLE_DURATION);
     cluster.startClient("a").openProducer(stream, "first");
     double serverFrameRate = measureIdleFrameRate();
-    int clientCount = 200;
+    int clientCount = 100;
 
     IntStream.range(0, clientCount)
         .forEach(index -> cluster.startClient("a").openProducer(stream, "gateway-" + index));
 
     // One connection that is not in standby has 80 frames a second.
-    assertThat((measureIdleFrameRate() - serverFrameRate) / clientCount).isLessThan(15);
+    assertThat((measureIdleFrameRate() - serverFrameRate) / clientCount).isLessThan(12);
   }
 
   @Test
@@ -68,6 +72,76 @@ final class IdleClientTest {
     cluster.waitUntil("a commit", ofSeconds(1), () -> producer.hasAckSince(cutNanos));
     cut.cancel();
     cluster.verifyHistories();
+  }
+
+  @Test
+  void looksUpARouteOnlyAfterAChange() {
+    ClientHost client = cluster.startClient("a");
+    client.openReader(stream, 0);
+    openIdleProducer(client);
+    List<Message> messages = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            (source, _, message) -> {
+              if (source.equals(client.getName())) {
+                messages.add(message);
+              }
+            });
+
+    cluster.runFor(ofSeconds(130));
+    assertThat(messages)
+        .noneMatch(message -> message instanceof Message.Request(_, Command.LookupStream _));
+
+    String otherGroupId = listRoute().getLast();
+    cluster.waitForResult(
+        "the move",
+        ofSeconds(5),
+        cluster.startClient("a").getClient().getAdmin().moveStreamAsync("orders", otherGroupId));
+    cluster.runFor(ofSeconds(2));
+    assertThat(messages)
+        .hasAtLeastOneElementOfType(ClientMessage.AttachProducer.class)
+        .hasAtLeastOneElementOfType(ClientMessage.Subscribe.class);
+  }
+
+  @Test
+  void idleProducerReturnsToItsZoneAfterARestartOfAFollower() {
+    cluster.runFor(IDLE_DURATION);
+    String zone = cluster.getOwner(stream).getZone().equals("a") ? "b" : "a";
+    RecordingProducer producer = openIdleProducer(cluster.startClient(zone));
+    ServerHost follower = cluster.getServer(listRoute(zone).getFirst());
+    follower.kill();
+    cluster.runFor(ofSeconds(20));
+    List<String> attachedIds = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            (_, destination, message) -> {
+              if (message instanceof ClientMessage.AttachProducer) {
+                attachedIds.add(destination);
+              }
+            });
+
+    follower.start();
+
+    cluster.waitUntil("the return", ofSeconds(30), () -> attachedIds.contains(follower.getName()));
+    cluster.waitUntil("a commit", ofMillis(100), producer.append(1, 100)::isCommitted);
+  }
+
+  @Test
+  void ticksOnlyTheProducersAndReadersThatHaveTraffic() {
+    ClientHost client = cluster.startClient("a");
+    StreamHistory otherStream = cluster.createStream("trades");
+    for (int index = 0; index < 50; index++) {
+      client.openProducer(otherStream, "gateway-" + index);
+      client.openReader(otherStream, 0);
+    }
+    client.openReader(stream, 0);
+    client.openProducer(stream, "gateway").startLoad(ofMillis(20), 1, 100);
+
+    cluster.runFor(IDLE_DURATION);
+
+    assertThat(((DefaultClient) client.getClient()).countActiveSessions()).isEqualTo(2);
   }
 
   @Test
@@ -155,9 +229,13 @@ final class IdleClientTest {
     return cluster.getServer(listRoute().getFirst());
   }
 
-  /** Returns the brokers' ids, best first for a client in zone a. */
   private List<String> listRoute() {
-    var lookup = new Command.LookupStream("orders", "a", /* allowsStale= */ false);
+    return listRoute("a");
+  }
+
+  /** Returns the brokers' ids, best first for a client in {@code zone}. */
+  private List<String> listRoute(String zone) {
+    var lookup = new Command.LookupStream("orders", zone, /* allowsStale= */ false);
     Result route = cluster.waitForResult("the route", ofSeconds(1), sender.sendCommand(lookup));
     return ((Result.StreamRoute) route).brokers().stream().map(NodeInfo::nodeId).toList();
   }
@@ -165,8 +243,8 @@ final class IdleClientTest {
   private double measureIdleFrameRate() {
     cluster.runFor(IDLE_DURATION);
     long startCount = cluster.getNetwork().getFrameCount();
-    cluster.runFor(ofSeconds(10));
-    return (cluster.getNetwork().getFrameCount() - startCount) / 10.0;
+    cluster.runFor(ofSeconds(20));
+    return (cluster.getNetwork().getFrameCount() - startCount) / 20.0;
   }
 
   private int countClientConnections() {
