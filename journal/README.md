@@ -61,6 +61,8 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 
 ## Client and commands
 
+- [Idle clients, producers and routes](idle-clients.md)
+- [Named readers, producer names and watermarks](named-readers.md)
 - [Client](client.md)
 - [Overload](overload.md)
 - [Admission: refuse only what cannot commit](admission.md)

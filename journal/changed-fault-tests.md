@@ -70,3 +70,9 @@ These changes still need the check of a second model.
 | `ProducerRetryTest.commitsThrottledBurstOnceAfterItsNoticeAndAcksWereLost` | Moved unchanged to `ThrottledBurstTest`, whose brokers queue only 1 MiB. | Its precondition is a drop. By default, that burst is now queued. |
 | `AdmissionControlTest.limitsBacklogWhenBrokerDropsBatchWithoutStall` | Replaced by `limitsBacklogWhenBrokerDropsBatchOfSurge`, with the same limit. | A drop at a steady rate no longer starts a limit, because that refused orders which could commit. |
 | `AdmissionControlTest.endsLimitOfMissedDeadlineWhileIdle` | Removed with that limit. | `endsOverloadLimitWhileIdle` covers the remaining one, and `OverloadTest.returnsToBackpressureAfterSuddenLossOfCapacity` the missed deadline. |
+## Clients in standby
+
+`IdleTimeoutTest.refusesStandbyOfClient` required the refusal that the product has dropped, and is now `toleratesSilentClientInStandby`.
+
+`ResourceCheck.verifyNoBufferLeak` failed for seeds 7 and 12 of `RandomUpgradeTest`: a broker had the 256-byte buffers of clients that had lost power in standby, whose connections last for 40 s.
+It now first requires that all client connections end within those 40 s plus its timeout. Its limits on the bytes are unchanged.

@@ -20,9 +20,6 @@ final class LinkActivity {
   /** A first connection normally opens within this time, so it is waited for. */
   private static final long STARTUP_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
-  /** An older broker closes a client's connection that enters standby. */
-  private static final int MIN_STANDBY_WIRE_VERSION = 4;
-
   private final EventLoop eventLoop;
   private final Link link;
   private final Runnable onConfirmed;
@@ -82,7 +79,7 @@ final class LinkActivity {
 
   void handleConnect() {
     confirmed = active;
-    updateStandby();
+    link.setStandby(!active);
   }
 
   void handleTick(long nowNanos) {
@@ -95,13 +92,8 @@ final class LinkActivity {
       active = false;
       confirmed = false;
       link.setDialing(Link.Dialing.SLOWLY);
-      updateStandby();
+      link.setStandby(true);
     }
-  }
-
-  private void updateStandby() {
-    link.setStandby(
-        !active && link.isConnected() && link.getWireVersion() >= MIN_STANDBY_WIRE_VERSION);
   }
 
   /** A call also ends when its connection closes. */

@@ -243,7 +243,7 @@ final class Route {
   private boolean isKeptCurrentBy(@Nullable BrokerLink servingBroker) {
     return servingBroker != null
         && !needsLookup
-        && metadataVersion > 0 // An older broker reports neither versions nor changes.
+        && metadataVersion > 0 // A broker that names no version reports no changes.
         && metadataVersion >= changedVersion
         && changes.isCurrent(this, metadataVersion);
   }
