@@ -48,7 +48,7 @@ final class ReaderSetTest {
     List<Long> timestamps = new ArrayList<>();
     addReaders(readers, (_, timestampMicros, _) -> timestamps.add(timestampMicros));
     for (int index = 1; index < producers.size(); index++) {
-      producers.get(index).startLoad(ofMillis(index * index * 7L), index, 20);
+      producers.get(index).startLoad(ofMillis(7L * index * index), index, 20);
     }
 
     for (int index = 0; index < 3; index++) {
