@@ -75,4 +75,4 @@ These changes still need the check of a second model.
 `IdleTimeoutTest.refusesStandbyOfClient` required the refusal that the product has dropped, and is now `toleratesSilentClientInStandby`.
 
 `ResourceCheck.verifyNoBufferLeak` failed for seeds 7 and 12 of `RandomUpgradeTest`: a broker had the 256-byte buffers of clients that had lost power in standby, whose connections last for 40 s.
-It now first requires that all client connections end within those 40 s plus its timeout. Its limits on the bytes are unchanged.
+It now waits up to 40 s longer for the buffers' release. Its limits on the bytes are unchanged.

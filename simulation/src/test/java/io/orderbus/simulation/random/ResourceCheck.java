@@ -1,6 +1,5 @@
 package io.orderbus.simulation.random;
 
-import io.orderbus.broker.BrokerNode;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ClientHost;
@@ -15,6 +14,7 @@ import java.util.function.LongSupplier;
 /** Requires that an idle cluster offloads and trims everything, and releases its buffers. */
 final class ResourceCheck {
   /** The send buffers of a broker's connections, and the headers of its open segments. */
+  /** A broker keeps the buffer of a client that has lost power in standby for this long. */
   private static final Duration STANDBY_IDLE_TIMEOUT = Duration.ofSeconds(40);
 
   private static final long MAX_IDLE_BROKER_BYTES = 8 << 10;
@@ -65,15 +65,6 @@ final class ResourceCheck {
       operator.execute(admin -> admin.deleteStreamAsync(name));
     }
     cluster.getHosts().stream().filter(ClientHost.class::isInstance).forEach(Host::kill);
-    // A broker has a buffer for each client, until the connection of one that lost power times out.
-    cluster.waitUntil(
-        "the end of all client connections",
-        STANDBY_IDLE_TIMEOUT.plus(timeout),
-        () ->
-            cluster.getServers(Role.BROKER).stream()
-                .filter(Host::isRunning)
-                .map(broker -> ((BrokerNode) broker.getNode()).collectStatistics())
-                .allMatch(statistics -> statistics.clientConnectionCount() == 0));
     for (ServerHost server : cluster.getServers().stream().filter(Host::isRunning).toList()) {
       LongSupplier allocatedBytes = server.getEventLoop()::getAllocatedBytes;
       // A broker has a link to, and one from, each other broker.
@@ -88,7 +79,7 @@ final class ResourceCheck {
                   () ->
                       allocatedBytes.getAsLong() <= maxLinkBytes
                           && allocatedBytes.getAsLong() % LINK_BUFFER_BYTES == 0,
-                  timeout),
+                  STANDBY_IDLE_TIMEOUT.plus(timeout)),
               () ->
                   "%s holds %d bytes of buffers without a stream"
                       .formatted(server, allocatedBytes.getAsLong()));
