@@ -1,0 +1,49 @@
+# Idle clients, producers and routes
+
+## Problem
+
+At 6385c03d, each client kept one to three connections to every broker, each with 50 packets a second. One cost a broker's loop 0.37 ms a second.
+
+| Idle clients | 0 | 500 | 1,000 | 2,000 |
+|---|---|---|---|---|
+| A follower's loop, cores | 0.21 | 0.50 | 0.63 | 0.95 |
+| Another client's ack p99, ms | 4 | 9 | 36 | 87 |
+
+A client also ticked every producer and reader each 10 ms, which is 24 million ticks a second for 240,000 producers. It looked up each route every 3 to 15 s, which was
+derived to be 270 MB/s at 50 groups. After a restart of all brokers, 150 clients that redialed every 160 ms had 232 of 1,350 connections after 65 s.
+
+## Links
+
+| Option | Verdict, by reasoning |
+|---|---|
+| Close unused connections | A failover would wait for TLS handshakes, when the brokers are busiest. |
+| Standby only for links without a session | An idle producer would keep the full cost, and gateways are idle at night. |
+| Standby for every link without traffic | A reader would not notice a dead broker for 40 s, and a write into a dead connection would be unknown instead of rejected. |
+| **Standby unless a reader or a write needs the link, and a ping before the first write** | Chosen. It costs that write one round trip. |
+
+Links beyond a route's first six dial only after 1 s without success, so that an ordinary failover causes no handshakes. Unused links redial 32 times more slowly.
+A tail reader's connection still has its full cost.
+
+My first version required the result `Done` for the ping. The warm-up's stub answers `UNAVAILABLE`, so the warm-up would have sent nothing. 70 client tests failed for the same reason, which showed it.
+
+A producer's heartbeat against eviction arrived with another change, every 20 s. It made no producer idle any more, and no test noticed, so one now counts the ticked producers.
+It would also have kept a link active for a tenth of the time. Now the link returns to standby once its ping is answered.
+
+A dead connection in standby counted as a client that waits for events, which lets an unreachable owner end sessions. Only active connections count now.
+
+## Ticks
+
+Deadlines for each rule would have touched every timer of the producer. Instead, an idle producer or reader gets one tick a second, and any message, write or link change resumes its ticks.
+A rule that I forgot is then late by a second, and not lost. A silent link has no event, so the client's tick checks the links, and resumes all ticks when one turns silent.
+
+## Routes
+
+The broker that serves a session reports a new owner, generation or deletion, and any change of a broker. The report carries only a metadata version, and the client looks up the route until it has that version.
+Pushing whole routes would send 20,000 of them to each client at a broker's failure. A route that nothing uses for a minute is dropped, since the number of routes lengthens the failover delays.
+
+`ThrottledZoneTest` failed after the change of the links, with 186 of 200 writes. The timing had shifted, and showed an old weakness. While an owner stalls, a producer demotes its own healthy broker for 3 s, and can
+stay on the throttled one after the handover. A report of a new owner now ends those demotions.
+
+## Result
+
+RESULT
