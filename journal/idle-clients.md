@@ -46,4 +46,4 @@ stay on the throttled one after the handover. A report of a new owner now ends t
 
 ## Result
 
-RESULT
+In the simulation, with 12 brokers, an idle client with a producer causes fewer than 12 frames a second. One active connection causes 80.
