@@ -8,6 +8,7 @@ import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.PagingChange;
+import io.orderbus.protocol.log.ReaderChange;
 import java.lang.reflect.AnnotatedElement;
 import java.lang.reflect.ParameterizedType;
 import java.lang.reflect.RecordComponent;
@@ -58,7 +59,12 @@ final class MessageReference {
 
   static String createMarkdown(DocComments comments) {
     MessageReference reference = new MessageReference(comments);
-    List.of(Message.class, PagingChange.class, Checkpoint.class, EntryType.class)
+    List.of(
+            Message.class,
+            PagingChange.class,
+            ReaderChange.class,
+            Checkpoint.class,
+            EntryType.class)
         .forEach(reference::collectTypes);
     reference.unions.forEach(reference::addUnion);
     reference.blocks.add("## Records");

@@ -8,6 +8,7 @@ import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.PagingChange;
+import io.orderbus.protocol.log.ReaderChange;
 import io.orderbus.protocol.metadata.StreamAttribute;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.ParameterizedType;
@@ -41,6 +42,7 @@ public final class Samples {
               StreamChange.class,
               StreamAttribute.class,
               PagingChange.class,
+              ReaderChange.class,
               Checkpoint.class)
           .flatMap(Samples::getSchemaTypes)
           .toList();
