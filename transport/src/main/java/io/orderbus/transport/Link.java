@@ -155,7 +155,7 @@ public final class Link {
 
   /** See {@link Connection#markRemote}. Call it after each connect. */
   public void markRemote() {
-    connection.markRemote();
+    getConnection().markRemote();
   }
 
   /** See {@link Connection#isSilent}. */

@@ -4,7 +4,9 @@ import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.message.Command.CheckEpoch;
 import io.orderbus.protocol.message.Command.FindOffset;
+import io.orderbus.protocol.message.Command.FindProducerName;
 import io.orderbus.protocol.message.Command.GetEndOffset;
+import io.orderbus.protocol.message.Command.ListReaders;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EndOffset;
@@ -27,6 +29,7 @@ public final class MirrorCommands {
   private final ProducerResolver producers;
   private final TimeResolver times;
   private final EpochResolver epochs;
+  private final ProducerNameResolver names;
   private final Queue<Waiter> waiters = new ArrayDeque<>();
 
   private int unconfirmedCount;
@@ -36,6 +39,7 @@ public final class MirrorCommands {
     this.stream = stream;
     this.log = stream.log();
     this.producers = new ProducerResolver(stream);
+    this.names = new ProducerNameResolver(stream);
     this.times = new TimeResolver(stream);
     this.epochs = new EpochResolver(stream, producers);
   }
@@ -45,6 +49,9 @@ public final class MirrorCommands {
       case GetEndOffset _ -> awaitCurrentLog(() -> callback.accept(createEndOffset()), callback);
       case FindOffset find -> awaitCurrentLog(() -> times.findOffset(find, callback), callback);
       case CheckEpoch check -> awaitCurrentLog(() -> epochs.checkEpoch(check, callback), callback);
+      case FindProducerName find -> awaitCurrentLog(() -> names.findName(find, callback), callback);
+      case ListReaders _ ->
+          awaitCurrentLog(() -> callback.accept(NamedReaders.listReaders(stream)), callback);
       default -> callback.accept(Failure.createStandbyRefusal());
     }
   }
@@ -60,11 +67,15 @@ public final class MirrorCommands {
     producers.close();
     times.close();
     epochs.close();
+    names.close();
   }
 
   private EndOffset createEndOffset() {
     return new EndOffset(
-        log.getCommitOffset(), log.getCommitIndex() + 1, stream.getMetadata().getGeneration());
+        log.getCommitOffset(),
+        log.getCommitIndex() + 1,
+        stream.getMetadata().getGeneration(),
+        log.getCommitTimestampMicros());
   }
 
   /**

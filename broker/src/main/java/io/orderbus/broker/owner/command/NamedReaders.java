@@ -55,9 +55,13 @@ public final class NamedReaders {
       case ClaimReader claim -> toSupplier(orderClaim(claim));
       case CommitReader commit -> toSupplier(orderCommit(commit));
       case DeleteReader delete -> toSupplier(orderDeletion(delete));
-      case ListReaders _ ->
-          () -> new Result.ReadersListed(getGeneration(), collectStatistics(stream));
+      case ListReaders _ -> () -> listReaders(stream);
     };
+  }
+
+  static Result listReaders(StreamContext stream) {
+    return new Result.ReadersListed(
+        stream.getMetadata().getGeneration(), collectStatistics(stream));
   }
 
   private static Supplier<Result> toSupplier(Result result) {
