@@ -13,10 +13,10 @@ import java.util.function.LongSupplier;
 
 /** Requires that an idle cluster offloads and trims everything, and releases its buffers. */
 final class ResourceCheck {
-  /** The send buffers of a broker's connections, and the headers of its open segments. */
   /** A broker keeps the buffer of a client that has lost power in standby for this long. */
   private static final Duration STANDBY_IDLE_TIMEOUT = Duration.ofSeconds(40);
 
+  /** The send buffers of a broker's connections, and the headers of its open segments. */
   private static final long MAX_IDLE_BROKER_BYTES = 8 << 10;
 
   /** The last checkpoint of each stream is never trimmed. */
