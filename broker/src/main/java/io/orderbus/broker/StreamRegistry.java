@@ -123,6 +123,7 @@ final class StreamRegistry {
     if (stream == null) {
       return null;
     }
+    stream.prefetchWorkingSet();
     stream.getContext().timer().requestTick();
     return stream.getRole();
   }

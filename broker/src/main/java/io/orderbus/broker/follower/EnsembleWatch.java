@@ -8,6 +8,7 @@ import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.message.TargetMessage.WatchStream;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.transport.Prefetched;
 import java.util.stream.LongStream;
 
 /**
@@ -21,7 +22,7 @@ final class EnsembleWatch {
   private final long segmentId;
 
   /** The boot id and the synced index of each member. A notice reads no other object. */
-  private final long[] memberStates;
+  @Prefetched private final long[] memberStates;
 
   private long quorumIndex;
 

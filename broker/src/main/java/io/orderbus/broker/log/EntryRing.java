@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.log.Entry;
+import io.orderbus.transport.Prefetched;
 import java.util.Arrays;
 
 /**
@@ -23,12 +24,12 @@ final class EntryRing {
 
   // One slot per entry. Each run of slots with the same chunk holds one reference count of it, so
   // most entries need no atomic operation.
-  private ByteBuf[] chunks = {Unpooled.EMPTY_BUFFER};
+  @Prefetched private ByteBuf[] chunks = {Unpooled.EMPTY_BUFFER};
 
   /** An entry's index in its chunk in the high half, and its length in the low half. */
-  private long[] ranges = new long[1];
+  @Prefetched private long[] ranges = new long[1];
 
-  private ByteBuf openChunk = Unpooled.EMPTY_BUFFER;
+  @Prefetched private ByteBuf openChunk = Unpooled.EMPTY_BUFFER;
   private long firstIndex = 1;
   private long nextIndex = 1;
   private long chunkBytes;

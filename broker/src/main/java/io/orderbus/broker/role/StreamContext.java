@@ -6,6 +6,7 @@ import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Prefetched;
 import java.util.function.Supplier;
 
 /**
@@ -16,10 +17,10 @@ import java.util.function.Supplier;
 public record StreamContext(
     BrokerContext broker,
     Supplier<StreamMetadata> metadata,
-    StreamLog log,
+    @Prefetched StreamLog log,
     LogReader reader,
     StreamRole.Listener listener,
-    StreamTimer timer) {
+    @Prefetched StreamTimer timer) {
 
   public StreamMetadata getMetadata() {
     return metadata.get();

@@ -6,6 +6,7 @@ import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.Prefetched;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -49,10 +50,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private final long heartbeatIntervalNanos;
 
   private final WritePipeline pipeline;
-  private final BrokerSelector selector;
+  @Prefetched private final BrokerSelector selector;
   private final DeniedSessions deniedSessions;
-  private final SessionRenewal renewal;
-  private final DeferredTask transmitTask;
+  @Prefetched private final SessionRenewal renewal;
+  @Prefetched private final DeferredTask transmitTask;
 
   /** Gets the cause of the wait, before the first transmission through a newly ready session. */
   private final Consumer<RejectReason> onResume;
@@ -61,7 +62,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private final Map<BrokerLink, RejectReason> suspensionCauses = new LinkedHashMap<>();
 
   /** Brokers that have a quorum, but take no batches now. Moving would only evade fair sharing. */
-  private final Set<BrokerLink> overloadedBrokers = new HashSet<>();
+  @Prefetched private final Set<BrokerLink> overloadedBrokers = new HashSet<>();
 
   /** Brokers whose session is not ready until they have read the object store. */
   private final Set<BrokerLink> searchingBrokers = new HashSet<>();

@@ -1,6 +1,7 @@
 package io.orderbus.client.internal.write;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.orderbus.transport.Prefetched;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -19,8 +20,8 @@ public final class WriteQueue {
   private static final int MAX_UNUSED_BYTES = MAX_SHARED_CHUNK_BYTES / 8;
 
   private final ByteBufAllocator allocator;
-  private final WriteCursor first = new WriteCursor();
-  private WriteChunk lastChunk = WriteChunk.EMPTY;
+  @Prefetched private final WriteCursor first = new WriteCursor();
+  @Prefetched private WriteChunk lastChunk = WriteChunk.EMPTY;
   private @Nullable WriteChunk spareChunk;
   private int nextChunkBytes = MIN_CHUNK_BYTES;
 
