@@ -24,8 +24,6 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics;
 import io.orderbus.protocol.statistics.StreamStatistics.Acknowledgements;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.Prefetched;
-import io.orderbus.transport.WorkingSetRoot;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -34,21 +32,21 @@ import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
 
 /** One stream on one broker: its log, its clients, and the broker's role in the current epoch. */
-final class BrokerStream extends WorkingSetRoot implements ServedStream {
+final class BrokerStream implements ServedStream {
   private static final Logger LOG = LoggerFactory.getLogger(BrokerStream.class);
 
   /** How long a broker keeps a stream that it does not serve. Exceeds each forwarded command. */
   private static final long UNUSED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
 
   private final PeerPool peers;
-  @Prefetched private final StreamClients clients;
-  @Prefetched private final StreamContext context;
+  private final StreamClients clients;
+  private final StreamContext context;
   private final StreamMonitor monitor;
 
   private final OffloadLag offloadLag;
 
   private StreamMetadata metadata;
-  @Prefetched private StreamRole role;
+  private StreamRole role;
 
   /** Whether this broker follows the stream even without clients, as its zone's warm standby. */
   private boolean standby;
@@ -107,15 +105,6 @@ final class BrokerStream extends WorkingSetRoot implements ServedStream {
   @Override
   public StreamClients getClients() {
     return clients;
-  }
-
-  @Override
-  public boolean appendBatch(BatchReader batch) {
-    // A follower only forwards the batch.
-    if (role instanceof Owner) {
-      prefetchWorkingSet();
-    }
-    return role.append(batch);
   }
 
   StreamMonitor getMonitor() {
@@ -194,7 +183,6 @@ final class BrokerStream extends WorkingSetRoot implements ServedStream {
     boolean isNewEpoch = newMetadata.epoch() != metadata.epoch();
     if (isNewEpoch) {
       role.close();
-      resetWorkingSet();
     }
     metadata = newMetadata;
     context.log().setOffloadedIndex(metadata.offloadedIndex());

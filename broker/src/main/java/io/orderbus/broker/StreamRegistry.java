@@ -123,7 +123,6 @@ final class StreamRegistry {
     if (stream == null) {
       return null;
     }
-    stream.prefetchWorkingSet();
     stream.getContext().timer().requestTick();
     return stream.getRole();
   }

@@ -214,7 +214,6 @@ final class TargetService implements ConnectionHandler {
       return RejectReason.WRONG_BOOT_ID;
     }
     StoredStream stream = store.getIndex().getOrCreateStream(request.streamId());
-    stream.prefetchWorkingSet();
     int epoch = Segment.getEpoch(request.segmentId());
     if (epoch < stream.getFenceEpoch()) {
       return RejectReason.FENCED;

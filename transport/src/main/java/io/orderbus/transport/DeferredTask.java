@@ -5,7 +5,7 @@ package io.orderbus.transport;
  */
 public final class DeferredTask {
   private final EventLoop eventLoop;
-  @Prefetched private final Runnable runner;
+  private final Runnable runner;
   private boolean requested;
 
   public DeferredTask(EventLoop eventLoop, Runnable task) {

@@ -8,7 +8,6 @@ import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.message.TargetMessage.WatchStream;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
-import io.orderbus.transport.Prefetched;
 import java.util.stream.LongStream;
 
 /**
@@ -22,7 +21,7 @@ final class EnsembleWatch {
   private final long segmentId;
 
   /** The boot id and the synced index of each member. A notice reads no other object. */
-  @Prefetched private final long[] memberStates;
+  private final long[] memberStates;
 
   private long quorumIndex;
 

@@ -25,7 +25,6 @@ import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
-import io.orderbus.transport.Prefetched;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -47,7 +46,7 @@ public final class Follower implements StreamRole {
   private final PeerPool peers;
   private final BooleanSupplier isNeeded;
   private final int epoch;
-  @Prefetched private final RelayPolicy relayPolicy;
+  private final RelayPolicy relayPolicy;
   private final ForwardedCommands commands;
   private final LagMonitor lagMonitor = new LagMonitor();
 
@@ -57,7 +56,7 @@ public final class Follower implements StreamRole {
   /** The link to the owner, while this broker follows it. */
   private @Nullable Peer owner;
 
-  @Prefetched private @Nullable EnsembleWatch watch;
+  private @Nullable EnsembleWatch watch;
   private long knownCommitIndex;
 
   /** What the last {@link Follow} has told the owner. */

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.log.Entry;
-import io.orderbus.transport.Prefetched;
 import java.util.Arrays;
 
 /**
@@ -24,12 +23,12 @@ final class EntryRing {
 
   // One slot per entry. Each run of slots with the same chunk holds one reference count of it, so
   // most entries need no atomic operation.
-  @Prefetched private ByteBuf[] chunks = {Unpooled.EMPTY_BUFFER};
+  private ByteBuf[] chunks = {Unpooled.EMPTY_BUFFER};
 
   /** An entry's index in its chunk in the high half, and its length in the low half. */
-  @Prefetched private long[] ranges = new long[1];
+  private long[] ranges = new long[1];
 
-  @Prefetched private ByteBuf openChunk = Unpooled.EMPTY_BUFFER;
+  private ByteBuf openChunk = Unpooled.EMPTY_BUFFER;
   private long firstIndex = 1;
   private long nextIndex = 1;
   private long chunkBytes;

@@ -5,7 +5,6 @@ import io.orderbus.protocol.log.CloseReason;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.message.Result.ProducerInfo;
-import io.orderbus.transport.Prefetched;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +34,7 @@ public final class Producer {
   /** The last open, batch or heartbeat on the owner's tick clock; 0 if it saw none. */
   private long activityNanos;
 
-  @Prefetched private Observer observer = Observer.NONE;
+  private Observer observer = Observer.NONE;
   private long observerVersion;
 
   public Producer(ProducerState state) {

@@ -9,7 +9,6 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.PagingChange;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.TimestampResets;
-import io.orderbus.transport.Prefetched;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
@@ -21,10 +20,7 @@ import org.jspecify.annotations.Nullable;
 /** A stream's producers as of one entry: the resident rows, and the pages of the evicted ones. */
 public final class ProducerTable {
   private final Map<String, Producer> producersByName = new TreeMap<>();
-
-  @Prefetched
   private final LongObjectMap<Producer> openProducersByEpoch = new LongObjectHashMap<>();
-
   private final PageDirectory pages;
   private final ReaderTable readers;
   private EpochShifts epochShifts;

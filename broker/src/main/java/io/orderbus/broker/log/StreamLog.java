@@ -14,7 +14,6 @@ import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.log.ReaderChange;
 import io.orderbus.protocol.log.TimestampResets;
 import java.util.ArrayList;
-import io.orderbus.transport.Prefetched;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -41,13 +40,13 @@ public final class StreamLog {
 
   private final int streamId;
   private final TailCache cache;
-  @Prefetched private final TailCache.Slot cacheSlot;
+  private final TailCache.Slot cacheSlot;
   private final ByteBufAllocator allocator;
   private final Listener listener;
+  private final EntryRing entries;
   private final List<Runnable> nextCommitListeners = new ArrayList<>();
-  @Prefetched private final EntryRing entries;
 
-  @Prefetched private ProducerTable producers = new ProducerTable(new Checkpoint(List.of()));
+  private ProducerTable producers = new ProducerTable(new Checkpoint(List.of()));
   private TimestampResets timestampResets = TimestampResets.NONE;
   private long commitIndex;
   private long commitOffset;

@@ -34,7 +34,6 @@ import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Connection;
-import io.orderbus.transport.Prefetched;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -57,10 +56,10 @@ public final class Owner implements StreamRole {
 
   /** Orders entries. Only now can clients and followers see the log's uncommitted entries. */
   private record Serving(
-      @Prefetched Sequencer sequencer,
+      Sequencer sequencer,
       CommandExecutor commands,
       SessionTimeouts timeouts,
-      @Prefetched ChainRepair repair,
+      ChainRepair repair,
       RetentionClock retentionClock)
       implements State {}
 
@@ -75,12 +74,12 @@ public final class Owner implements StreamRole {
   private final int epoch;
   private final ChangeProposer proposer;
   private final BucketRecorder bucketRecorder;
-  @Prefetched private final ChainWriter chain;
+  private final ChainWriter chain;
   private final StreamArchiver archiver;
   private final InboundMonitor inboundMonitor;
   private final Map<Connection, FollowerFeed> feeds = new LinkedHashMap<>();
 
-  @Prefetched private State state;
+  private State state;
   private Availability availability = Availability.UNAVAILABLE;
   private long fullMemberCount;
   private boolean spaceExhausted;

@@ -6,7 +6,6 @@ import io.orderbus.protocol.log.UnreadableRange;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.StreamMetadata;
-import io.orderbus.transport.Prefetched;
 import java.util.function.Supplier;
 
 /**
@@ -17,10 +16,10 @@ import java.util.function.Supplier;
 public record StreamContext(
     BrokerContext broker,
     Supplier<StreamMetadata> metadata,
-    @Prefetched StreamLog log,
+    StreamLog log,
     LogReader reader,
     StreamRole.Listener listener,
-    @Prefetched StreamTimer timer) {
+    StreamTimer timer) {
 
   public StreamMetadata getMetadata() {
     return metadata.get();

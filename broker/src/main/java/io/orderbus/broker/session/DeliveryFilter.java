@@ -13,7 +13,6 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.SelectionFormat;
 import io.orderbus.protocol.log.TagFilter;
 import io.orderbus.protocol.message.ClientMessage.Subscribe;
-import io.orderbus.transport.Prefetched;
 import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -33,7 +32,7 @@ final class DeliveryFilter {
   private final TagFilter tags;
   private final boolean selectsAll;
   private final ByteBufAllocator allocator;
-  @Prefetched private final Consumer<Entry> output;
+  private final Consumer<Entry> output;
   private final BatchReader batch = new BatchReader();
 
   /** The offset up to which the reader has been told of every record. */

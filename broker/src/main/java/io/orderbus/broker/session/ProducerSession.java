@@ -28,7 +28,6 @@ import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.Prefetched;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -49,7 +48,7 @@ final class ProducerSession implements Producer.Observer {
   private final AttachProducer request;
   private final String producerName;
   private final long producerEpoch;
-  @Prefetched private final ArrivalTimes arrivals = new ArrivalTimes();
+  private final ArrivalTimes arrivals = new ArrivalTimes();
   private final BrokerCounters counters;
 
   private final long attachedSequence;
@@ -113,7 +112,7 @@ final class ProducerSession implements Producer.Observer {
     if (batch.getBaseSequence() > ackedSequence) {
       arrivals.addBatch(batch.getBaseSequence(), batch.getLastSequence(), arrivalNanos);
     }
-    if (suspendReason == null && !stream.appendBatch(batch)) {
+    if (suspendReason == null && !stream.getRole().append(batch)) {
       throttle();
     }
   }

@@ -2,7 +2,6 @@ package io.orderbus.broker.session;
 
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
-import io.orderbus.protocol.log.BatchReader;
 
 /** A stream, as its clients' sessions and subscriptions use it. */
 public interface ServedStream {
@@ -11,7 +10,4 @@ public interface ServedStream {
   StreamRole getRole();
 
   StreamClients getClients();
-
-  /** See {@link StreamRole#append}. */
-  boolean appendBatch(BatchReader batch);
 }

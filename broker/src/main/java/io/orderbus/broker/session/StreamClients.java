@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class StreamClients implements StreamLog.Listener, StreamRole.Listener {
   // The lists are copied on write, since a session can end while it handles an event.
   private final LongObjectMap<List<ProducerSession>> sessionsByEpoch = new LongObjectHashMap<>();
-  @Prefetched private final List<Subscription> subscriptions = new ArrayList<>();
+  private final List<Subscription> subscriptions = new ArrayList<>();
   private final TimestampBound uncachedBound = new TimestampBound();
   private final EventLoop eventLoop;
   private final FairShareMeter fairShares;

@@ -17,7 +17,6 @@ import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionStatus;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionUnreadable;
 import io.orderbus.transport.Connection;
-import io.orderbus.transport.Prefetched;
 import java.util.concurrent.TimeUnit;
 
 /** Delivers one stream's committed entries to one reader, as far as its credit allows. */
@@ -33,9 +32,9 @@ final class Subscription implements LogCursor.Visitor {
   private final int subscriptionId;
   private final StreamLog log;
   private final LogReader reader;
-  @Prefetched private final DeliveryFilter filter;
+  private final DeliveryFilter filter;
   private final LogPosition start;
-  @Prefetched private final LogCursor cursor;
+  private final LogCursor cursor;
   private final boolean startsCold;
   private long creditBytes;
   private SubscriptionState state = SubscriptionState.UNAVAILABLE;

@@ -29,8 +29,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The life cycle of a producer instance: its deadlines, its epochs, fencing and closing. */
-final class ProducerMachine extends WorkingSetRoot
-    implements SessionTable.Participant, SessionTable.EpochHandler {
+final class ProducerMachine implements SessionTable.Participant, SessionTable.EpochHandler {
   private enum Phase {
     /** The epoch is open. A missed deadline or a close leads to ENDING. */
     ACTIVE,
@@ -181,7 +180,6 @@ final class ProducerMachine extends WorkingSetRoot
 
   @Override
   public void handleAck(long baseSequence, int recordCount, long baseOffset) {
-    prefetchWorkingSet();
     if (pipeline.commitBatch(baseSequence, recordCount, baseOffset)) {
       sender.handleAck();
       advanceClose();

@@ -6,7 +6,6 @@ import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.Prefetched;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -50,10 +49,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private final long heartbeatIntervalNanos;
 
   private final WritePipeline pipeline;
-  @Prefetched private final BrokerSelector selector;
+  private final BrokerSelector selector;
   private final DeniedSessions deniedSessions;
-  @Prefetched private final SessionRenewal renewal;
-  @Prefetched private final DeferredTask transmitTask;
+  private final SessionRenewal renewal;
+  private final DeferredTask transmitTask;
 
   /** Gets the cause of the wait, before the first transmission through a newly ready session. */
   private final Consumer<RejectReason> onResume;
@@ -62,7 +61,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private final Map<BrokerLink, RejectReason> suspensionCauses = new LinkedHashMap<>();
 
   /** Brokers that have a quorum, but take no batches now. Moving would only evade fair sharing. */
-  @Prefetched private final Set<BrokerLink> overloadedBrokers = new HashSet<>();
+  private final Set<BrokerLink> overloadedBrokers = new HashSet<>();
 
   /** Brokers whose session is not ready until they have read the object store. */
   private final Set<BrokerLink> searchingBrokers = new HashSet<>();

@@ -15,7 +15,6 @@ import io.orderbus.protocol.message.Command.CommitReader;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.Prefetched;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.time.Duration;

@@ -13,7 +13,6 @@ import io.orderbus.client.internal.write.WriteQueue;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchFormat;
 import io.orderbus.protocol.log.BatchWriter;
-import io.orderbus.transport.Prefetched;
 import java.nio.ByteBuffer;
 
 /**
@@ -28,17 +27,17 @@ final class WritePipeline {
   private final int streamId;
   private final ProducerGate gate;
   private final ResultReporter reporter;
-  @Prefetched private final SendWindow window = new SendWindow();
-  @Prefetched private final WriteQueue writes;
+  private final SendWindow window = new SendWindow();
+  private final WriteQueue writes;
 
   /** After the last transmitted write, if there is one; see {@link #getQueuedStart}. */
-  @Prefetched private final WriteCursor queuedStart = new WriteCursor();
+  private final WriteCursor queuedStart = new WriteCursor();
 
   /** After the last batch that the session was sent, while that is unacknowledged. */
-  @Prefetched private final WriteCursor sentEnd = new WriteCursor();
+  private final WriteCursor sentEnd = new WriteCursor();
 
   private long sentSequence;
-  @Prefetched private TransmittedWrites transmittedWrites;
+  private TransmittedWrites transmittedWrites;
   private int unacknowledgedBytes;
 
   // These count writes in WriteFormat, as the gate does.

@@ -9,8 +9,6 @@ import io.orderbus.protocol.message.TargetMessage.SpaceLow;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Connection;
-import io.orderbus.transport.Prefetched;
-import io.orderbus.transport.WorkingSetRoot;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
@@ -21,20 +19,20 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What this target has of one segment. Each index is {@link #NO_INDEX} if it has nothing. */
-public final class StoredSegment extends WorkingSetRoot {
+public final class StoredSegment {
   public static final long NO_INDEX = -1;
 
   private final int streamId;
   private final long segmentId;
   private final int runNumber;
-  @Prefetched private final Watchers watchers;
+  private final Watchers watchers;
   private final NavigableMap<Long, Extent> extentsByFirstIndex = new TreeMap<>();
   private final NavigableMap<Long, Extent> trimmedExtentsByFirstIndex = new TreeMap<>();
 
   /** The untrimmed extents whose last read has failed. */
   private Set<Extent> unreadableExtents = Set.of();
 
-  @Prefetched private @Nullable Extent lastExtent;
+  private @Nullable Extent lastExtent;
   private @Nullable Connection connection;
   private long acceptedIndex = NO_INDEX;
   private long forwardedIndex = NO_INDEX;

@@ -8,8 +8,6 @@ import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
-import io.orderbus.transport.Prefetched;
-import io.orderbus.transport.WorkingSetRoot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -17,10 +15,10 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One stream's fence and segments. */
-public final class StoredStream extends WorkingSetRoot {
+public final class StoredStream {
   private final int streamId;
-  @Prefetched private final LongObjectMap<StoredSegment> segments = new LongObjectHashMap<>();
-  @Prefetched private final Watchers watchers = new Watchers();
+  private final LongObjectMap<StoredSegment> segments = new LongObjectHashMap<>();
+  private final Watchers watchers = new Watchers();
   private @Nullable StreamMetadata metadata;
   private int fenceEpoch;
 

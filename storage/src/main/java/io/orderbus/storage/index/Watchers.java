@@ -2,7 +2,6 @@ package io.orderbus.storage.index;
 
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.transport.Connection;
-import io.orderbus.transport.Prefetched;
 import java.util.Arrays;
 import java.util.stream.Stream;
 
@@ -10,8 +9,8 @@ import java.util.stream.Stream;
 final class Watchers {
   private static final Connection[] NONE = {};
 
-  @Prefetched private Connection[] noticeWatchers = NONE;
-  @Prefetched private Connection[] entryWatchers = NONE;
+  private Connection[] noticeWatchers = NONE;
+  private Connection[] entryWatchers = NONE;
 
   /** Returns all watchers. The caller must not change the array. */
   Connection[] getNoticeWatchers() {

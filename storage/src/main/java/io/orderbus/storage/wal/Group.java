@@ -71,7 +71,6 @@ final class Group {
    * Indexes and acknowledges the entries, which are durable at {@code position} of {@code file}.
    */
   void complete(WalFile file, int position) {
-    segments.forEach(StoredSegment::prefetchWorkingSet);
     int start = WalFormat.GROUP_HEADER_BYTES;
     for (StoredSegment segment : segments) {
       var frame = new WalFormat.Frame(bytes, start);

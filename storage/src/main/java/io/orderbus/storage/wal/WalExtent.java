@@ -9,7 +9,6 @@ import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.EntrySource;
 import io.orderbus.storage.index.Extent;
 import io.orderbus.storage.index.StoredSegment;
-import io.orderbus.transport.Prefetched;
 import java.io.IOException;
 import java.util.Arrays;
 
@@ -20,10 +19,10 @@ final class WalExtent implements Extent {
   private final long firstIndex;
 
   // Both arrays are only appended to, so a source can share them with an I/O thread.
-  @Prefetched private int[] framePositions = new int[8];
+  private int[] framePositions = new int[8];
 
   /** Element {@code n} is the total size of the first {@code n} entries. */
-  @Prefetched private int[] cumulativeBytes = new int[framePositions.length];
+  private int[] cumulativeBytes = new int[framePositions.length];
 
   private int entryCount;
   private long endOffset;

@@ -24,7 +24,6 @@ import io.orderbus.protocol.log.TimestampResets;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.Prefetched;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.LongSupplier;
@@ -53,17 +52,17 @@ public final class Sequencer {
   private final TickClock clock;
   private final StreamTimer timer;
   private final BrokerTuning tuning;
-  @Prefetched private final Runnable onAppended;
+  private final Runnable onAppended;
   private final LongSupplier offloadedIndex;
   private final DeferredTask flushTask;
   private final ProducerQueues queues;
   private final Deque<Waiter> waiters = new ArrayDeque<>();
 
   /** The producer table after all entries and pending batches, committed or not. */
-  @Prefetched private final ProducerTable producers;
+  private final ProducerTable producers;
 
   /** Space for a header, and then the body so far: the pending batches. */
-  @Prefetched private final ByteBuf nextEntry;
+  private final ByteBuf nextEntry;
 
   private int pendingRecordCount;
   private long endOffset;

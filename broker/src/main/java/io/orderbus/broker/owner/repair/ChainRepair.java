@@ -15,7 +15,6 @@ import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Backoff;
-import io.orderbus.transport.Prefetched;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -50,7 +49,7 @@ public final class ChainRepair {
   private final TickClock clock;
   private final ChainAudit audit;
   private final GapMonitor gapMonitor;
-  @Prefetched private final ChainCompactor compactor;
+  private final ChainCompactor compactor;
   private final ReplacedDisks replacedDisks = new ReplacedDisks();
 
   private final Backoff urgentAuditBackoff;

@@ -21,7 +21,6 @@ import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Backoff;
-import io.orderbus.transport.Prefetched;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -68,7 +67,7 @@ public final class ChainWriter {
   /** Grows while members lack space, since each rejected roll uses the space of the others. */
   private final Backoff rollBackoff = new Backoff(Duration.ofMillis(50), Duration.ofMillis(800));
 
-  @Prefetched private @Nullable SegmentWriter current;
+  private @Nullable SegmentWriter current;
   private @Nullable SegmentWriter next;
   private Phase phase = Phase.COPYING;
 

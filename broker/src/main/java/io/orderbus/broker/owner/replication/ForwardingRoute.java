@@ -3,7 +3,6 @@ package io.orderbus.broker.owner.replication;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.targets.ForwardingPolicy;
 import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
-import io.orderbus.transport.Prefetched;
 
 /** The path of one segment's entries through the local member to one member in another zone. */
 final class ForwardingRoute {
@@ -27,7 +26,7 @@ final class ForwardingRoute {
   private final ForwardingPolicy policy;
   private final MemberWriter forwarder;
   private final MemberWriter destination;
-  @Prefetched private final ForwardingPolicy.RouteTimer timer;
+  private final ForwardingPolicy.RouteTimer timer;
   private State state = State.DIRECT;
   private int gapCount;
 

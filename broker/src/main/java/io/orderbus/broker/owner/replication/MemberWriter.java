@@ -14,7 +14,6 @@ import io.orderbus.protocol.message.TargetMessage.ResumeSegment;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
-import io.orderbus.transport.Prefetched;
 
 /** Sends one segment's entries to one member of its ensemble, and tracks what that has synced. */
 final class MemberWriter {
@@ -22,7 +21,7 @@ final class MemberWriter {
 
   private final StreamContext stream;
   private final Segment segment;
-  @Prefetched private final Member member;
+  private final Member member;
   private final Target target;
   private final boolean local;
   private final Entry header;

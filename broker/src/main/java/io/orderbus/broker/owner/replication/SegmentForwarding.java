@@ -4,7 +4,6 @@ import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.ForwardingPolicy;
 import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.SetForwarding;
-import io.orderbus.transport.Prefetched;
 import java.util.Arrays;
 import java.util.List;
 
@@ -17,7 +16,7 @@ final class SegmentForwarding implements ForwardingPolicy.PendingSegment {
   private final long segmentId;
   private final ForwardingPolicy policy;
   private final MemberWriter forwarder;
-  @Prefetched private final ForwardingRoute[] routes;
+  private final ForwardingRoute[] routes;
   private final Runnable onDirectSend;
   private boolean pending;
   private boolean closed;

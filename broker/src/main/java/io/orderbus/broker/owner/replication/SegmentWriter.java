@@ -8,7 +8,6 @@ import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
-import io.orderbus.transport.Prefetched;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Predicate;
@@ -16,12 +15,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Writes one segment, from its header on, to all members of its ensemble. */
 final class SegmentWriter {
-  @Prefetched private final Segment segment;
+  private final Segment segment;
   private final Entry header;
-  @Prefetched private final MemberWriter[] members;
+  private final MemberWriter[] members;
 
   /** Null if no member is in the owner's zone. */
-  @Prefetched private final @Nullable SegmentForwarding forwarding;
+  private final @Nullable SegmentForwarding forwarding;
 
   /**
    * Starts a segment after the log's commit index.

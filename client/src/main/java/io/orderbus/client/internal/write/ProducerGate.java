@@ -2,7 +2,6 @@ package io.orderbus.client.internal.write;
 
 import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerPosition;
-import io.orderbus.transport.Prefetched;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,7 +24,7 @@ public final class ProducerGate {
   private final MemoryBudget budget;
 
   /** The accepted bytes that are neither transmitted nor rejected, plus {@link #CLOSED_BIT}. */
-  @Prefetched private final AtomicLong queuedBytes = new AtomicLong();
+  private final AtomicLong queuedBytes = new AtomicLong();
 
   private final AtomicInteger generation = new AtomicInteger();
   private final AtomicInteger failureCount = new AtomicInteger();

@@ -1,6 +1,5 @@
 package io.orderbus.client.internal.write;
 
-import io.orderbus.transport.Prefetched;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -32,7 +31,7 @@ public final class SendWindow {
 
   private static final int SLOW_START_BYTES = 32 << 10;
 
-  @Prefetched private final Queue<Transfer> largeTransfers = new ArrayDeque<>();
+  private final Queue<Transfer> largeTransfers = new ArrayDeque<>();
   private long totalAckedBytes;
   private int limitBytes = MAX_BYTES;
   private int slowStartLimitBytes = MAX_BYTES;

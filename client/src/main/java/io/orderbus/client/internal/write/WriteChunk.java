@@ -3,7 +3,6 @@ package io.orderbus.client.internal.write;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.orderbus.transport.Prefetched;
 import java.nio.ByteBuffer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,7 +12,7 @@ final class WriteChunk {
   static final WriteChunk EMPTY = new WriteChunk(Unpooled.EMPTY_BUFFER);
 
   /** A view of {@link #memory}. An access through it reads one object instead of three. */
-  @Prefetched ByteBuffer bytes;
+  ByteBuffer bytes;
 
   /** The index after the last write. */
   int endIndex;

@@ -1,7 +1,6 @@
 package io.orderbus.client.internal.write;
 
 import io.netty.buffer.ByteBufAllocator;
-import io.orderbus.transport.Prefetched;
 import java.nio.ByteBuffer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -20,8 +19,8 @@ public final class WriteQueue {
   private static final int MAX_UNUSED_BYTES = MAX_SHARED_CHUNK_BYTES / 8;
 
   private final ByteBufAllocator allocator;
-  @Prefetched private final WriteCursor first = new WriteCursor();
-  @Prefetched private WriteChunk lastChunk = WriteChunk.EMPTY;
+  private final WriteCursor first = new WriteCursor();
+  private WriteChunk lastChunk = WriteChunk.EMPTY;
   private @Nullable WriteChunk spareChunk;
   private int nextChunkBytes = MIN_CHUNK_BYTES;
 
