@@ -54,7 +54,8 @@ final class SessionTable {
 
   private final IntObjectMap<ProducerMachine> producersById = new IntObjectHashMap<>();
   private final ProducerEpochMap<EpochHandler> epochHandlers = new ProducerEpochMap<>();
-  private final IntObjectMap<ReaderMachine> readersBySubscriptionId = new IntObjectHashMap<>();
+  private final IntObjectMap<ReaderMachine.Subscription> subscriptionsById =
+      new IntObjectHashMap<>();
   private final ClientMessage.Acks.Handler ackHandler = this::handleAck;
 
   private final TickSchedule participants = new TickSchedule();
@@ -129,12 +130,12 @@ final class SessionTable {
     epochHandlers.remove(streamId, producerEpoch);
   }
 
-  void addSubscription(int subscriptionId, ReaderMachine reader) {
-    readersBySubscriptionId.put(subscriptionId, reader);
+  void addSubscription(ReaderMachine.Subscription subscription) {
+    subscriptionsById.put(subscription.id, subscription);
   }
 
   void removeSubscription(int subscriptionId) {
-    readersBySubscriptionId.remove(subscriptionId);
+    subscriptionsById.remove(subscriptionId);
   }
 
   /** Handles a write in {@link WriteFormat}. A producer stays here until its last one is seen. */
@@ -167,18 +168,17 @@ final class SessionTable {
     if (message instanceof ClientMessage.Acks acks) {
       acks.readAcks(ackHandler);
     } else if (message instanceof ClientMessage.Deliver deliver) {
-      ReaderMachine reader = readersBySubscriptionId.get(deliver.subscriptionId());
-      if (reader != null) {
-        reader.handleEntry(broker, deliver.entry());
+      ReaderMachine.Subscription subscription = subscriptionsById.get(deliver.subscriptionId());
+      if (subscription != null) {
+        subscription.reader.handleEntry(broker, subscription, deliver.entry());
       }
     } else if (message instanceof ClientMessage.SubscriptionStatus status) {
-      Optional.ofNullable(readersBySubscriptionId.get(status.subscriptionId()))
-          .ifPresent(reader -> reader.handleStatus(broker, status));
+      findReader(status.subscriptionId()).ifPresent(reader -> reader.handleStatus(broker, status));
     } else if (message instanceof ClientMessage.SubscriptionExpired expired) {
-      Optional.ofNullable(readersBySubscriptionId.get(expired.subscriptionId()))
+      findReader(expired.subscriptionId())
           .ifPresent(reader -> reader.handleExpired(broker, expired.retainedStart()));
     } else if (message instanceof ClientMessage.SubscriptionUnreadable unreadable) {
-      Optional.ofNullable(readersBySubscriptionId.get(unreadable.subscriptionId()))
+      findReader(unreadable.subscriptionId())
           .ifPresent(reader -> reader.handleUnreadable(broker, unreadable.range()));
     } else if (message instanceof ClientMessage.ProducerExpired expired) {
       Optional.ofNullable(epochHandlers.get(expired.streamId(), expired.producerEpoch()))
@@ -199,6 +199,10 @@ final class SessionTable {
     } else {
       throw MalformedDataException.createUnexpected(message);
     }
+  }
+
+  private Optional<ReaderMachine> findReader(int subscriptionId) {
+    return Optional.ofNullable(subscriptionsById.get(subscriptionId)).map(found -> found.reader);
   }
 
   private void handleAck(
