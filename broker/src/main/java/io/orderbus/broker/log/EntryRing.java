@@ -19,8 +19,6 @@ final class EntryRing {
   /** The heap memory of a slot, of which up to half are unused. */
   static final int SLOT_BYTES = 32;
 
-  private static final long NO_INDEX = -1;
-
   private final ByteBufAllocator allocator;
 
   // One slot per entry. Each run of slots with the same chunk holds one reference count of it, so
@@ -29,14 +27,6 @@ final class EntryRing {
 
   /** An entry's index in its chunk in the high half, and its length in the low half. */
   private long[] ranges = new long[1];
-
-  /** The slot count minus 1. An array's length would be one more cache miss before its slot. */
-  private int slotMask;
-
-  // A copy of the slot at lastSlotIndex, which is usually the entry that is sent or committed next.
-  private long lastSlotIndex = NO_INDEX;
-  private ByteBuf lastChunk = Unpooled.EMPTY_BUFFER;
-  private long lastRange;
 
   private ByteBuf openChunk = Unpooled.EMPTY_BUFFER;
   private long firstIndex = 1;
@@ -60,8 +50,8 @@ final class EntryRing {
 
   /** Returns a view that is valid until the entry is removed. */
   Entry get(long index) {
-    long range = getRange(index);
-    return new Entry(getChunk(index).slice((int) (range >>> Integer.SIZE), (int) range));
+    int slot = getSlot(index);
+    return new Entry(chunks[slot].slice((int) (ranges[slot] >>> Integer.SIZE), (int) ranges[slot]));
   }
 
   /** Returns the timestamp of the first entry, which must exist. Only the first call reads it. */
@@ -78,21 +68,19 @@ final class EntryRing {
   }
 
   int getLength(long index) {
-    return (int) getRange(index);
+    return (int) ranges[getSlot(index)];
   }
 
   /** Adds a copy of {@code entry}. */
   void addLast(Entry entry) {
-    if (nextIndex - firstIndex > slotMask) {
+    if (nextIndex - firstIndex == chunks.length) {
       doubleSlots();
     }
     int length = entry.getLength();
     ByteBuf chunk = retainChunk(length);
-    lastSlotIndex = nextIndex++;
-    lastRange = (long) chunk.writerIndex() << Integer.SIZE | length;
-    lastChunk = chunk;
-    chunks[getSlot(lastSlotIndex)] = chunk;
-    ranges[getSlot(lastSlotIndex)] = lastRange;
+    int slot = getSlot(nextIndex++);
+    chunks[slot] = chunk;
+    ranges[slot] = (long) chunk.writerIndex() << Integer.SIZE | length;
     chunk.writeBytes(entry.bytes(), entry.bytes().readerIndex(), length);
   }
 
@@ -139,7 +127,7 @@ final class EntryRing {
 
   /** Releases the chunk of a removed entry, unless its run continues at {@code neighborIndex}. */
   private void releaseSlot(long index, long neighborIndex) {
-    ByteBuf chunk = getChunk(index);
+    ByteBuf chunk = chunks[getSlot(index)];
     if (isInChunk(neighborIndex, chunk)) {
       return;
     }
@@ -152,28 +140,19 @@ final class EntryRing {
 
   @SuppressWarnings("ReferenceEquality") // ByteBuf.equals compares the contents.
   private boolean isInChunk(long index, ByteBuf chunk) {
-    return index >= firstIndex && index < nextIndex && getChunk(index) == chunk;
+    return index >= firstIndex && index < nextIndex && chunks[getSlot(index)] == chunk;
   }
 
   /** An entry's new slot is its old one or that plus the old count, so both halves get a copy. */
   private void doubleSlots() {
     int count = chunks.length;
-    slotMask = 2 * count - 1;
     chunks = Arrays.copyOf(chunks, 2 * count);
     ranges = Arrays.copyOf(ranges, 2 * count);
     System.arraycopy(chunks, 0, chunks, count, count);
     System.arraycopy(ranges, 0, ranges, count, count);
   }
 
-  private ByteBuf getChunk(long index) {
-    return index == lastSlotIndex ? lastChunk : chunks[getSlot(index)];
-  }
-
-  private long getRange(long index) {
-    return index == lastSlotIndex ? lastRange : ranges[getSlot(index)];
-  }
-
   private int getSlot(long index) {
-    return (int) (index & slotMask);
+    return (int) (index & (chunks.length - 1));
   }
 }

@@ -19,16 +19,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A stream's producers as of one entry: the resident rows, and the pages of the evicted ones. */
 public final class ProducerTable {
-  private static final int CACHE_SLOT_COUNT = 32;
-
   private final Map<String, Producer> producersByName = new TreeMap<>();
   private final LongObjectMap<Producer> openProducersByEpoch = new LongObjectHashMap<>();
-
-  /**
-   * A direct-mapped cache of that map, with one cache miss instead of five. Null until a lookup.
-   */
-  private @Nullable Producer @Nullable [] cachedRows;
-
   private final PageDirectory pages;
   private final ReaderTable readers;
   private EpochShifts epochShifts;
@@ -53,16 +45,7 @@ public final class ProducerTable {
 
   /** Returns the producer whose open epoch is {@code producerEpoch}. */
   public @Nullable Producer findOpen(long producerEpoch) {
-    if (cachedRows == null) {
-      cachedRows = new Producer[CACHE_SLOT_COUNT];
-    }
-    int slot = getCacheSlot(producerEpoch);
-    Producer row = cachedRows[slot];
-    if (row == null || row.getProducerEpoch() != producerEpoch) {
-      row = openProducersByEpoch.get(producerEpoch);
-      cachedRows[slot] = row;
-    }
-    return row;
+    return openProducersByEpoch.get(producerEpoch);
   }
 
   /** Returns the name of the resident row that lists {@code producerEpoch}, open or not. */
@@ -90,9 +73,6 @@ public final class ProducerTable {
     Producer previous = producersByName.put(state.name(), producer);
     if (previous != null) {
       openProducersByEpoch.remove(previous.getProducerEpoch());
-      if (cachedRows != null) {
-        cachedRows[getCacheSlot(previous.getProducerEpoch())] = null;
-      }
       if (previous.getLastSequence() == producer.getLastSequence()) {
         producer.setIndexPosition(previous.getIndexPosition());
       }
@@ -147,11 +127,6 @@ public final class ProducerTable {
       }
       case PagingChange.CopyPage copy -> pages.movePage(copy.pageId(), position);
     }
-  }
-
-  /** Epochs are indexes of entries, so those that were opened together get different slots. */
-  private static int getCacheSlot(long producerEpoch) {
-    return (int) producerEpoch & (CACHE_SLOT_COUNT - 1);
   }
 
   /** Returns the table as a checkpoint without timestamp resets. */

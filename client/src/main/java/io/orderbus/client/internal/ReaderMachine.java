@@ -34,9 +34,8 @@ final class ReaderMachine
   /** The reader fails after this many invalid entries in a row, each from the next broker. */
   private static final int MAX_INVALID_ENTRY_COUNT = 5;
 
-  static final class Subscription {
+  private static final class Subscription {
     final int id;
-    final ReaderMachine reader;
 
     /** What was granted, minus what was received. */
     long creditBytes;
@@ -49,8 +48,7 @@ final class ReaderMachine
 
     boolean denied;
 
-    Subscription(int id, ReaderMachine reader, long creditBytes) {
-      this.reader = reader;
+    Subscription(int id, long creditBytes) {
       this.id = id;
       this.creditBytes = creditBytes;
     }
@@ -68,7 +66,7 @@ final class ReaderMachine
   private final @Nullable WatermarkRequests watermarks;
   private final ReaderOptions options;
   private final long minTimestampMicros;
-  private final RecordReader records;
+  private final RecordReader records = new RecordReader();
   private final Map<BrokerLink, Subscription> subscriptions = new LinkedHashMap<>();
 
   /** The offset after the last record that was passed to the handle. */
@@ -99,7 +97,6 @@ final class ReaderMachine
     this.eventLoop = context.getEventLoop();
     this.window = new PrefetchWindow(eventLoop.getTimeNanos());
     this.sessions = context.getSessions();
-    this.records = context.getRecordReader();
     this.route = route;
     this.options = options;
     this.minTimestampMicros = minTimestampMicros;
@@ -225,9 +222,9 @@ final class ReaderMachine
   public void attach(BrokerLink broker) {
     detach(broker);
     int creditBytes = Math.max(0, getFreeBytes());
-    Subscription subscription = new Subscription(sessions.createId(), this, creditBytes);
+    Subscription subscription = new Subscription(sessions.createId(), creditBytes);
     subscriptions.put(broker, subscription);
-    sessions.addSubscription(subscription);
+    sessions.addSubscription(subscription.id, this);
     // An offset alone skips control entries, which may be in the object store.
     long fromIndex = options.hasProducerEvents() ? nextIndex : LogPosition.UNKNOWN_INDEX;
     broker.send(

@@ -54,8 +54,7 @@ final class SessionTable {
 
   private final IntObjectMap<ProducerMachine> producersById = new IntObjectHashMap<>();
   private final ProducerEpochMap<EpochHandler> epochHandlers = new ProducerEpochMap<>();
-  private final IntObjectMap<ReaderMachine.Subscription> subscriptionsById =
-      new IntObjectHashMap<>();
+  private final IntObjectMap<ReaderMachine> readersBySubscriptionId = new IntObjectHashMap<>();
   private final ClientMessage.Acks.Handler ackHandler = this::handleAck;
 
   private final TickSchedule participants = new TickSchedule();
@@ -130,12 +129,12 @@ final class SessionTable {
     epochHandlers.remove(streamId, producerEpoch);
   }
 
-  void addSubscription(ReaderMachine.Subscription subscription) {
-    subscriptionsById.put(subscription.id, subscription);
+  void addSubscription(int subscriptionId, ReaderMachine reader) {
+    readersBySubscriptionId.put(subscriptionId, reader);
   }
 
   void removeSubscription(int subscriptionId) {
-    subscriptionsById.remove(subscriptionId);
+    readersBySubscriptionId.remove(subscriptionId);
   }
 
   /** Handles a write in {@link WriteFormat}. A producer stays here until its last one is seen. */
@@ -168,17 +167,18 @@ final class SessionTable {
     if (message instanceof ClientMessage.Acks acks) {
       acks.readAcks(ackHandler);
     } else if (message instanceof ClientMessage.Deliver deliver) {
-      ReaderMachine.Subscription subscription = subscriptionsById.get(deliver.subscriptionId());
-      if (subscription != null) {
-        subscription.reader.handleEntry(broker, subscription, deliver.entry());
+      ReaderMachine reader = readersBySubscriptionId.get(deliver.subscriptionId());
+      if (reader != null) {
+        reader.handleEntry(broker, deliver.entry());
       }
     } else if (message instanceof ClientMessage.SubscriptionStatus status) {
-      findReader(status.subscriptionId()).ifPresent(reader -> reader.handleStatus(broker, status));
+      Optional.ofNullable(readersBySubscriptionId.get(status.subscriptionId()))
+          .ifPresent(reader -> reader.handleStatus(broker, status));
     } else if (message instanceof ClientMessage.SubscriptionExpired expired) {
-      findReader(expired.subscriptionId())
+      Optional.ofNullable(readersBySubscriptionId.get(expired.subscriptionId()))
           .ifPresent(reader -> reader.handleExpired(broker, expired.retainedStart()));
     } else if (message instanceof ClientMessage.SubscriptionUnreadable unreadable) {
-      findReader(unreadable.subscriptionId())
+      Optional.ofNullable(readersBySubscriptionId.get(unreadable.subscriptionId()))
           .ifPresent(reader -> reader.handleUnreadable(broker, unreadable.range()));
     } else if (message instanceof ClientMessage.ProducerExpired expired) {
       Optional.ofNullable(epochHandlers.get(expired.streamId(), expired.producerEpoch()))
@@ -199,10 +199,6 @@ final class SessionTable {
     } else {
       throw MalformedDataException.createUnexpected(message);
     }
-  }
-
-  private Optional<ReaderMachine> findReader(int subscriptionId) {
-    return Optional.ofNullable(subscriptionsById.get(subscriptionId)).map(found -> found.reader);
   }
 
   private void handleAck(
