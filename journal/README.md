@@ -92,6 +92,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Trade-offs of the append path](trade-offs.md)
 - [Pacing the event loops](loop-pacing.md)
 - [The cost of a record in the event loops](loop-cost.md)
+- [Frames, notices and cache misses](cache-misses.md)
 - [Fan-out through the local target](fan-out.md)
 - [Where venue peak's tail comes from](hop-trace.md)
 - [Where the time goes at venue peak](where-the-time-goes.md)
