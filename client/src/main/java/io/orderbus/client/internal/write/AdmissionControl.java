@@ -50,6 +50,13 @@ public final class AdmissionControl {
   private boolean droppedSinceTick;
   private boolean overloaded;
 
+  /**
+   * Whether the backlog was appended much faster than the writes before the delay. A slowdown at a
+   * steady rate usually ends by itself. In a surge, the other producers' backlogs grow too, and the
+   * commit rate falls further.
+   */
+  private boolean surging;
+
   /** Whether the producer has lacked a ready broker since its oldest write was last prompt. */
   private boolean failingOver;
 
@@ -71,7 +78,7 @@ public final class AdmissionControl {
     if (!isQueueing && (ageNanos < lateLatencyNanos || failingOver)) {
       return NO_LIMIT;
     }
-    return Math.max(MIN_LIMIT_BYTES, countDrainableBytes(isQueueing ? 0.9 : 2));
+    return Math.max(MIN_LIMIT_BYTES, countDrainableBytes(isQueueing || surging ? 0.9 : 2));
   }
 
   /** Returns the latency of the last acknowledgement, or 0 if that was prompt. */
@@ -109,6 +116,7 @@ public final class AdmissionControl {
     }
     ageNanos = newAgeNanos;
     queueDelayNanos = Math.min(queueDelayNanos, ageNanos);
+    surging = backlogBytes > MIN_SURGE_RATIO * promptRate * ageNanos;
     if (overloaded ? backlogBytes >= getOverloadLimit() / 2 : isOverload(backlogBytes)) {
       overloaded = true;
       limitUsedNanos = nowNanos;
@@ -141,14 +149,11 @@ public final class AdmissionControl {
   }
 
   private boolean isOverload(long backlogBytes) {
-    // A slowdown at a steady rate usually ends by itself. In a surge, the other producers' backlogs
-    // grow too, and the commit rate falls further.
-    boolean isSurge = backlogBytes > MIN_SURGE_RATIO * promptRate * ageNanos;
-    if (isSurge && droppedSinceTick && queueDelayNanos >= lateLatencyNanos) {
+    if (surging && droppedSinceTick && queueDelayNanos >= lateLatencyNanos) {
       return true;
     }
     boolean isNearLimit =
-        isSurge
+        surging
             ? queueDelayNanos >= writeTimeoutNanos / 10 && backlogBytes > countDrainableBytes(0.4)
             : queueDelayNanos >= writeTimeoutNanos / 5 && backlogBytes > countDrainableBytes(0.6);
     // All producers behind one queue see the same delay, so none of them stays without a limit.

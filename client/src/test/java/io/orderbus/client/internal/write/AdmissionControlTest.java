@@ -82,7 +82,7 @@ class AdmissionControlTest {
     runSteadyLoad();
     bytesPerMilli *= 10;
 
-    assertThat(runTicks(400, 0)).isTrue();
+    assertThat(runTicks(150, 0)).isTrue();
   }
 
   @Test
