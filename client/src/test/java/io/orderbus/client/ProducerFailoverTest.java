@@ -51,6 +51,25 @@ class ProducerFailoverTest extends SimulatedClientTestBase {
     assertThat(listener.results).isEqualTo(formatCommits(100));
   }
 
+  /** At 40 MB/s, a slow start from 32 KiB would take as long again as the handover. */
+  @Test
+  void transmitsTheBacklogOfAHandoverAtOnce() {
+    Producer producer = openProducer();
+    for (int millis = 0; millis < 1015; millis++) {
+      if (millis == 1000) {
+        suspendBrokers(SuspendReason.UNAVAILABLE);
+        stream.holdBatches();
+      }
+      producer.tryAppendRecord(ByteBuffer.allocate(40_000), millis);
+      runForMillis(1);
+    }
+
+    resumeBrokers();
+    runForMillis(3);
+
+    assertThat(stream.getHeldBytes()).isGreaterThan(15 * 40_000);
+  }
+
   @Test
   void rejectsNearlyDueBacklogInsteadOfTransmittingIt() {
     Producer producer = openProducer();

@@ -297,6 +297,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     admission.setHasReadyBroker(phase != Phase.ACTIVE || sender.hasReadyBroker());
     admission.setShare(sender.getShareBytesPerSecond(nowNanos));
     admission.update(nowNanos, gate.getBacklogBytes(), ageNanos, pipeline.getAckedWriteBytes());
+    pipeline.getWindow().setCommitRate(admission.getCommitRate());
     gate.setBacklogLimit(
         phase == Phase.FENCED ? AdmissionControl.NO_LIMIT : admission.getLimitBytes());
   }

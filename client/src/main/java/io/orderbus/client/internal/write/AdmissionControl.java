@@ -81,6 +81,11 @@ public final class AdmissionControl {
     return Math.max(MIN_LIMIT_BYTES, countDrainableBytes(isQueueing || surging ? 0.9 : 2));
   }
 
+  /** Returns the recent commit rate, in bytes per nanosecond. */
+  public double getCommitRate() {
+    return commitRate;
+  }
+
   /** Returns the latency of the last acknowledgement, or 0 if that was prompt. */
   public long getLatencyNanos() {
     return latencyNanos;

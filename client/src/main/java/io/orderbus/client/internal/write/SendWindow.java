@@ -1,5 +1,6 @@
 package io.orderbus.client.internal.write;
 
+import java.util.concurrent.TimeUnit;
 import java.util.ArrayDeque;
 import java.util.Queue;
 
@@ -29,13 +30,17 @@ public final class SendWindow {
   /** This keeps a producer below the protocol's limit on unacknowledged batches. */
   private static final int MAX_BYTES = 2 << 20;
 
-  private static final int SLOW_START_BYTES = 32 << 10;
+  private static final int MIN_SLOW_START_BYTES = 32 << 10;
+
+  /** A slow start begins with the writes of this time, which are the backlog of a handover. */
+  private static final long SLOW_START_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
   private final Queue<Transfer> largeTransfers = new ArrayDeque<>();
   private long totalAckedBytes;
   private int limitBytes = MAX_BYTES;
   private int slowStartLimitBytes = MAX_BYTES;
   private int sentBytes;
+  private double commitRate;
 
   /** Returns whether another batch, of any length, may be sent. */
   public boolean hasCapacity() {
@@ -84,8 +89,13 @@ public final class SendWindow {
     limitBytes = Math.max(MIN_BYTES, Math.min(limitBytes, sentBytes) / 4 * 3);
   }
 
+  public void setCommitRate(double bytesPerNano) {
+    commitRate = bytesPerNano;
+  }
+
   public void beginSlowStart() {
-    slowStartLimitBytes = SLOW_START_BYTES;
+    slowStartLimitBytes =
+        (int) Math.max(MIN_SLOW_START_BYTES, Math.min(MAX_BYTES, commitRate * SLOW_START_NANOS));
   }
 
   /**
