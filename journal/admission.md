@@ -47,6 +47,27 @@ Cases are those of `OverloadTest` (29, seed 1). *Step* is `PeakCluster` from 2.2
 
 The margin of the step is thin, and a sudden tenfold loss of capacity still fails writes, as it [must](bugs/overload-fails-accepted-writes.md).
 
+## Readers in an overload
+
+After `peak-overload`, tail readers were 12 s behind. `PeakCluster` showed it too: at four times the peak, the readers of the saturated brokers were up to 11,669 records behind, which is 7 s of the hot stream's peak.
+I had suspected the matchers' share, but read latency does not depend on their outputs. The cause is that an iteration sends a connection at most the watermark of 4 MiB, while a saturated one commits more.
+Once a reader has left the tail cache, only background work serves it.
+
+| Change | Largest lag at the end of the overload, records |
+|---|---|
+| None | 8,000 to 14,000 |
+| Deliver until the send queue holds 32 MiB | 80. Not kept: every stuck client could hold that much. |
+| The same only for the commits of an iteration in which the connection was writable (chosen) | About 165, or 35 ms |
+
+A cursor also visited at most 1 MiB and 8,192 records for one commit, which the simulation's scale hides. That limit no longer applies to a commit's own records.
+A third cause is left: a reader's credit covers 100 ms, so it falls behind when a round trip through starved loops takes longer. A real run on a starved machine showed both a lack of credit and full connections.
+
+My first assertion allowed 160 records, meant as 100 ms, and failed at 165. That was 100 ms at the peak's rate, not at the overload's. The test now measures the 100 ms as a time.
+
+## Slow start
+
+After a change of session, a producer's window began at 32 KiB, so a matcher of 40 MB/s needed six round trips for the backlog of a handover. It now begins at 20 ms of the commit rate. The gain is not measured on real processes.
+
 ## Count
 
 | | Before | After |

@@ -111,6 +111,11 @@ public final class LogCursor implements Cancellable {
    * cache lacks.
    */
   public void resume() {
+    resumeAfterCommit(/* recordCount= */ 0);
+  }
+
+  /** Like {@link #resume}, but no limit on a burst applies to twice {@code recordCount}. */
+  public void resumeAfterCommit(long recordCount) {
     paused = false;
     long newRecords = log.getCommitOffset() - budgetOffset;
     budgetOffset = log.getCommitOffset();
@@ -124,6 +129,10 @@ public final class LogCursor implements Cancellable {
     long startOffset = position.offset();
     visitEntries(MAX_RESUME_BYTES, startOffset + budgetRecords);
     budgetRecords -= position.offset() - startOffset;
+    long endOffset = startOffset + 2 * recordCount;
+    if (position.offset() < endOffset) {
+      visitEntries(Integer.MAX_VALUE, endOffset - 1);
+    }
   }
 
   /** Like {@link #resume}, but visits nothing within this call. */

@@ -42,6 +42,7 @@ public final class ClientConnection {
   private final MessageBatcher acks;
   private final AppendProgressReporter progress;
   private final FairShareReporter fairShares;
+  private final CommitDeliveries commitDeliveries;
   private final BatchReader batchReader = new BatchReader();
 
   private final ProducerEpochMap<ProducerSession> sessions = new ProducerEpochMap<>();
@@ -64,6 +65,7 @@ public final class ClientConnection {
     this.acks = new MessageBatcher(eventLoop, MAX_ACKS_BYTES, this::sendAcks);
     this.progress = new AppendProgressReporter(connection, eventLoop);
     this.fairShares = new FairShareReporter(connection);
+    this.commitDeliveries = new CommitDeliveries(connection, eventLoop);
   }
 
   public void handleMessage(Message message) {
@@ -246,7 +248,7 @@ public final class ClientConnection {
     if (!checkGeneration(stream, subscribe.generation())) {
       return;
     }
-    Subscription subscription = new Subscription(connection, stream, subscribe);
+    Subscription subscription = new Subscription(connection, commitDeliveries, stream, subscribe);
     subscriptions.put(subscribe.subscriptionId(), subscription);
     subscription.deliver();
     subscription.updateStatus();

@@ -89,7 +89,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     if (producersChanged) {
       updateOutdatedSessions();
     }
-    subscriptions.forEach(Subscription::deliver);
+    subscriptions.forEach(Subscription::handleCommit);
   }
 
   @Override

@@ -25,6 +25,7 @@ final class Subscription implements LogCursor.Visitor {
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final Connection connection;
+  private final CommitDeliveries commitDeliveries;
   private final TickClock clock;
   private final ServedStream stream;
   private final StreamClients clients;
@@ -39,6 +40,8 @@ final class Subscription implements LogCursor.Visitor {
   private long creditBytes;
   private SubscriptionState state = SubscriptionState.UNAVAILABLE;
   private long lastSendNanos = Long.MIN_VALUE;
+  private long seenCommitOffset;
+  private boolean isHandlingCommit;
   private boolean isBlocked;
   private boolean hasRead;
   private boolean hasReachedEnd;
@@ -49,8 +52,13 @@ final class Subscription implements LogCursor.Visitor {
   private long fetchDeadlineNanos;
   private long lastTimestampMicros;
 
-  Subscription(Connection connection, ServedStream stream, Subscribe subscribe) {
+  Subscription(
+      Connection connection,
+      CommitDeliveries commitDeliveries,
+      ServedStream stream,
+      Subscribe subscribe) {
     this.connection = connection;
+    this.commitDeliveries = commitDeliveries;
     this.clock = stream.getContext().broker().clock();
     this.stream = stream;
     this.clients = stream.getClients();
@@ -58,6 +66,7 @@ final class Subscription implements LogCursor.Visitor {
     this.subscriptionId = subscribe.subscriptionId();
     this.creditBytes = subscribe.creditBytes();
     this.log = stream.getContext().log();
+    this.seenCommitOffset = log.getCommitOffset();
     this.filter =
         new DeliveryFilter(
             subscribe, stream.getContext().broker().eventLoop().getAllocator(), this::sendEntry);
@@ -89,6 +98,17 @@ final class Subscription implements LogCursor.Visitor {
       fetchDeadlineNanos = clock.getTimeNanos() + FETCH_TIMEOUT_NANOS;
     }
     deliver();
+  }
+
+  /** Delivers a commit whatever its size, since background steps cannot keep up with a stream. */
+  void handleCommit() {
+    long recordCount = log.getCommitOffset() - seenCommitOffset;
+    seenCommitOffset = log.getCommitOffset();
+    isHandlingCommit = true;
+    if (canSend()) {
+      cursor.resumeAfterCommit(recordCount);
+    }
+    isHandlingCommit = false;
   }
 
   void deliver() {
@@ -174,7 +194,7 @@ final class Subscription implements LogCursor.Visitor {
       // The wait for the connection does not count toward the next fetch.
       fetchDeadlineNanos = clock.getTimeNanos() + FETCH_TIMEOUT_NANOS;
     }
-    isBlocked = !connection.isWritable();
+    isBlocked = !hasConnectionCapacity();
     return !isBlocked;
   }
 
@@ -236,6 +256,10 @@ final class Subscription implements LogCursor.Visitor {
   }
 
   private boolean canSend() {
-    return creditBytes > 0 && connection.isWritable();
+    return creditBytes > 0 && hasConnectionCapacity();
+  }
+
+  private boolean hasConnectionCapacity() {
+    return isHandlingCommit ? commitDeliveries.checkCapacity() : connection.isWritable();
   }
 }

@@ -65,6 +65,16 @@ class LogCursorTest {
     assertThat(visitedOffset).isEqualTo(source.log.getCommitOffset());
   }
 
+  @Test
+  void deliversALargeCommitWithinTheCall() {
+    LogCursor cursor = openCursor();
+    commitEntries(5000);
+
+    cursor.resumeAfterCommit(5000 * RECORDS_PER_ENTRY);
+
+    assertThat(visitedOffset).isEqualTo(source.log.getCommitOffset());
+  }
+
   private LogCursor openCursor() {
     return new LogCursor(
         source.log,

@@ -14,6 +14,7 @@ import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.TrafficCounter.Flow;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.transport.simulated.CpuCost;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
@@ -113,7 +114,8 @@ final class PeakFailureTest {
       peak.runFor(ofMillis(100));
     }
     long overloadStartNanos = peak.runFor(ofSeconds(1));
-    long overloadEndNanos = peak.runFor(ofSeconds(2));
+    peak.runFor(ofMillis(1900));
+    long overloadEndNanos = verifyReadersReachTheEnd(ofMillis(100));
     peak.setRateFactor(1);
 
     assertThat(countBytes(_ -> true, Replicate.class))
@@ -177,7 +179,8 @@ final class PeakFailureTest {
   /** Requires normal latency 2 s from now, and that no accepted write has failed at any time. */
   private void verifyRecovery() {
     long startNanos = peak.runFor(ofSeconds(2));
-    long endNanos = peak.runFor(ofMillis(500));
+    verifyReadersReachTheEnd(ofMillis(NORMAL_LATENCY_MILLIS));
+    long endNanos = peak.runFor(ofMillis(500 - NORMAL_LATENCY_MILLIS));
     peak.cluster.verifyHistories();
 
     WriteStatistics all = WriteStatistics.of(peak.producers);
@@ -185,6 +188,17 @@ final class PeakFailureTest {
     WriteStatistics recovered = WriteStatistics.of(peak.producers, startNanos, endNanos);
     assertThat(recovered.backpressureCount()).isZero();
     assertThat(recovered.maxLatencyMillis()).isLessThan(NORMAL_LATENCY_MILLIS);
+  }
+
+  /** Runs for {@code duration}, in which each reader must reach its stream's present end. */
+  private long verifyReadersReachTheEnd(Duration duration) {
+    var endOffsets =
+        peak.streams.stream().collect(toMap(stream -> stream, StreamHistory::getKnownEndOffset));
+    long endNanos = peak.runFor(duration);
+    assertThat(peak.readers)
+        .filteredOn(reader -> reader.getNextOffset() < endOffsets.get(reader.getStream()))
+        .isEmpty();
+    return endNanos;
   }
 
   private void setSlowdownFactor(int factor) {

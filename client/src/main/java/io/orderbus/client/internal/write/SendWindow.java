@@ -1,8 +1,8 @@
 package io.orderbus.client.internal.write;
 
-import java.util.concurrent.TimeUnit;
 import java.util.ArrayDeque;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Limits the unacknowledged bytes that a producer has sent on its current session. The limit
