@@ -24,6 +24,12 @@ final class SocketBalancer implements SocketPlacement {
   /** A move must lower the busiest thread's load by this fraction, so that noise moves nothing. */
   private static final double MIN_GAIN = 0.05;
 
+  /** Thousands of quiet clients then cost nothing here. */
+  @Override
+  public double getMinBytesPerSecond() {
+    return MIN_SOCKET_LOAD / 10;
+  }
+
   @Override
   public int[] assignThreads(List<Load> loads, int threadCount) {
     int[] indexes = loads.stream().mapToInt(Load::threadIndex).toArray();

@@ -12,6 +12,11 @@ interface SocketPlacement {
       (loads, threadCount) ->
           loads.stream().mapToInt(load -> (load.threadIndex() + 1) % threadCount).toArray();
 
+  /** Returns the rate below which a socket on the event loop is left out of the loads. */
+  default double getMinBytesPerSecond() {
+    return 0;
+  }
+
   /** Returns a thread index below {@code threadCount} for each of {@code loads}. */
   int[] assignThreads(List<Load> loads, int threadCount);
 }

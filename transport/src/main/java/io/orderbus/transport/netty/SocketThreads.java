@@ -16,9 +16,6 @@ final class SocketThreads {
   /** The weight of the last interval in a socket's rate. */
   private static final double SMOOTHING = 0.2;
 
-  /** A socket on the event loop is no longer measured below this rate, until it has traffic. */
-  private static final double MIN_BYTES_PER_SECOND = 1_000;
-
   /** The traffic of one socket. */
   final class Meter {
     private final NettySocket socket;
@@ -32,7 +29,7 @@ final class SocketThreads {
 
     void recordBytes(int byteCount) {
       intervalBytes += byteCount;
-      if (!active && hasOtherThreads()) {
+      if (!active && intervalBytes >= activationBytes) {
         active = true;
         meters.add(this);
       }
@@ -42,13 +39,19 @@ final class SocketThreads {
       bytesPerSecond += SMOOTHING * (intervalBytes / seconds - bytesPerSecond);
       intervalBytes = 0;
       int threadIndex = threads.indexOf(socket.getThread());
-      active = !socket.isClosed() && (threadIndex != 0 || bytesPerSecond >= MIN_BYTES_PER_SECOND);
+      active =
+          !socket.isClosed()
+              && (threadIndex != 0 || bytesPerSecond >= placement.getMinBytesPerSecond());
       return new SocketPlacement.Load(threadIndex, bytesPerSecond);
     }
   }
 
   private final List<SocketThread> threads;
   private final SocketPlacement placement;
+
+  /** A socket that is not measured starts to be after this much traffic. */
+  private final double activationBytes;
+
   private final List<Meter> meters = new ArrayList<>();
   private long intervalStartNanos = System.nanoTime();
   private int unregisteredCount;
@@ -57,6 +60,10 @@ final class SocketThreads {
   SocketThreads(List<SocketThread> threads, SocketPlacement placement) {
     this.threads = List.copyOf(threads);
     this.placement = placement;
+    this.activationBytes =
+        hasOtherThreads()
+            ? placement.getMinBytesPerSecond() * INTERVAL_NANOS / 1e9 / SMOOTHING
+            : Double.POSITIVE_INFINITY;
   }
 
   SocketThread getThread(int index) {

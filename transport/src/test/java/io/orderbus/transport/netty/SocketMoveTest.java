@@ -6,12 +6,15 @@ import static io.orderbus.transport.netty.SequenceHandler.waitUntil;
 import static io.orderbus.transport.netty.TestRuntime.CLIENT;
 import static io.orderbus.transport.netty.TestRuntime.LONG_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.awaitility.Awaitility.await;
 
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.netty.RecordingHandler.Closed;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -102,6 +105,35 @@ class SocketMoveTest {
 
       assertThat(serverHandler.takeClosed())
           .isEqualTo(new Closed("nothing received for 1000 ms", true));
+    }
+  }
+
+  @Test
+  void measuresOnlyTheSocketsWithEnoughTraffic() throws Exception {
+    List<Integer> loadCounts = new CopyOnWriteArrayList<>();
+    SocketPlacement placement =
+        new SocketPlacement() {
+          @Override
+          public double getMinBytesPerSecond() {
+            return new SocketBalancer().getMinBytesPerSecond();
+          }
+
+          @Override
+          public int[] assignThreads(List<Load> loads, int threadCount) {
+            loadCounts.add(loads.size());
+            return new int[loads.size()];
+          }
+        };
+    try (TestRuntime measured = new TestRuntime(driver, 1, placement)) {
+      Address address = measured.listen(LONG_TIMEOUT, serverHandler);
+      client.connect(CLIENT, LONG_TIMEOUT, address, new RecordingHandler());
+      client.connect(CLIENT, LONG_TIMEOUT, address, clientHandler);
+      Connection busy = clientHandler.takeOpened();
+
+      client.runOnLoop(() -> busy.send(createAppend(1 << 20)));
+
+      await().until(() -> loadCounts.contains(1) && loadCounts.get(loadCounts.size() - 1) == 0);
+      assertThat(loadCounts).doesNotContain(2);
     }
   }
 

@@ -55,9 +55,17 @@ final class TestRuntime implements AutoCloseable {
             driver,
             allocator,
             new NettyRuntime.Options(Duration.ofNanos(100_000), socketThreadCount),
-            (loads, threadCount) -> {
-              recordLoads(loads);
-              return placement.assignThreads(loads, threadCount);
+            new SocketPlacement() {
+              @Override
+              public double getMinBytesPerSecond() {
+                return placement.getMinBytesPerSecond();
+              }
+
+              @Override
+              public int[] assignThreads(List<Load> loads, int threadCount) {
+                recordLoads(loads);
+                return placement.assignThreads(loads, threadCount);
+              }
             },
             Ticker.systemTicker(),
             fatalErrors::add);
