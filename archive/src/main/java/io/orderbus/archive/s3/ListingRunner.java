@@ -72,6 +72,15 @@ final class ListingRunner implements AutoCloseable {
     threads.shutdownNow();
   }
 
+  /** Does nothing once this runner is closed. */
+  private void startTask(Runnable task) {
+    try {
+      threads.execute(task);
+    } catch (RejectedExecutionException _) {
+      // The store is closed.
+    }
+  }
+
   private Future<Page> sendRequest(Supplier<Page> request) {
     return threads.submit(
         () -> {
@@ -140,10 +149,10 @@ final class ListingRunner implements AutoCloseable {
         return () -> runCallback(() -> onPage.accept(page.get()));
       }
       if (slowPermits.tryAcquire()) {
-        return () -> threads.execute(() -> finishSlowAttempt(attempt));
+        return () -> startTask(() -> finishSlowAttempt(attempt));
       }
       attempt.cancel(/* mayInterruptIfRunning= */ true);
-      return () -> threads.execute(this::restartWithPermit);
+      return () -> startTask(this::restartWithPermit);
     }
 
     void reportFailure(RuntimeException failure) {
@@ -207,10 +216,12 @@ final class ListingRunner implements AutoCloseable {
 
     private void startProbe() {
       if (isProbing.compareAndSet(false, true)) {
-        threads.execute(
+        startTask(
             () -> {
               try {
                 Optional<Page> _ = tryRequest(probe);
+              } catch (RejectedExecutionException _) {
+                // The store is closed.
               } finally {
                 isProbing.set(false);
               }
