@@ -47,3 +47,13 @@ stay on the throttled one after the handover. A report of a new owner now ends t
 ## Result
 
 In the simulation, with 12 brokers, an idle client with a producer causes fewer than 12 frames a second. One active connection causes 80.
+
+On real processes without TLS, 5,000 clients each queried a stream once, and then kept a connection to each of three brokers. The machine had a load average of over 100.
+
+| | Each broker's loop, cores |
+|---|---|
+| No clients | 0.109 to 0.113 |
+| 5,000 idle clients | 0.119 to 0.125 |
+
+All brokers were then killed and started. The 15,000 connections had returned 5.1 s after the brokers were writable in one run, and 10.5 s in another.
+In the second, every client's next request succeeded. The first run's script misread those results, and measured 0.22 to 0.25 cores while the clients were still starting.
