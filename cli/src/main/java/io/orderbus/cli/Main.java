@@ -50,7 +50,8 @@ import picocli.CommandLine.ScopeType;
       "%nExit codes: 0 success, 1 failure, 2 invalid input, 3 rejected,",
       "4 unknown outcome, 5 cluster unavailable, 6 degraded, 7 still in progress,",
       "8 permission denied, 9 idle, 10 corrupt object, 11 gap in the bucket,",
-      "12 expired, 13 data lost, 14 not found, 15 limit exceeded."
+      "12 expired, 13 data lost, 14 not found, 15 limit exceeded, 16 unreadable,",
+      "17 partly committed."
     })
 public final class Main {
   private static final List<Class<?>> SUBCOMMANDS =

@@ -2,6 +2,7 @@ package io.orderbus.archive.s3;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.archive.ObjectStore;
 import java.time.Duration;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -37,7 +38,7 @@ final class ListingRunnerCloseTest {
     assertThat(uncaught).isEmpty();
   }
 
-  private static <T> T failSlowly() {
+  private static ObjectStore.Page failSlowly() {
     LockSupport.parkNanos(Duration.ofSeconds(1).toNanos());
     throw new IllegalStateException("no answer");
   }

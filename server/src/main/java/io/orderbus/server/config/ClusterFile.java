@@ -22,6 +22,8 @@ final class ClusterFile {
     root.checkKeys(
         concatenateKeys(
             concatenateKeys(List.of("cluster_id", "failure_timeout"), SecurityConfig.KEYS), ROLES));
+    // The merged section would report it as a missing key of the node.
+    String _ = root.getString("cluster_id");
     checkUniqueIds(root);
     ConfigSection roleSection = root.getSection(role);
     roleSection.checkKeys(concatenateKeys(List.of(NODES), roleKeys));

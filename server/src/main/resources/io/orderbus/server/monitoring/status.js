@@ -162,7 +162,7 @@ function createNodeDetails({ activity, broker, target }) {
   if (broker) {
     return [createNote(
       `owns ${formatPlural(broker.owned_stream_count, "stream")} · `,
-      `${formatPlural(broker.client_connection_count, "client")} · ${formatRate(activity.per_second)} records/s · p99 `,
+      `${formatPlural(broker.client_connection_count, "client connection")} · ${formatRate(activity.per_second)} records/s · p99 `,
       formatDuration(activity.p99_micros, P99_LIMIT_MICROS))];
   }
   if (!target) return [createNote("no report")];

@@ -73,6 +73,7 @@ class ClusterFileTest {
       b1: | s2: | two nodes have the id s2
       wal_size: 1GiB | wal: 1GiB | :11: unknown key storage.wal
       wal_size: 1GiB | wal_size: 1 | :11: storage.nodes.s1.wal_size:
+      cluster_id: | '#' | missing key cluster_id
       s1: {zone: a, | s1: { | missing key storage.nodes.s1.zone
       host-2:7000 | 0.0.0.0:7000 | other nodes cannot connect to 0.0.0.0:7000
       """)
