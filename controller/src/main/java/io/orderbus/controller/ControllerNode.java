@@ -121,7 +121,7 @@ public final class ControllerNode implements Node {
     publisher =
         new MetadataPublisher(
             config.zone(),
-            state.getMetadata(),
+            state,
             eventLoop,
             disk.startThread("metadata-encoder", eventLoop),
             rollbackDetector::hasUnknownVersion);

@@ -1,11 +1,11 @@
 package io.orderbus.controller;
 
+import io.orderbus.controller.state.ClusterState;
 import io.orderbus.node.disk.IoThread;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.metadata.ClusterMetadata;
-import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
@@ -27,15 +27,16 @@ import org.jspecify.annotations.Nullable;
  * Pushes metadata changes to nodes. A congested connection gets them later, merged into one. So
  * does a connection for which the iteration has no budget left.
  *
- * <p>Every controller sends a small update, so that the fastest one wins. A large one is left to
- * the controller of the node's zone, unless the node's heartbeats show that it stays behind.
+ * <p>Every controller sends a small update, so that the fastest one wins. A large one, or one of
+ * watermarks alone, is left to the controller of the node's zone, unless the node's heartbeats show
+ * that it stays behind.
  */
 final class MetadataPublisher {
   /** An iteration sends to no further connection after this many bytes. */
   static final int MAX_BYTES_PER_ITERATION = 2 << 20;
 
-  /** Encoding a stream takes about as long as sending this many bytes. */
-  private static final int BYTES_PER_ENCODED_STREAM = 2 << 10;
+  /** Encoding a byte takes about as long as sending this many. */
+  private static final int ENCODING_COST_FACTOR = 8;
 
   /** A larger update, such as the whole metadata, is encoded on another thread. */
   static final int MAX_STREAMS_ENCODED_ON_LOOP = 1024;
@@ -58,6 +59,7 @@ final class MetadataPublisher {
   }
 
   private final String zone;
+  private final ClusterState state;
   private final ClusterMetadata metadata;
   private final EventLoop eventLoop;
   private final IoThread encodingThread;
@@ -68,7 +70,7 @@ final class MetadataPublisher {
   private final SequencedMap<Connection, Subscriber> subscribers = new LinkedHashMap<>();
 
   /** Holds the encoded updates until every writable connection has been served. */
-  private final Map<UpdateKey, MetadataChanged> messages = new HashMap<>();
+  private final Map<UpdateKey, Publication> publications = new HashMap<>();
 
   /** The metadata versions at the last ticks, oldest first. */
   private final Queue<Long> recentVersions = new ArrayDeque<>(List.of(0L));
@@ -85,12 +87,13 @@ final class MetadataPublisher {
    */
   MetadataPublisher(
       String zone,
-      ClusterMetadata metadata,
+      ClusterState state,
       EventLoop eventLoop,
       IoThread encodingThread,
       Predicate<Heartbeat> hasUnknownVersion) {
     this.zone = zone;
-    this.metadata = metadata;
+    this.state = state;
+    this.metadata = state.getMetadata();
     this.eventLoop = eventLoop;
     this.encodingThread = encodingThread;
     this.hasUnknownVersion = hasUnknownVersion;
@@ -146,27 +149,30 @@ final class MetadataPublisher {
         return;
       }
       UpdateKey key = selectUpdate(connection, subscriber);
-      MetadataChanged message = postponedKeys.contains(key) ? null : findMessage(key);
-      if (message == null) {
+      Publication publication = postponedKeys.contains(key) ? null : findPublication(key);
+      if (publication == null) {
         postponedKeys.add(key);
         continue;
       }
+      MetadataChanged message = publication.createMessage(subscriber.heartbeat.node());
       connection.send(message);
-      spentBytes += message.encodedUpdate().readableBytes();
+      spentBytes += message.countBytes();
       subscriber.knownVersion = message.version();
       subscribers.putLast(connection, subscriber);
     }
-    if (messages.values().stream().anyMatch(message -> message.version() < metadata.getVersion())) {
+    if (publications.values().stream()
+        .anyMatch(each -> each.message().version() < metadata.getVersion())) {
       continueInNextIteration();
     }
-    messages.clear();
+    publications.clear();
   }
 
   private boolean isLeftToLocalController(Subscriber subscriber) {
     return !subscriber.heartbeat.node().zone().equals(zone)
         && subscriber.knownVersion >= recentVersions.element()
-        && metadata.hasMoreChangedStreams(
-            subscriber.knownVersion, MAX_DUPLICATED_STREAMS / subscribers.size());
+        && (state.getWatermarkHistory().hasOnlyAdvances(subscriber.knownVersion)
+            || metadata.hasMoreChangedStreams(
+                subscriber.knownVersion, MAX_DUPLICATED_STREAMS / subscribers.size()));
   }
 
   /** A node that is too old for the metadata gets only the feature level, and then exits. */
@@ -177,30 +183,28 @@ final class MetadataPublisher {
   }
 
   /** Returns null until the other thread has encoded the update. */
-  private @Nullable MetadataChanged findMessage(UpdateKey key) {
-    MetadataChanged message = messages.get(key);
-    if (message != null) {
-      return message;
+  private @Nullable Publication findPublication(UpdateKey key) {
+    Publication publication = publications.get(key);
+    if (publication != null) {
+      return publication;
     }
     if (!metadata.hasMoreChangedStreams(key.baseVersion, MAX_STREAMS_ENCODED_ON_LOOP)) {
-      MetadataUpdate update = metadata.createUpdate(key.baseVersion);
-      spentBytes += (long) BYTES_PER_ENCODED_STREAM * update.streams().size();
-      message = MetadataChanged.of(update, key.wireVersion);
-      messages.put(key, message);
+      publication = Publication.prepareEncoding(state, key.baseVersion, key.wireVersion).get();
+      spentBytes += (long) ENCODING_COST_FACTOR * publication.message().countBytes();
+      publications.put(key, publication);
     } else if (!encoding) {
       encodeOnThread(key);
     }
-    return message;
+    return publication;
   }
 
   private void encodeOnThread(UpdateKey key) {
     encoding = true;
-    MetadataUpdate update = metadata.createUpdate(key.baseVersion);
     encodingThread.submit(
-        () -> MetadataChanged.of(update, key.wireVersion),
-        message -> {
+        Publication.prepareEncoding(state, key.baseVersion, key.wireVersion)::get,
+        publication -> {
           encoding = false;
-          messages.put(key, message);
+          publications.put(key, publication);
           publishTask.request();
         },
         failure -> {

@@ -285,7 +285,7 @@ public final class ControllerClient {
       switch (message) {
         case MetadataChanged changed -> {
           if (changed.version() > metadata.getVersion()) {
-            applyUpdate(changed.decodeUpdate(links.get(linkIndex).getWireVersion()));
+            applyUpdate(changed.decodeUpdate(links.get(linkIndex).getWireVersion(), metadata));
           }
         }
         case ProbeUpload _ -> listener.probeUpload();

@@ -34,6 +34,7 @@ public final class ClusterState {
   private final VersionHistory history = new VersionHistory();
   private final DiskHistory diskHistory = new DiskHistory();
   private final CommandHistory commandHistory = new CommandHistory();
+  private final WatermarkHistory watermarkHistory = new WatermarkHistory();
   private final ChainBudget chainBudget = new ChainBudget();
   private final NodeTransitions nodeTransitions = new NodeTransitions(metadata);
   private final OperatorTransitions operatorTransitions =
@@ -73,6 +74,10 @@ public final class ClusterState {
     return history;
   }
 
+  public WatermarkHistory getWatermarkHistory() {
+    return watermarkHistory;
+  }
+
   public DiskHistory getDiskHistory() {
     return diskHistory;
   }
@@ -99,6 +104,7 @@ public final class ClusterState {
         .ifPresent(
             update -> {
               update.nodes().forEach(this::recordNodeChange);
+              watermarkHistory.recordChange(change, update, metadata);
               metadata.apply(update);
               update.streams().forEach(chainBudget::putStream);
               recordSkip(change, update);
@@ -182,6 +188,7 @@ public final class ClusterState {
     // A snapshot at version 0 is not applied.
     metadata.raiseFeatureLevel(snapshot.metadata().featureLevel());
     lastCommandVersion = metadata.getVersion();
+    watermarkHistory.recordSnapshot(metadata.getVersion());
     snapshot.metadata().streams().forEach(chainBudget::putStream);
     creationNonces.clear();
     creationNonces.addAll(snapshot.creationNonces());

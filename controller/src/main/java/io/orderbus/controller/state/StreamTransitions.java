@@ -87,7 +87,8 @@ final class StreamTransitions {
           RetentionTransitions.advanceClock(stream, advance, version);
       case AdvanceWatermark advance ->
           advance.offloadedIndex() > stream.offloadedIndex()
-              ? Optional.of(recordOffload(updateLog(stream, stream.chain(), advance, version)))
+              ? Optional.of(
+                  updateLog(stream, stream.chain(), advance, version).withOffloadRecorded())
               : Optional.empty();
     };
   }
@@ -127,14 +128,6 @@ final class StreamTransitions {
     long offloadVersion = recorded.map(RecordedBucket::offloadVersion).orElse(0L);
     return Optional.of(
         stream.withAttribute(new RecordedBucket(change.location(), offloadVersion), version));
-  }
-
-  private static StreamMetadata recordOffload(StreamMetadata stream) {
-    return stream
-        .findAttribute(RecordedBucket.class)
-        .map(bucket -> new RecordedBucket(bucket.location(), stream.version()))
-        .map(bucket -> stream.withAttribute(bucket, stream.version()))
-        .orElse(stream);
   }
 
   private static Optional<StreamMetadata> assessLoss(

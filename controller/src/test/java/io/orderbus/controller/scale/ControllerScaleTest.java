@@ -2,16 +2,41 @@ package io.orderbus.controller.scale;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.simulated.CpuCost;
 import io.orderbus.transport.simulated.SimulatedEventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 
 /** 300 nodes and 20,000 streams. Only the controllers' input and output take simulated time. */
 class ControllerScaleTest {
+  @Test
+  void publishesUnder10MegabytesPerSecondFromEachController() throws IOException {
+    var cluster = new ScaleCluster(50, 20_000, EmulatedNodes.ZONES, disk -> disk);
+    cluster.nodes.startTraffic();
+    cluster.runFor(Duration.ofMillis(200));
+    Map<String, Long> bytesByControllerId = new TreeMap<>();
+    cluster.network.addObserver(
+        (source, _, message) -> {
+          if (message instanceof MetadataChanged changed) {
+            bytesByControllerId.merge(source, changed.countBytes(), Long::sum);
+          }
+        });
+
+    cluster.runFor(Duration.ofSeconds(1));
+
+    assertThat(bytesByControllerId.values()).hasSize(3).allMatch(bytes -> bytes < 10_000_000);
+    assertThat(cluster.nodes.getMetadata().getStreams())
+        .filteredOn(stream -> stream.offloadedIndex() > 0)
+        .hasSizeGreaterThan(4000);
+    System.out.println("BYTES " + bytesByControllerId);
+  }
+
   @Test
   void servesZoneOfLeaderAgainWithOneElectionAndShortIterations() throws IOException {
     var cluster = new ScaleCluster(50, 20_000, EmulatedNodes.ZONES, disk -> disk);

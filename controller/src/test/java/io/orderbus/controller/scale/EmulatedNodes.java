@@ -127,8 +127,9 @@ final class EmulatedNodes {
     @Override
     public void handleMessage(Message message) {
       if (message instanceof MetadataChanged changed) {
-        if (changed.version() > metadata.getVersion()) {
-          applyUpdate(changed.decodeUpdate(SchemaVersions.CURRENT));
+        // A target's message lacks the watermarks of other streams.
+        if (node.info.role() == Role.BROKER && changed.version() > metadata.getVersion()) {
+          applyUpdate(changed.decodeUpdate(SchemaVersions.CURRENT, metadata));
         }
         node.version = Math.max(node.version, changed.version());
         while (!node.takeovers.isEmpty() && node.takeovers.element().version() <= node.version) {

@@ -1,13 +1,19 @@
 package io.orderbus.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.health.NodeCondition;
+import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.protocol.metadata.WatermarkDelta;
 import io.orderbus.protocol.statistics.NodeStatistics;
 import io.orderbus.protocol.statistics.StreamStatistics;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 
@@ -109,16 +115,48 @@ public sealed interface ControllerMessage extends Message {
    * @param encodedUpdate a {@link MetadataUpdate} to {@code version}, in the connection's wire
    *     version. A controller encodes it once for all nodes, and a node decodes only the first of
    *     its three copies.
+   * @param watermarks the further changed streams, in which only the watermark has advanced. A
+   *     target gets only those whose chain names it.
    */
   @TypeId(51)
-  record MetadataChanged(long version, ByteBuf encodedUpdate) implements ControllerMessage {
+  record MetadataChanged(
+      long version, ByteBuf encodedUpdate, @Since(4) List<WatermarkDelta> watermarks)
+      implements ControllerMessage {
     private static final Codec<MetadataUpdate> UPDATE_CODEC = Codec.of(MetadataUpdate.class);
 
     public static MetadataChanged of(MetadataUpdate update, int wireVersion) {
       return new MetadataChanged(
-          update.version(), UPDATE_CODEC.forVersion(wireVersion).encode(update));
+          update.version(), UPDATE_CODEC.forVersion(wireVersion).encode(update), List.of());
     }
 
+    /** Returns the encoded size of the changes. */
+    public long countBytes() {
+      return encodedUpdate.readableBytes() + (long) watermarks.size() * WatermarkDelta.BYTES;
+    }
+
+    public MetadataChanged withWatermarks(List<WatermarkDelta> newWatermarks) {
+      return new MetadataChanged(version, encodedUpdate, newWatermarks);
+    }
+
+    /** Returns the update with the streams that {@code watermarks} change in {@code metadata}. */
+    public MetadataUpdate decodeUpdate(int wireVersion, ClusterMetadata metadata) {
+      MetadataUpdate update = decodeUpdate(wireVersion);
+      if (watermarks.isEmpty() || update.baseVersion() > metadata.getVersion()) {
+        return update;
+      }
+      List<StreamMetadata> streams = new ArrayList<>(update.streams());
+      for (WatermarkDelta delta : watermarks) {
+        StreamMetadata stream =
+            metadata
+                .findStream(delta.streamId())
+                .orElseThrow(
+                    () -> new MalformedDataException("the metadata lacks the stream of " + delta));
+        streams.add(delta.applyTo(stream));
+      }
+      return update.withStreams(streams);
+    }
+
+    /** Omits {@code watermarks}. */
     public MetadataUpdate decodeUpdate(int wireVersion) {
       return UPDATE_CODEC.forVersion(wireVersion).decode(encodedUpdate.duplicate());
     }

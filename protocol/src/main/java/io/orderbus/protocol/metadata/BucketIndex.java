@@ -70,11 +70,13 @@ public final class BucketIndex {
   void putStream(@Nullable StreamMetadata previous, StreamMetadata stream) {
     maxOffloadVersion = Math.max(maxOffloadVersion, getOffloadVersion(stream));
     boolean hasObject = !stream.isDeleted() && hasObjectAtWatermark(stream);
-    if (!stream.isDeleted()) {
-      countStream(stream, 1);
-    }
-    if (previous != null) {
-      countStream(previous, -1);
+    if (previous == null || stream.isDeleted() || !hasSameCounts(previous, stream)) {
+      if (!stream.isDeleted()) {
+        countStream(stream, 1);
+      }
+      if (previous != null) {
+        countStream(previous, -1);
+      }
     }
     if (hasObject && (latestStream == null || BY_OFFLOAD.compare(stream, latestStream) >= 0)) {
       latestStream = stream;
@@ -93,10 +95,17 @@ public final class BucketIndex {
     return stream.offloadedIndex() > 0;
   }
 
+  private static boolean hasSameCounts(StreamMetadata first, StreamMetadata second) {
+    return first.getRetention().maxAgeMillis() == second.getRetention().maxAgeMillis()
+        && findLocation(first).equals(findLocation(second));
+  }
+
+  private static Optional<String> findLocation(StreamMetadata stream) {
+    return stream.findAttribute(RecordedBucket.class).map(RecordedBucket::location);
+  }
+
   private void countStream(StreamMetadata stream, int delta) {
-    stream
-        .findAttribute(RecordedBucket.class)
-        .ifPresent(bucket -> addCount(streamCountsByLocation, bucket.location(), delta));
+    findLocation(stream).ifPresent(location -> addCount(streamCountsByLocation, location, delta));
     addCount(streamCountsByMaxAge, stream.getRetention().maxAgeMillis(), delta);
   }
 

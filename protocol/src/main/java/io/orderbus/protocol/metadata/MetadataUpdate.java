@@ -23,4 +23,8 @@ public record MetadataUpdate(
       long baseVersion, long version, List<NodeMetadata> nodes, List<StreamMetadata> streams) {
     this(baseVersion, version, nodes, streams, SchemaVersions.OLDEST);
   }
+
+  public MetadataUpdate withStreams(List<StreamMetadata> newStreams) {
+    return new MetadataUpdate(baseVersion, version, nodes, newStreams, featureLevel);
+  }
 }

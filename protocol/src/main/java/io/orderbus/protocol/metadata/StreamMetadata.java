@@ -1,6 +1,7 @@
 package io.orderbus.protocol.metadata;
 
 import io.orderbus.protocol.log.LogPosition;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -67,13 +68,13 @@ public record StreamMetadata(
 
   /** Returns a copy in which {@code attribute} replaces any other of its type. */
   public StreamMetadata withAttribute(StreamAttribute attribute, long newVersion) {
-    return withAttributes(
-        Stream.concat(getOtherAttributes(attribute.getClass()), Stream.of(attribute)).toList(),
-        newVersion);
+    List<StreamAttribute> newAttributes = listOtherAttributes(attribute.getClass());
+    newAttributes.add(attribute);
+    return withAttributes(List.copyOf(newAttributes), newVersion);
   }
 
   public StreamMetadata withoutAttribute(Class<? extends StreamAttribute> type, long newVersion) {
-    return withAttributes(getOtherAttributes(type).toList(), newVersion);
+    return withAttributes(List.copyOf(listOtherAttributes(type)), newVersion);
   }
 
   /** Returns a copy in the next epoch, which is granted to one run of a broker, or to none. */
@@ -104,6 +105,16 @@ public record StreamMetadata(
         newOffloadedOffset,
         attributes,
         newVersion);
+  }
+
+  /** Returns a copy whose recorded bucket, if any, has {@code version} as its last offload. */
+  public StreamMetadata withOffloadRecorded() {
+    return findAttribute(StreamAttribute.RecordedBucket.class)
+        .map(
+            bucket ->
+                withAttribute(
+                    new StreamAttribute.RecordedBucket(bucket.location(), version), version))
+        .orElse(this);
   }
 
   public StreamAttribute.Retention getRetention() {
@@ -243,8 +254,10 @@ public record StreamMetadata(
         && chain.stream().noneMatch(segment -> segment.segmentId() == segmentId);
   }
 
-  private Stream<StreamAttribute> getOtherAttributes(Class<?> type) {
-    return attributes.stream().filter(attribute -> !type.isInstance(attribute));
+  private List<StreamAttribute> listOtherAttributes(Class<?> type) {
+    List<StreamAttribute> others = new ArrayList<>(attributes);
+    others.removeIf(type::isInstance);
+    return others;
   }
 
   private StreamMetadata withAttributes(List<StreamAttribute> newAttributes, long newVersion) {
