@@ -17,6 +17,7 @@ import io.orderbus.broker.primary.StandbyMonitor;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.role.QueueBudget;
+import io.orderbus.broker.role.OffloadPacer;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.snapshot.SnapshotSweeper;
 import io.orderbus.broker.targets.ForwardingPolicy;
@@ -162,6 +163,7 @@ public final class BrokerNode implements Node {
                 config.tuning().getStepBytes(),
                 targets::getSyncDelayNanos,
                 cache::getOrderedBytes),
+            new OffloadPacer(clock, config.tuning()),
             clock,
             loopMonitor,
             new BrokerCounters(),

@@ -151,7 +151,7 @@ final class BrokerStream implements ServedStream {
   void handleTick() {
     role.update();
     clients.updateSubscriptions();
-    monitor.sampleProgress(role instanceof Owner owner && owner.canCommit());
+    monitor.sampleProgress(role instanceof Owner owner ? owner : null);
     if (used) {
       useNanos = context.broker().clock().getTimeNanos();
     }

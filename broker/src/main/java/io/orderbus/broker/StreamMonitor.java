@@ -1,6 +1,7 @@
 package io.orderbus.broker;
 
 import io.orderbus.broker.log.StreamLog;
+import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.node.StallDetector;
 import io.orderbus.protocol.health.Problem.Kind;
@@ -8,6 +9,7 @@ import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.time.Duration;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Reports an owned stream whose commit index or watermark is stuck, whatever the cause. */
 final class StreamMonitor {
@@ -18,6 +20,9 @@ final class StreamMonitor {
   private final ProgressTimer commits;
   private final ProgressTimer offload;
 
+  /** Whether no object has been due since the last sample, so that the wait is no stall. */
+  private boolean offloadDeferred;
+
   StreamMonitor(StreamContext stream) {
     this.stream = stream;
     this.commits = new ProgressTimer(StallDetector.DEFAULT_TIMEOUT);
@@ -26,7 +31,8 @@ final class StreamMonitor {
   }
 
   /** Samples a follower's watermark too, so that a change of owner does not hide a stall. */
-  void sampleProgress(boolean serving) {
+  void sampleProgress(@Nullable Owner owner) {
+    boolean serving = owner != null && owner.canCommit();
     StreamLog log = stream.log();
     StreamMetadata metadata = stream.getMetadata();
     commits.addSample(log.getCommitIndex(), serving && log.getCommitIndex() < log.getLastIndex());
@@ -34,8 +40,16 @@ final class StreamMonitor {
     long offloadableOffset =
         metadata.isMirror() ? log.getCheckpointPosition().offset() : log.getCommitOffset();
     offload.addSample(metadata.offloadedIndex(), metadata.offloadedOffset() < offloadableOffset);
+    if (offloadDeferred) {
+      offload.limitElapsedTime(stream.broker().tuning().checkpointInterval());
+    }
+    // A follower cannot know why the owner has ordered no checkpoint.
+    offloadDeferred =
+        owner == null
+            ? log.getCheckpointIndex() <= metadata.offloadedIndex()
+            : owner.isOffloadDeferred();
     // Only active streams are asked for their problems.
-    if (log.isOwned() && (commits.isStalled() || offload.isStalled())) {
+    if (owner != null && (commits.isStalled() || isOffloadStalled())) {
       stream.timer().requestTick();
     }
   }
@@ -51,7 +65,7 @@ final class StreamMonitor {
                   .formatted(ownerId, commits.getTimeoutSeconds()),
               "Check the targets' disks and the network to them, and read the owner's log."));
     }
-    if (offload.isStalled()) {
+    if (isOffloadStalled()) {
       sink.accept(
           ReportedProblem.ofStream(
               Kind.OFFLOAD_STALLED,
@@ -60,6 +74,10 @@ final class StreamMonitor {
                   .formatted(ownerId, offload.getTimeoutSeconds()),
               "Offload needs the object store, a readable replica and a controller quorum. If no other problem names the cause, read the owner's log."));
     }
+  }
+
+  private boolean isOffloadStalled() {
+    return !offloadDeferred && offload.isStalled();
   }
 
   /** Measures on the tick clock for how long work has been pending without progress. */
@@ -79,6 +97,10 @@ final class StreamMonitor {
       }
       lastPosition = position;
       pending = workPending;
+    }
+
+    void limitElapsedTime(Duration limit) {
+      startNanos = Math.max(startNanos, stream.broker().clock().getTimeNanos() - limit.toNanos());
     }
 
     boolean isStalled() {

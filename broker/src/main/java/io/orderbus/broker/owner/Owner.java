@@ -16,6 +16,7 @@ import io.orderbus.broker.owner.takeover.ArchiveRecovery;
 import io.orderbus.broker.owner.takeover.LogRecovery;
 import io.orderbus.broker.owner.takeover.TailRecovery;
 import io.orderbus.broker.role.Availability;
+import io.orderbus.broker.role.OffloadPacer;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.targets.Target;
@@ -75,6 +76,7 @@ public final class Owner implements StreamRole {
   private final ChangeProposer proposer;
   private final BucketRecorder bucketRecorder;
   private final ChainWriter chain;
+  private final OffloadPacer.Request permitRequest;
   private final StreamArchiver archiver;
   private final InboundMonitor inboundMonitor;
   private final Map<Connection, FollowerFeed> feeds = new LinkedHashMap<>();
@@ -97,7 +99,9 @@ public final class Owner implements StreamRole {
     this.bucketRecorder = new BucketRecorder(stream, proposer);
     this.chain = new ChainWriter(stream, proposer);
     this.inboundMonitor = new InboundMonitor(stream.broker());
-    this.archiver = new StreamArchiver(stream, proposer);
+    // One permit covers the start of offload and the first object.
+    this.permitRequest = stream.broker().offloadPacer().createRequest(stream.timer());
+    this.archiver = new StreamArchiver(stream, proposer, permitRequest);
     this.state = createRecovery().<State>map(Recovering::new).orElseGet(OpeningSegment::new);
   }
 
@@ -154,6 +158,14 @@ public final class Owner implements StreamRole {
     return availability != Availability.UNAVAILABLE;
   }
 
+  /** Returns whether all that is not offloaded waits for its turn among the quiet streams. */
+  public boolean isOffloadDeferred() {
+    return archiver.isWaitingForPermit()
+        || (state instanceof Serving serving
+            && permitRequest.isWaiting()
+            && serving.sequencer.getObjectEndIndex() <= stream.getMetadata().offloadedIndex());
+  }
+
   public boolean lacksSpace() {
     return availability == Availability.NO_SPACE;
   }
@@ -199,7 +211,7 @@ public final class Owner implements StreamRole {
     switch (state) {
       case Recovering(LogRecovery recovery) -> recovery.update();
       case OpeningSegment _ -> {
-        archiver.offloadClosedSegments();
+        archiver.offloadClosedSegments(chain.hasLackedSpace());
         chain.update();
         if (chain.isTakeoverComplete() && stream.getMetadata().isMirror()) {
           updateMirroring(startMirroring());
@@ -424,7 +436,7 @@ public final class Owner implements StreamRole {
       spaceExhausted = !chain.hasSpaceForControlEntries();
     }
     if (!spaceExhausted) {
-      sequencer.update();
+      sequencer.update(permitRequest);
     } else if (!wasExhausted) {
       sequencer.orderCheckpoint();
     }

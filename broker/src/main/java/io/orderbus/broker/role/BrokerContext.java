@@ -31,6 +31,7 @@ public record BrokerContext(
     TailCache cache,
     QueueBudget queueBudget,
     BackgroundScheduler scheduler,
+    OffloadPacer offloadPacer,
     TickClock clock,
     LoopMonitor loopMonitor,
     BrokerCounters counters,

@@ -1,9 +1,12 @@
 package io.orderbus.broker.owner.offload;
 
+import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
+import io.orderbus.broker.role.OffloadPacer;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.node.background.WorkClass;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
@@ -18,25 +21,36 @@ public final class StreamArchiver {
   /** After this long, offload starts without the {@link EarlierUploads}. */
   private static final long LISTING_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /** The size of a record that has left the tail cache is unknown. */
+  private static final int ESTIMATED_RECORD_BYTES = 256;
+
   private final StreamContext stream;
   private final ChangeProposer proposer;
   private final ArchiveMaintenance maintenance;
   private final long takeoverStartNanos;
+  private final OffloadPacer.Request permitRequest;
   private final BackgroundScheduler.Task startTask = this::startArchiving;
   private @Nullable EarlierUploads earlierUploads;
   private @Nullable Offloader offloader;
+  private boolean startPermitted;
   private boolean started;
 
-  public StreamArchiver(StreamContext stream, ChangeProposer proposer) {
+  public StreamArchiver(
+      StreamContext stream, ChangeProposer proposer, OffloadPacer.Request permitRequest) {
     this.stream = stream;
     this.proposer = proposer;
+    this.permitRequest = permitRequest;
     this.maintenance = new ArchiveMaintenance(stream);
     this.takeoverStartNanos = stream.broker().clock().getTimeNanos();
   }
 
-  /** Call it at each tick between the recovery of the log and the end of the takeover. */
-  public void offloadClosedSegments() {
-    updateMaintenance();
+  /**
+   * Call it at each tick between the recovery of the log and the end of the takeover.
+   *
+   * @param lacksSpace whether the takeover waits for the space that offload frees
+   */
+  public void offloadClosedSegments(boolean lacksSpace) {
+    updateMaintenance(lacksSpace);
     if (offloader != null) {
       offloader.includeClosedSegments();
       offloader.update(Long.MAX_VALUE);
@@ -48,7 +62,7 @@ public final class StreamArchiver {
    * takeover.
    */
   public void offloadEntries(long objectEndIndex) {
-    updateMaintenance();
+    updateMaintenance(/* isUrgent= */ !stream.getMetadata().getSnapshots().uploads().isEmpty());
     if (offloader != null) {
       offloader.update(objectEndIndex);
     }
@@ -57,6 +71,11 @@ public final class StreamArchiver {
   /** See {@link Offloader#needsNewEntry}. */
   public boolean needsNewEntry() {
     return offloader != null && offloader.needsNewEntry();
+  }
+
+  /** Returns whether the start waits for the {@link OffloadPacer}. */
+  public boolean isWaitingForPermit() {
+    return !startPermitted && permitRequest.isWaiting();
   }
 
   public void close() {
@@ -71,14 +90,20 @@ public final class StreamArchiver {
   }
 
   /** Creates {@code offloader} once the bucket has the stream's descriptor. */
-  private void updateMaintenance() {
+  private void updateMaintenance(boolean isUrgent) {
     if (earlierUploads == null) {
       earlierUploads = new EarlierUploads(stream);
     }
-    if (!started && stream.timer().hasElapsed(START_DELAY_NANOS, takeoverStartNanos)) {
+    startPermitted =
+        startPermitted || isUrgent || permitRequest.tryAcquirePermit(estimateBacklogBytes());
+    if (!started
+        && startPermitted
+        && stream.timer().hasElapsed(START_DELAY_NANOS, takeoverStartNanos)) {
       stream.broker().scheduler().submitTask(WorkClass.ARCHIVE_START, startTask);
     }
-    if (started || !maintenance.isStreamDescribed()) {
+    // A later owner's descriptor is probably a repetition.
+    boolean mayDescribe = startPermitted || stream.getMetadata().epoch() == 1;
+    if (started || (mayDescribe && !maintenance.isStreamDescribed())) {
       maintenance.update();
     }
     if (offloader == null
@@ -89,6 +114,15 @@ public final class StreamArchiver {
       earlierUploads.cancel();
       offloader = new Offloader(stream, proposer, maintenance, earlierUploads.getEnd());
     }
+  }
+
+  private long estimateBacklogBytes() {
+    StreamMetadata metadata = stream.getMetadata();
+
+    StreamLog log = stream.log();
+    long uncachedRecordCount = Math.max(0, log.getFirstCachedOffset() - metadata.offloadedOffset());
+    return uncachedRecordCount * ESTIMATED_RECORD_BYTES
+        + log.countCachedBytes(metadata.offloadedIndex() + 1, log.getCommitIndex());
   }
 
   private long startArchiving() {

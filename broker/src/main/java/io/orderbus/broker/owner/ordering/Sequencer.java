@@ -7,6 +7,7 @@ import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.broker.role.ProducerQueues;
+import io.orderbus.broker.role.OffloadPacer;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamTimer;
 import io.orderbus.node.ClusterClock;
@@ -51,6 +52,7 @@ public final class Sequencer {
   private final TailCache cache;
   private final TickClock clock;
   private final StreamTimer timer;
+
   private final BrokerTuning tuning;
   private final Runnable onAppended;
   private final LongSupplier offloadedIndex;
@@ -93,6 +95,7 @@ public final class Sequencer {
     this.cache = stream.broker().cache();
     this.clock = stream.broker().clock();
     this.timer = stream.timer();
+
     this.tuning = stream.broker().tuning();
     this.onAppended = onAppended;
     this.offloadedIndex = () -> stream.getMetadata().offloadedIndex();
@@ -238,11 +241,17 @@ public final class Sequencer {
     queues.serveQueues();
   }
 
-  public void update() {
+  /** Ends the object if it is due, and {@code permitRequest} allows it. */
+  public void update(OffloadPacer.Request permitRequest) {
     boolean isIdle =
         log.getLastIndex() <= objectEndIndex && nextEntry.capacity() == Entry.HEADER_BYTES;
     if (!isIdle && timer.hasElapsed(tuning.checkpointInterval().toNanos(), objectEndNanos)) {
-      orderCheckpoint();
+      if (log.getLastIndex() <= objectEndIndex
+          || permitRequest.tryAcquirePermit(bytesSinceObjectEnd)) {
+        permitRequest.reset();
+        orderCheckpoint();
+      }
+      sealBatches();
       nextEntry.capacity(Entry.HEADER_BYTES); // An idle stream holds no large buffer.
     }
   }
@@ -300,6 +309,7 @@ public final class Sequencer {
   private void endObject() {
     appendCheckpoint();
     timer.requestTick();
+
     objectEndIndex = checkpointIndex;
     objectEndOffset = endOffset;
     objectEndNanos = clock.getTimeNanos();

@@ -145,6 +145,14 @@ public final class ChainWriter {
     return current != null && getNewestCommittingSegment(current).hasSpace(SpaceLevel.LOW);
   }
 
+  /** Returns whether a member has lacked the space for the last or the running roll. */
+  public boolean hasLackedSpace() {
+    return rollLackedSpace
+        || rollWasPaced
+        || partialRollCount > 0
+        || stream.broker().targets().getFullTargetCount() > 0;
+  }
+
   /** Returns how many members of the current segment have no space for new records. */
   public long countFullMembers() {
     return current == null ? 0 : current.countFullMembers();
