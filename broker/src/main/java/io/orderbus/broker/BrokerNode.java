@@ -92,6 +92,11 @@ public final class BrokerNode implements Node {
   private final Cancellable listener;
 
   private boolean draining;
+  private boolean wasOwner;
+
+  /** Whether an update that the streams have yet to apply has changed this broker's status. */
+  private boolean hasNewStatus;
+
   private @Nullable Runnable onDrained;
   private @Nullable ObjIntConsumer<Runnable> idleScanRunner;
 
@@ -171,7 +176,7 @@ public final class BrokerNode implements Node {
             new StandbyMonitor(primary, settingsSync, metadata, controllers.getClock()));
     streams =
         new StreamRegistry(
-            context, new PeerPool(node, eventLoop, peers, clock, context.queueBudget()));
+            context, new PeerPool(node, eventLoop, peers, clock, context.queueBudget()), this::handleMetadataApplied);
     loadReporter = new LoadReporter(context, streams);
     pathMonitor =
         new PathMonitor(
@@ -342,6 +347,15 @@ public final class BrokerNode implements Node {
     checkDrained();
   }
 
+  private void handleMetadataApplied() {
+    if (wasOwner && streams.getOwners().isEmpty()) {
+      // A test at the full rate would add a hot stream's traffic to the end of every partition.
+      pathMonitor.handleLossOfStreams(hasNewStatus ? 0 : loadReporter.getPeakStreamRate());
+    }
+    wasOwner = !streams.getOwners().isEmpty();
+    hasNewStatus = false;
+  }
+
   /** The broker is drained once it owns nothing, and the controllers know to assign it nothing. */
   private void checkDrained() {
     Runnable callback = onDrained;
@@ -394,17 +408,11 @@ public final class BrokerNode implements Node {
 
     @Override
     public void handleMetadataUpdate(MetadataUpdate update) {
-      boolean wasOwner = !streams.getOwners().isEmpty();
+      // An update names this broker if its status has changed, as in a partition or a drain.
+      hasNewStatus |= update.nodes().stream().anyMatch(node -> node.info().equals(context.self()));
       streams.applyUpdate(update);
       connections.resumeDeferredRequests(update);
       connections.reportBrokersChange(update);
-      // An update names this broker if its status has changed, as in a partition or a drain.
-      if (wasOwner && streams.getOwners().isEmpty()) {
-        boolean hasNewStatus =
-            update.nodes().stream().anyMatch(node -> node.info().equals(context.self()));
-        // A test at the full rate would add a hot stream's traffic to the end of every partition.
-        pathMonitor.handleLossOfStreams(hasNewStatus ? 0 : loadReporter.getPeakStreamRate());
-      }
       feeds.handleMetadataUpdate(update);
       settingsSync.handleMetadataUpdate(update);
       deletionFences.handleMetadataUpdate(update);

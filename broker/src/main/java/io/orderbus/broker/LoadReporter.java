@@ -9,6 +9,9 @@ import java.util.List;
 
 /** Tells the controllers the rates of the streams that this broker owns, in one message. */
 final class LoadReporter {
+  /** Far below the rate from which a stream weighs more than an idle one. */
+  private static final long MIN_BYTES_PER_SECOND = 8 << 10;
+
   private final BrokerContext broker;
   private final StreamRegistry streams;
   private long reportNanos;
@@ -36,7 +39,7 @@ final class LoadReporter {
     List<StreamRate> rates = new ArrayList<>();
     for (Owner owner : streams.takeRecentOwners()) {
       long byteCount = owner.takeOrderedBytes();
-      if (byteCount > 0) {
+      if (byteCount * 1e9 >= (double) MIN_BYTES_PER_SECOND * elapsedNanos) {
         rates.add(new StreamRate(owner.getStreamId(), (long) (byteCount * 1e9 / elapsedNanos)));
       }
     }

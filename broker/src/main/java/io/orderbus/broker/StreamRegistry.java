@@ -47,10 +47,14 @@ import org.jspecify.annotations.Nullable;
 final class StreamRegistry {
   private static final int STREAMS_PER_SLICE = 32;
 
+  /** More owners learn of a change of the targets' health only in their ticks. */
+  private static final int MAX_IMMEDIATE_UPDATES = 256;
+
   private final BrokerContext broker;
   private final PeerPool peers;
   private final TickScheduler<BrokerStream> ticks;
   private final StandbyAssignment standbyAssignment;
+  private final PendingMetadata pendingMetadata;
   private final FetchBudget fetchBudget = new FetchBudget();
   private final IntObjectMap<BrokerStream> streamsById = new IntObjectHashMap<>();
   private final OwnedStreams ownedStreams = new OwnedStreams();
@@ -62,7 +66,9 @@ final class StreamRegistry {
   /** No owned stream has a later timestamp. */
   private long maxTimestampMicros;
 
-  StreamRegistry(BrokerContext broker, PeerPool peers) {
+  /** {@code onApplied} runs whenever the streams have all of the metadata. */
+  StreamRegistry(BrokerContext broker, PeerPool peers, Runnable onApplied) {
+    this.pendingMetadata = new PendingMetadata(broker.eventLoop(), this::setMetadata, onApplied);
     this.broker = broker;
     this.peers = peers;
     this.standbyAssignment = new StandbyAssignment(broker.metadata(), broker.self());
@@ -76,6 +82,7 @@ final class StreamRegistry {
 
   /** Returns a stream that is in the metadata, and requests its tick. */
   BrokerStream getOrCreateStream(int streamId) {
+    pendingMetadata.flushStream(streamId);
     BrokerStream stream = streamsById.get(streamId);
     if (stream == null) {
       return setMetadata(broker.metadata().findStream(streamId).orElseThrow());
@@ -274,8 +281,10 @@ final class StreamRegistry {
       reassignedStreams = standbyAssignment.updateNodes();
       requestOwnerTicks();
     }
-    update.streams().forEach(this::updateIfServed);
-    reassignedStreams.forEach(this::updateIfServed);
+    pendingMetadata.addStreams(
+        Stream.concat(update.streams().stream(), reassignedStreams.stream())
+            .filter(this::needsUpdate)
+            .toList());
   }
 
   void handleTick() {
@@ -319,7 +328,9 @@ final class StreamRegistry {
   }
 
   void updateOwners() {
-    getOwners().forEach(Owner::update);
+    if (getOwners().size() <= MAX_IMMEDIATE_UPDATES) {
+      getOwners().forEach(Owner::update);
+    }
     requestOwnerTicks();
   }
 
@@ -358,13 +369,11 @@ final class StreamRegistry {
     }
   }
 
-  private void updateIfServed(StreamMetadata metadata) {
-    if (!metadata.isDeleted()
+  private boolean needsUpdate(StreamMetadata metadata) {
+    return !metadata.isDeleted()
         && (standbyAssignment.isStandbyFor(metadata)
             || metadata.isOwnedBy(broker.self())
-            || streamsById.containsKey(metadata.streamId()))) {
-      setMetadata(metadata);
-    }
+            || streamsById.containsKey(metadata.streamId()));
   }
 
   private BrokerStream setMetadata(StreamMetadata metadata) {
@@ -388,6 +397,9 @@ final class StreamRegistry {
 
   /** Removes a stream that is deleted, or whose log may differ from this broker's after a loss. */
   private void discardIfEnded(StreamMetadata metadata) {
+    if (!needsUpdate(metadata)) {
+      pendingMetadata.removeStream(metadata.streamId());
+    }
     BrokerStream stream = streamsById.get(metadata.streamId());
     if (stream != null && hasEnded(stream, metadata)) {
       discardStream(stream);

@@ -151,7 +151,7 @@ public final class Follower implements StreamRole {
             && owner.getMonitor().getDelayNanos() >= MAX_LINK_DELAY_NANOS
             && (noticeLagMonitor.isLagging(log.getCommitIndex())
                 || !watch.hasTimelyQuorum(MAX_LINK_DELAY_NANOS));
-    if (unconfirmed
+    if ((unconfirmed && availability != Availability.UNAVAILABLE)
         || (watch != null && (lagMonitor.hasSamples() || noticeLagMonitor.hasSamples()))) {
       requestTick();
     }

@@ -113,7 +113,7 @@ final class Peer implements Link.Listener {
   /** Followers need ticks while their link is slow, since it may hide that they lag. */
   void handleTick(boolean loopSaturated) {
     comparison.handleTick(loopSaturated);
-    if (monitor.getDelayNanos() >= Follower.MAX_LINK_DELAY_NANOS) {
+    if (link.isConnected() && monitor.getDelayNanos() >= Follower.MAX_LINK_DELAY_NANOS) {
       followersByStreamId.values().forEach(Follower::requestTick);
     }
   }

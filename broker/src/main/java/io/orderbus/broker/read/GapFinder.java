@@ -154,8 +154,10 @@ public final class GapFinder {
     }
 
     private void handleMetadata(Result result) {
-      StreamMetadata current = metadata.get();
+      // The stream's own copy can be some iterations behind the broker's.
+      StreamMetadata current = cluster.findStream(stream.streamId()).orElse(null);
       if (!(result instanceof ClusterDescribed)
+          || current == null
           || !current.chain().equals(stream.chain())
           || current.offloadedIndex() != stream.offloadedIndex()) {
         finish(new Finding.Undecided());

@@ -17,7 +17,13 @@ import java.util.function.Consumer;
  */
 public final class TickScheduler<S> {
   /** An event that concerns thousands of streams must not delay the appends of the others. */
-  private static final int TICKS_PER_ITERATION = 256;
+  private static final int TICKS_PER_ITERATION = 64;
+
+  /**
+   * With more active streams, each gets its tick later. Otherwise thousands of streams that wait
+   * for a message would leave the loop no time to handle it.
+   */
+  private static final int MAX_TICKS_PER_SECOND = 40_000;
 
   private final EventLoop eventLoop;
   private final TickClock clock;
@@ -67,7 +73,7 @@ public final class TickScheduler<S> {
       timer.requestTick();
     }
     boolean isRunning = dueCount > 0;
-    dueCount = queue.size();
+    dueCount = (int) Math.min(queue.size(), MAX_TICKS_PER_SECOND * tickNanos / 1_000_000_000);
     if (!isRunning) {
       runDueTicks();
     }

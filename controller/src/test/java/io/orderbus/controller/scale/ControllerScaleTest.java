@@ -34,7 +34,6 @@ class ControllerScaleTest {
     assertThat(cluster.nodes.getMetadata().getStreams())
         .filteredOn(stream -> stream.offloadedIndex() > 0)
         .hasSizeGreaterThan(4000);
-    System.out.println("BYTES " + bytesByControllerId);
   }
 
   @Test

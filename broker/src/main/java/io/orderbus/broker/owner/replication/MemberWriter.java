@@ -212,7 +212,8 @@ final class MemberWriter {
     if (idle || wasIdle) {
       progressNanos = nowNanos;
     }
-    if (!idle) {
+    // A target that returns causes a tick.
+    if (!idle && !failed && target.isReachableAs(member)) {
       stream.timer().requestTick();
     }
     if (syncedIndex >= lagIndex) {

@@ -1,0 +1,69 @@
+package io.orderbus.broker;
+
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.EventLoop;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Consumer;
+
+/**
+ * Passes changed metadata to the streams, to a few in each iteration. At a zone's loss, one update
+ * can start thousands of takeovers. A broker that handled them at once would miss its heartbeats,
+ * and lose its streams in turn. For a stream, the wait is like a delay of the update.
+ */
+final class PendingMetadata {
+  private static final int STREAMS_PER_ITERATION = 32;
+
+  private final EventLoop eventLoop;
+  private final Consumer<StreamMetadata> onStream;
+  private final Runnable onEmpty;
+  private final SequencedMap<Integer, StreamMetadata> streamsById = new LinkedHashMap<>();
+  private boolean scheduled;
+
+  /** {@code onEmpty} runs whenever all changes have been passed to {@code onStream}. */
+  PendingMetadata(EventLoop eventLoop, Consumer<StreamMetadata> onStream, Runnable onEmpty) {
+    this.eventLoop = eventLoop;
+    this.onStream = onStream;
+    this.onEmpty = onEmpty;
+  }
+
+  boolean isEmpty() {
+    return streamsById.isEmpty();
+  }
+
+  /** Adds {@code streams} in the order of their changes: the controllers assign busy ones first. */
+  void addStreams(List<StreamMetadata> streams) {
+    streams.stream()
+        .sorted(Comparator.comparingLong(StreamMetadata::version))
+        .forEach(stream -> streamsById.put(stream.streamId(), stream));
+    if (!scheduled) {
+      passStreams();
+    }
+  }
+
+  /** Passes on the change of {@code streamId} now, if one is pending. */
+  void flushStream(int streamId) {
+    StreamMetadata stream = streamsById.remove(streamId);
+    if (stream != null) {
+      onStream.accept(stream);
+    }
+  }
+
+  void removeStream(int streamId) {
+    streamsById.remove(streamId);
+  }
+
+  private void passStreams() {
+    for (int count = 0; count < STREAMS_PER_ITERATION && !isEmpty(); count++) {
+      onStream.accept(streamsById.pollFirstEntry().getValue());
+    }
+    scheduled = !isEmpty();
+    if (scheduled) {
+      eventLoop.execute(this::passStreams);
+    } else {
+      onEmpty.run();
+    }
+  }
+}
