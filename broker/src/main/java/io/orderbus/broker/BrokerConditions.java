@@ -62,7 +62,7 @@ final class BrokerConditions {
   private static Optional<ReportedProblem> findUnreportedLackOfSpace(
       BrokerContext broker, StreamRegistry streams) {
     List<Integer> streamIds =
-        streams.listActiveOwners().stream()
+        streams.listOwnersWithProblem().stream()
             .filter(Owner::lacksSpace)
             .map(Owner::getStreamId)
             .sorted()

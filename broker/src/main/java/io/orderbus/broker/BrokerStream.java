@@ -18,15 +18,19 @@ import io.orderbus.broker.role.TickScheduler;
 import io.orderbus.broker.session.ServedStream;
 import io.orderbus.broker.session.StreamClients;
 import io.orderbus.protocol.message.ClientMessage.RouteChanged;
+import io.orderbus.protocol.health.Problem;
+import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics;
 import io.orderbus.protocol.statistics.StreamStatistics.Acknowledgements;
 import io.orderbus.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -37,6 +41,12 @@ final class BrokerStream implements ServedStream {
 
   /** How long a broker keeps a stream that it does not serve. Exceeds each forwarded command. */
   private static final long UNUSED_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(30);
+
+  private static final ReportedProblem SLOW_FOLLOWER =
+      ReportedProblem.ofNode(
+          Problem.Kind.BROKER_SLOW,
+          "gets the entries of other owners late, so their readers use other brokers.",
+          "Check its processor, and the bandwidth and packet loss of the network to it.");
 
   private final PeerPool peers;
   private final StreamClients clients;
@@ -60,12 +70,18 @@ final class BrokerStream implements ServedStream {
       PeerPool peers,
       FetchBudget fetchBudget,
       TickScheduler<BrokerStream> ticks,
+      OwnedStreams ownedStreams,
       int streamId) {
     this.peers = peers;
     metadata = new StreamMetadata(streamId, "#" + streamId, 0, "", 0, List.of(), 0, 0, 0);
     EventLoop eventLoop = broker.eventLoop();
     StreamTimer timer = ticks.createTimer(this);
-    clients = new StreamClients(eventLoop, broker.counters().getFairShareMeter(), timer);
+    clients =
+        new StreamClients(
+            eventLoop,
+            broker.counters().getFairShareMeter(),
+            timer,
+            () -> ownedStreams.updateOwner(streamId));
     StreamLog log = new StreamLog(streamId, broker.cache(), eventLoop.getAllocator(), clients);
     LogReader reader =
         new LogReader(
@@ -107,8 +123,29 @@ final class BrokerStream implements ServedStream {
     return clients;
   }
 
-  StreamMonitor getMonitor() {
-    return monitor;
+  /** Reports the problems of this broker's role. */
+  void reportProblems(Consumer<ReportedProblem> sink) {
+    if (role instanceof Owner owner) {
+      owner.reportProblems(sink);
+      monitor.reportProblems(sink);
+    } else if (role instanceof LossAssessment assessment) {
+      assessment.reportProblems(sink);
+    } else if (role.isLagging() && clients.getAvailability() != Availability.UNAVAILABLE) {
+      // A follower without a working owner lacks entries for a reason that others report.
+      sink.accept(SLOW_FOLLOWER);
+    }
+  }
+
+  /** Returns whether a heartbeat or a condition may have to name the stream for a problem. */
+  boolean hasProblem() {
+    if (role instanceof LossAssessment
+        || (role instanceof Owner owner
+            && (owner.lacksSpace() || !owner.getDamagedTargetIds().isEmpty()))) {
+      return true;
+    }
+    List<ReportedProblem> problems = new ArrayList<>();
+    reportProblems(problems::add);
+    return !problems.isEmpty();
   }
 
   boolean isOwnedOrFollowed() {

@@ -17,10 +17,8 @@ final class OwnedStreams {
   private final Map<Integer, Owner> ownersByStreamId = new LinkedHashMap<>();
   private final Set<Owner> recentOwners = new LinkedHashSet<>();
   private final Set<Owner> timedOwners = new LinkedHashSet<>();
-  private final NavigableSet<Integer> servedStreamIds = new TreeSet<>();
-
-  /** A copy of {@code servedStreamIds}; null after a change. */
-  private @Nullable List<Integer> servedList;
+  private final StreamIdSet servedStreamIds = new StreamIdSet();
+  private final StreamIdSet unavailableStreamIds = new StreamIdSet();
 
   /** Returns a live view. */
   Collection<Owner> getOwners() {
@@ -31,23 +29,28 @@ final class OwnedStreams {
   void setOwner(int streamId, @Nullable Owner owner) {
     Owner oldOwner =
         owner == null ? ownersByStreamId.remove(streamId) : ownersByStreamId.put(streamId, owner);
-    if (oldOwner != null && oldOwner != owner) {
+    if (oldOwner != owner) {
       recentOwners.remove(oldOwner);
       timedOwners.remove(oldOwner);
-      setServed(streamId, false);
+      updateOwner(streamId);
     }
   }
 
-  /** Updates the subsets for an owner that has had an event. */
-  void recordActivity(Owner owner) {
-    recentOwners.add(owner);
-    if (owner.hasSessionTimers()) {
+  /** Updates the subsets after a change of the stream's availability or producers. */
+  void updateOwner(int streamId) {
+    Owner owner = ownersByStreamId.get(streamId);
+    servedStreamIds.setMember(streamId, owner != null && owner.canCommit());
+    unavailableStreamIds.setMember(streamId, owner != null && !owner.canCommit());
+    if (owner != null && owner.hasSessionTimers()) {
       timedOwners.add(owner);
     }
-    setServed(owner.getStreamId(), owner.canCommit());
   }
 
-  /** Returns the owners that have had an event since the last call. */
+  void recordTick(Owner owner) {
+    recentOwners.add(owner);
+  }
+
+  /** Returns the owners that have had a tick since the last call. */
   List<Owner> takeRecentOwners() {
     List<Owner> owners = List.copyOf(recentOwners);
     recentOwners.clear();
@@ -59,17 +62,30 @@ final class OwnedStreams {
     timedOwners.removeIf(owner -> !owner.hasSessionTimers());
   }
 
-  /** Returns the streams that can commit in order, as the same list while they do not change. */
   List<Integer> getServedStreamIds() {
-    if (servedList == null) {
-      servedList = List.copyOf(servedStreamIds);
-    }
-    return servedList;
+    return servedStreamIds.toList();
   }
 
-  private void setServed(int streamId, boolean isServed) {
-    if (isServed ? servedStreamIds.add(streamId) : servedStreamIds.remove(streamId)) {
-      servedList = null;
+  List<Integer> getUnavailableStreamIds() {
+    return unavailableStreamIds.toList();
+  }
+
+  /** A sorted set whose list stays the same instance while it does not change. */
+  private static final class StreamIdSet {
+    private final NavigableSet<Integer> streamIds = new TreeSet<>();
+    private @Nullable List<Integer> list;
+
+    void setMember(int streamId, boolean isMember) {
+      if (isMember ? streamIds.add(streamId) : streamIds.remove(streamId)) {
+        list = null;
+      }
+    }
+
+    List<Integer> toList() {
+      if (list == null) {
+        list = List.copyOf(streamIds);
+      }
+      return list;
     }
   }
 }

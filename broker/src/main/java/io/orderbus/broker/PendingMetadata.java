@@ -29,10 +29,6 @@ final class PendingMetadata {
     this.onEmpty = onEmpty;
   }
 
-  boolean isEmpty() {
-    return streamsById.isEmpty();
-  }
-
   /** Adds {@code streams} in the order of their changes: the controllers assign busy ones first. */
   void addStreams(List<StreamMetadata> streams) {
     streams.stream()
@@ -43,23 +39,15 @@ final class PendingMetadata {
     }
   }
 
-  /** Passes on the change of {@code streamId} now, if one is pending. */
-  void flushStream(int streamId) {
-    StreamMetadata stream = streamsById.remove(streamId);
-    if (stream != null) {
-      onStream.accept(stream);
-    }
-  }
-
   void removeStream(int streamId) {
     streamsById.remove(streamId);
   }
 
   private void passStreams() {
-    for (int count = 0; count < STREAMS_PER_ITERATION && !isEmpty(); count++) {
+    for (int count = 0; count < STREAMS_PER_ITERATION && !streamsById.isEmpty(); count++) {
       onStream.accept(streamsById.pollFirstEntry().getValue());
     }
-    scheduled = !isEmpty();
+    scheduled = !streamsById.isEmpty();
     if (scheduled) {
       eventLoop.execute(this::passStreams);
     } else {

@@ -48,10 +48,6 @@ final class StreamMonitor {
         owner == null
             ? log.getCheckpointIndex() <= metadata.offloadedIndex()
             : owner.isOffloadDeferred();
-    // Only active streams are asked for their problems.
-    if (owner != null && (commits.isStalled() || isOffloadStalled())) {
-      stream.timer().requestTick();
-    }
   }
 
   void reportProblems(Consumer<ReportedProblem> sink) {

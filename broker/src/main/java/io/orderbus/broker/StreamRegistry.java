@@ -27,7 +27,6 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -35,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.stream.Stream;
@@ -58,6 +58,7 @@ final class StreamRegistry {
   private final FetchBudget fetchBudget = new FetchBudget();
   private final IntObjectMap<BrokerStream> streamsById = new IntObjectHashMap<>();
   private final OwnedStreams ownedStreams = new OwnedStreams();
+  private final Map<Integer, BrokerStream> problemStreamsById = new TreeMap<>();
   private final TargetUsage targetUsage = new TargetUsage();
 
   private List<Member> preferredEnsemble = List.of();
@@ -82,7 +83,7 @@ final class StreamRegistry {
 
   /** Returns a stream that is in the metadata, and requests its tick. */
   BrokerStream getOrCreateStream(int streamId) {
-    pendingMetadata.flushStream(streamId);
+
     BrokerStream stream = streamsById.get(streamId);
     if (stream == null) {
       return setMetadata(broker.metadata().findStream(streamId).orElseThrow());
@@ -159,9 +160,9 @@ final class StreamRegistry {
     return ownedStreams.getOwners();
   }
 
-  /** Returns the owners that wait for a tick, which includes each one that cannot commit. */
-  List<Owner> listActiveOwners() {
-    return listActiveRoles(Owner.class);
+  /** Returns the owners that had a problem at their last tick, ordered by stream id. */
+  List<Owner> listOwnersWithProblem() {
+    return listRoles(problemStreamsById.values(), Owner.class);
   }
 
   /** Returns the owners that have had a tick since the last call. */
@@ -174,30 +175,11 @@ final class StreamRegistry {
   }
 
   void advanceSessionTimers() {
-    // The broker's tick can be much longer than that of the timers.
-    listActiveOwners().stream()
-        .filter(Owner::hasSessionTimers)
-        .forEach(ownedStreams::recordActivity);
     ownedStreams.advanceSessionTimers();
   }
 
   void reportStalls(Consumer<ReportedProblem> sink) {
-    List<BrokerStream> activeStreams = ticks.listActiveStreams();
-    for (BrokerStream stream : activeStreams) {
-      if (stream.getRole() instanceof Owner owner) {
-        owner.reportProblems(sink);
-        stream.getMonitor().reportProblems(sink);
-      } else if (stream.getRole() instanceof LossAssessment assessment) {
-        assessment.reportProblems(sink);
-      }
-    }
-    if (activeStreams.stream().anyMatch(StreamRegistry::isLaggingFollower)) {
-      sink.accept(
-          ReportedProblem.ofNode(
-              Problem.Kind.BROKER_SLOW,
-              "gets the entries of other owners late, so their readers use other brokers.",
-              "Check its processor, and the bandwidth and packet loss of the network to it."));
-    }
+    problemStreamsById.values().forEach(stream -> stream.reportProblems(sink));
   }
 
   void reportFutureTimestamps(Consumer<ReportedProblem> sink) {
@@ -238,24 +220,20 @@ final class StreamRegistry {
   }
 
   List<Integer> getServedStreamIds() {
-    listActiveOwners().forEach(ownedStreams::recordActivity);
+
     return ownedStreams.getServedStreamIds();
   }
 
   List<Integer> getUnavailableStreamIds() {
-    return listActiveOwners().stream()
-        .filter(owner -> !owner.canCommit())
-        .map(Owner::getStreamId)
-        .sorted()
-        .toList();
+    return ownedStreams.getUnavailableStreamIds();
   }
 
   List<Integer> getBlockedStreamIds() {
     return Stream.concat(
-            listActiveOwners().stream()
+            listOwnersWithProblem().stream()
                 .filter(Owner::isBlockedByReadErrors)
                 .map(Owner::getStreamId),
-            listActiveRoles(LossAssessment.class).stream()
+            listRoles(problemStreamsById.values(), LossAssessment.class).stream()
                 .filter(LossAssessment::isBlockedByReadErrors)
                 .map(LossAssessment::getStreamId))
         .sorted()
@@ -263,12 +241,11 @@ final class StreamRegistry {
   }
 
   List<NodeCondition.Replica> getDamagedReplicas() {
-    return listActiveOwners().stream()
+    return listOwnersWithProblem().stream()
         .flatMap(
             owner ->
                 owner.getDamagedTargetIds().stream()
                     .map(targetId -> new NodeCondition.Replica(owner.getStreamId(), targetId)))
-        .sorted(Comparator.comparingInt(NodeCondition.Replica::streamId))
         .toList();
   }
 
@@ -312,14 +289,15 @@ final class StreamRegistry {
    * owner with unsent entries is active.
    */
   void sendEntries() {
-    List<Owner> owners = listActiveOwners();
+    List<Owner> owners = listRoles(ticks.listActiveStreams(), Owner.class);
     Collections.rotate(owners, ++sendRoundCount);
     owners.forEach(Owner::sendEntries);
   }
 
-  private <R extends StreamRole> List<R> listActiveRoles(Class<R> type) {
+  private static <R extends StreamRole> List<R> listRoles(
+      Collection<BrokerStream> streams, Class<R> type) {
     List<R> roles = new ArrayList<>();
-    for (BrokerStream stream : ticks.listActiveStreams()) {
+    for (BrokerStream stream : streams) {
       if (type.isInstance(stream.getRole())) {
         roles.add(type.cast(stream.getRole()));
       }
@@ -353,10 +331,13 @@ final class StreamRegistry {
     stream.handleTick();
     targetUsage.setMembers(stream, stream.getUsedMembers());
     recordTimestamp(stream);
+    if (stream.hasProblem()) {
+      problemStreamsById.put(stream.getContext().getStreamId(), stream);
+    } else {
+      problemStreamsById.remove(stream.getContext().getStreamId());
+    }
     if (stream.getRole() instanceof Owner owner) {
-      ownedStreams.recordActivity(owner);
-    } else if (isLaggingFollower(stream)) {
-      stream.getContext().timer().requestTick();
+      ownedStreams.recordTick(owner);
     } else if (stream.isDiscardable()) {
       discardStream(stream);
     }
@@ -380,7 +361,8 @@ final class StreamRegistry {
     BrokerStream stream =
         streamsById.computeIfAbsent(
             metadata.streamId(),
-            streamId -> new BrokerStream(broker, peers, fetchBudget, ticks, streamId));
+            streamId ->
+                new BrokerStream(broker, peers, fetchBudget, ticks, ownedStreams, streamId));
     stream.setMetadata(metadata, standbyAssignment.isStandbyFor(metadata));
     ownedStreams.setOwner(
         metadata.streamId(), stream.getRole() instanceof Owner owner ? owner : null);
@@ -390,6 +372,7 @@ final class StreamRegistry {
   private void discardStream(BrokerStream stream) {
     int streamId = stream.getContext().getStreamId();
     streamsById.remove(streamId);
+    problemStreamsById.remove(streamId);
     ownedStreams.setOwner(streamId, null);
     targetUsage.setMembers(stream, List.of());
     stream.close();
@@ -404,12 +387,6 @@ final class StreamRegistry {
     if (stream != null && hasEnded(stream, metadata)) {
       discardStream(stream);
     }
-  }
-
-  /** A follower without a working owner lacks entries for a reason that others report. */
-  private static boolean isLaggingFollower(BrokerStream stream) {
-    return stream.getClients().getAvailability() != Availability.UNAVAILABLE
-        && stream.getRole().isLagging();
   }
 
   private static boolean hasEnded(BrokerStream stream, StreamMetadata metadata) {

@@ -22,9 +22,11 @@ final class TargetUsage {
     return streamsByTargetId.getOrDefault(targetId, Set.of());
   }
 
+  /** Costs one lookup while {@code members} is the same instance. */
+  @SuppressWarnings("ReferenceEquality")
   void setMembers(BrokerStream stream, List<Member> members) {
     List<Member> oldMembers = membersByStream.getOrDefault(stream, List.of());
-    if (members.equals(oldMembers)) {
+    if (members == oldMembers) {
       return;
     }
     for (Member member : oldMembers) {

@@ -121,7 +121,7 @@ public final class Owner implements StreamRole {
     return state instanceof Recovering(LogRecovery recovery) && recovery.isBlockedByReadErrors();
   }
 
-  /** Reports the stream's problems. An owner that has one is active. */
+  /** Reports the stream's problems. A new one must cause a tick. */
   public void reportProblems(Consumer<ReportedProblem> sink) {
     reportUnreadableTargets(sink);
     chain.reportLackOfSpace(sink);

@@ -28,6 +28,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   private final EventLoop eventLoop;
   private final FairShareMeter fairShares;
   private final StreamTimer timer;
+  private final Runnable onStateChange;
   private Availability availability = Availability.UNAVAILABLE;
   private boolean gapRecorded;
 
@@ -45,7 +46,10 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
 
   private long lateAckNanos;
 
-  public StreamClients(EventLoop eventLoop, FairShareMeter fairShares, StreamTimer timer) {
+  /** {@code onStateChange} runs after a change of the availability or of the open producers. */
+  public StreamClients(
+      EventLoop eventLoop, FairShareMeter fairShares, StreamTimer timer, Runnable onStateChange) {
+    this.onStateChange = onStateChange;
     this.timer = timer;
     this.eventLoop = eventLoop;
     this.fairShares = fairShares;
@@ -87,6 +91,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   public void handleCommit(boolean producersChanged) {
     timer.requestTick();
     if (producersChanged) {
+      onStateChange.run();
       updateOutdatedSessions();
     }
     subscriptions.forEach(Subscription::handleCommit);
@@ -95,6 +100,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   @Override
   public void handleAvailabilityChange(Availability newAvailability) {
     availability = newAvailability;
+    onStateChange.run();
     updateSessions();
     updateSubscriptions();
   }
