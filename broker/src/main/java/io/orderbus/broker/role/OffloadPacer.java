@@ -1,6 +1,7 @@
 package io.orderbus.broker.role;
 
 import io.orderbus.node.TickClock;
+import io.orderbus.transport.PermitQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +36,7 @@ public final class OffloadPacer {
       }
       if (queue == null || (queue == idleQueue && byteCount > 0)) {
         queue = byteCount > 0 ? quietQueue : idleQueue;
-        permitNanos = queue.reservePermit();
+        permitNanos = clock.getTimeNanos() + queue.reservePermit(clock.getTimeNanos());
       }
       return timer.hasElapsed(permitNanos, /* sinceNanos= */ 0);
     }
@@ -49,30 +50,19 @@ public final class OffloadPacer {
     }
   }
 
-  /** Permits at a fixed rate, of which those of one interval can accumulate. */
-  private final class PermitQueue {
-    private long lastPermitNanos = Long.MIN_VALUE;
-
-    /** Returns the time of the next permit, on the tick clock. */
-    long reservePermit() {
-      lastPermitNanos =
-          Math.max(lastPermitNanos, clock.getTimeNanos() - intervalNanos)
-              + intervalNanos / PERMITS_PER_INTERVAL;
-      return lastPermitNanos;
-    }
-  }
-
   private final TickClock clock;
-  private final long intervalNanos;
+
   private final long busyBytes;
-  private final PermitQueue quietQueue = new PermitQueue();
+  private final PermitQueue quietQueue;
 
   /** For owners that start without a backlog. They store only markers, and delay no records. */
-  private final PermitQueue idleQueue = new PermitQueue();
+  private final PermitQueue idleQueue;
 
   public OffloadPacer(TickClock clock, BrokerTuning tuning) {
     this.clock = clock;
-    this.intervalNanos = tuning.checkpointInterval().toNanos();
+    long intervalNanos = tuning.checkpointInterval().toNanos() / PERMITS_PER_INTERVAL;
+    this.quietQueue = new PermitQueue(intervalNanos, PERMITS_PER_INTERVAL, clock.getTimeNanos());
+    this.idleQueue = new PermitQueue(intervalNanos, PERMITS_PER_INTERVAL, clock.getTimeNanos());
     this.busyBytes = tuning.checkpointBytes() / BUSY_SIZE_DIVISOR;
   }
 
