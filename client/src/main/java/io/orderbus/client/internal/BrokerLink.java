@@ -14,6 +14,7 @@ import io.orderbus.transport.Link;
 import io.orderbus.transport.Link.Dialing;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
+import io.orderbus.transport.PermitQueue;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
@@ -35,7 +36,16 @@ final class BrokerLink {
 
   private static final long FLAPPING_WINDOW_NANOS = TimeUnit.MINUTES.toNanos(1);
 
+  /**
+   * After a zone's loss, thousands of requests can wait for takeovers. Their retries must not take
+   * the broker's time from those.
+   */
+  private static final long RETRY_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(4);
+
+  private static final int RETRY_BURST_COUNT = 500;
+
   private final EventLoop eventLoop;
+  private final PermitQueue retries;
   private final Network network;
   private final SessionTable sessions;
   private final TrafficClass trafficClass;
@@ -81,6 +91,7 @@ final class BrokerLink {
     this.trafficClass = trafficClass;
     this.linksByClass = linksByClass;
     this.sessions = sessions;
+    this.retries = new PermitQueue(RETRY_INTERVAL_NANOS, RETRY_BURST_COUNT, eventLoop.getTimeNanos());
     this.reconnectNanos = eventLoop.getTimeNanos() - FLAPPING_WINDOW_NANOS;
     var listener = new LinkListener();
     this.link =
@@ -92,6 +103,11 @@ final class BrokerLink {
         new MessageBatcher(
             eventLoop, FULL_APPEND_BYTES, batches -> sendNow(new ClientMessage.Append(batches)));
     linksByClass.put(trafficClass, this);
+  }
+
+  /** Returns the least delay before a request is repeated that has failed on this link. */
+  long reserveRetry() {
+    return retries.reservePermit(eventLoop.getTimeNanos());
   }
 
   TrafficClass getTrafficClass() {

@@ -143,7 +143,7 @@ final class RetriedRequest implements Cancellable {
       cancel();
       callback.accept(new Result.Failure(ErrorCode.PERMISSION_DENIED, describeFailures()));
     } else {
-      scheduleRetry();
+      scheduleRetry(/* minDelayNanos= */ 0);
     }
   }
 
@@ -175,7 +175,7 @@ final class RetriedRequest implements Cancellable {
       return;
     }
     if (attemptRefusal == null) {
-      scheduleRetry();
+      scheduleRetry(broker.reserveRetry());
     } else if (attempts.isEmpty()) {
       completeWithRefusal(attemptRefusal);
     }
@@ -201,8 +201,8 @@ final class RetriedRequest implements Cancellable {
     callback.accept(result);
   }
 
-  private void scheduleRetry() {
-    scheduleAttempt(retryDelayNanos);
+  private void scheduleRetry(long minDelayNanos) {
+    scheduleAttempt(Math.max(retryDelayNanos, minDelayNanos));
     retryDelayNanos = Math.min(2 * retryDelayNanos, MAX_RETRY_DELAY_NANOS);
   }
 
