@@ -17,6 +17,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Review of the fault tests that changed after 6385c03d](changed-fault-tests.md)
 - [TLS keys change before their limits](tls-key-limits.md)
 - [What the fixes cost on the append path](cost-of-fixes.md)
+- [20,000 streams](many-streams.md)
 
 ## Storage targets
 
