@@ -22,7 +22,6 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.ClusterObserved;
 import io.orderbus.protocol.message.Result.Failure;
-import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.transport.EventLoop;
@@ -38,9 +37,6 @@ final class AdminRequests {
 
   /** In failure timeouts. It is shorter than a broker's timeout, so the cause reaches the user. */
   private static final int REQUEST_TIMEOUT = 4;
-
-  /** About ten times as long as the encoding of a stream takes. */
-  private static final long INSPECTION_INTERVAL_NANOS_PER_STREAM = 20_000;
 
   private static final class Request {
     AdminCommand command;
@@ -77,7 +73,6 @@ final class AdminRequests {
   private final PeerLinks peers;
   private final ClusterInspector inspector;
   private final Set<Request> requests = new LinkedHashSet<>();
-  private long nextLargeInspectionNanos;
 
   AdminRequests(
       NodeConfig config,
@@ -100,7 +95,6 @@ final class AdminRequests {
     this.recordedVersions = recordedVersions;
     this.peers = peers;
     this.inspector = inspector;
-    this.nextLargeInspectionNanos = eventLoop.getTimeNanos();
   }
 
   void executeCommand(AdminCommand command, Consumer<Result> callback) {
@@ -120,23 +114,15 @@ final class AdminRequests {
 
   /**
    * Keeps the encoding of large updates off the loop. A node that is so far behind gets them from
-   * the {@link MetadataPublisher}. A starting node has no subscription yet, so it may inspect them.
+   * the {@link MetadataPublisher}. A starting node has no subscription yet, so it may inspect a
+   * sample.
    */
   private boolean admitsRead(AdminCommand command) {
     return switch (command) {
       case DescribeCluster describe -> !hasLargeUpdate(describe.baseVersion());
       case ObserveCluster observe -> !hasLargeUpdate(observe.baseVersion());
-      case InspectCluster inspect when hasLargeUpdate(inspect.baseVersion()) -> {
-        long nowNanos = eventLoop.getTimeNanos();
-        if (nowNanos - nextLargeInspectionNanos < 0) {
-          yield false;
-        }
-        ClusterMetadata metadata = state.getMetadata();
-        long streamCount =
-            (long) metadata.getStreams().size() + metadata.getDeletedStreams().size();
-        nextLargeInspectionNanos = nowNanos + streamCount * INSPECTION_INTERVAL_NANOS_PER_STREAM;
-        yield true;
-      }
+      case InspectCluster inspect ->
+          inspect.acceptsSample() || !hasLargeUpdate(inspect.baseVersion());
       default -> true;
     };
   }
@@ -238,7 +224,7 @@ final class AdminRequests {
   /** Checks the nodes only once, because a refusal must not follow a proposal. */
   private void proposeFeatureLevel(Request request) {
     if (request.featureLevel == 0) {
-      var readiness = UpgradeReadiness.of(inspector.createReport(0));
+      var readiness = UpgradeReadiness.of(inspector.createReport());
       if (!readiness.obstacles().isEmpty()) {
         completeRequest(
             request, new Failure(ErrorCode.PRECONDITION_FAILED, readiness.formatObstacles()));

@@ -17,6 +17,8 @@ import io.orderbus.protocol.message.Command.InspectCluster;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.Identity;
@@ -33,6 +35,8 @@ import org.slf4j.LoggerFactory;
 /** Answers the commands that need no quorum, from the reports that this controller receives. */
 final class ClusterInspector {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterInspector.class);
+
+  private static final int SAMPLED_STREAM_COUNT = 512;
 
   private final NodeConfig config;
   private final ClusterState state;
@@ -86,13 +90,18 @@ final class ClusterInspector {
   Result executeCommand(ControllerCommand command) {
     return switch (command) {
       case InspectCluster inspect ->
-          new Result.ClusterInspected(createReport(inspect.baseVersion()));
+          new Result.ClusterInspected(createReport(selectMetadata(inspect)));
       case DeclareControllerLost declare -> declareLost(declare, /* isDryRun= */ false);
       case CheckControllerLost check -> declareLost(check.declaration(), /* isDryRun= */ true);
     };
   }
 
-  ClusterReport createReport(long baseVersion) {
+  /** Returns a report with the whole metadata. */
+  ClusterReport createReport() {
+    return createReport(state.getMetadata().createUpdate(0));
+  }
+
+  private ClusterReport createReport(MetadataUpdate update) {
     Map<String, NodeCondition> conditionsById = new TreeMap<>();
     omitDuplicates(conditionsByConnection)
         .forEach(condition -> conditionsById.put(condition.nodeId(), condition));
@@ -101,10 +110,7 @@ final class ClusterInspector {
         config.controllers().keySet().stream()
             .map(id -> peers.isPeer(id) ? getPeerReport(id) : createLocalReport())
             .toList(),
-        // A broker with a version of another history gets an empty update that it cannot apply.
-        state
-            .getMetadata()
-            .createUpdate(state.hasVersion(baseVersion) ? baseVersion : Long.MAX_VALUE),
+        update,
         List.copyOf(conditionsById.values()));
   }
 
@@ -137,6 +143,17 @@ final class ClusterInspector {
       }
     }
     return new Result.Done();
+  }
+
+  private MetadataUpdate selectMetadata(InspectCluster inspect) {
+    ClusterMetadata metadata = state.getMetadata();
+    // A broker with a version of another history gets an empty update that it cannot apply.
+    long baseVersion =
+        state.hasVersion(inspect.baseVersion()) ? inspect.baseVersion() : Long.MAX_VALUE;
+    return inspect.acceptsSample()
+            && metadata.hasMoreChangedStreams(baseVersion, SAMPLED_STREAM_COUNT)
+        ? metadata.createUpdate(baseVersion, metadata.listStreamsAfter(0, SAMPLED_STREAM_COUNT))
+        : metadata.createUpdate(baseVersion);
   }
 
   private ControllerReport getPeerReport(String peerId) {

@@ -21,6 +21,7 @@ import io.orderbus.node.access.RoleCheckingNetwork;
 import io.orderbus.node.disk.DataDirectory;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.node.disk.DiskProbe;
+import io.orderbus.node.disk.IoThread;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.SchemaVersions;
@@ -118,13 +119,10 @@ public final class ControllerNode implements Node {
     long tickIntervalNanos = config.getHeartbeatIntervalNanos();
     reconcileTask = new DeferredTask(eventLoop, this::reconcileState);
     reportTask = new DeferredTask(eventLoop, this::broadcastHealth);
+    IoThread encodingThread = disk.startThread("metadata-encoder", eventLoop);
     publisher =
         new MetadataPublisher(
-            config.zone(),
-            state,
-            eventLoop,
-            disk.startThread("metadata-encoder", eventLoop),
-            rollbackDetector::hasUnknownVersion);
+            config.zone(), state, eventLoop, encodingThread, rollbackDetector::hasUnknownVersion);
     clock = new ClusterClock(eventLoop);
     var countRequest = new CountRun(eventLoop.getRandom().nextLong());
     peerRuns = new PeerRuns(config, eventLoop, countRequest.runId());
@@ -132,7 +130,14 @@ public final class ControllerNode implements Node {
     zoneWitnesses = new ZoneWitnesses(config, countRequest);
     peers =
         new PeerLinks(
-            config, eventLoop, network, clock, countRequest, peerRuns, this::handlePeerRunCount);
+            config,
+            eventLoop,
+            network,
+            clock,
+            countRequest,
+            peerRuns,
+            this::handlePeerRunCount,
+            encodingThread);
     consensus =
         new MicroRaftConsensus(
             config, eventLoop, network::getTimeoutFactor, store, state, new ConsensusHost());
@@ -247,7 +252,7 @@ public final class ControllerNode implements Node {
 
   /** Returns this controller's view of the whole cluster, which needs no quorum. */
   public ClusterReport createReport() {
-    return inspector.createReport(0);
+    return inspector.createReport();
   }
 
   @Override
@@ -471,7 +476,13 @@ public final class ControllerNode implements Node {
     @Override
     public void sendMessage(String controllerId, ConsensusMessage message) {
       // An older wire version would omit fields from the entries that the peer stores.
-      if (peers.supportsLevel(controllerId, state.getMetadata().getFeatureLevel())) {
+      if (!peers.supportsLevel(controllerId, state.getMetadata().getFeatureLevel())) {
+        return;
+      }
+      if (message instanceof ConsensusMessage.InstallSnapshot install
+          && !install.chunks().isEmpty()) {
+        peers.sendLargeMessage(controllerId, new PeerMessage.Raft(message));
+      } else {
         peers.sendMessage(controllerId, new PeerMessage.Raft(message));
       }
     }

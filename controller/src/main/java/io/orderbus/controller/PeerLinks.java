@@ -7,6 +7,7 @@ import io.orderbus.controller.ownership.HealthEncoder;
 import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.node.ClusterClock;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.node.disk.IoThread;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command;
@@ -22,6 +23,7 @@ import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
+import java.io.UncheckedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -51,6 +53,10 @@ final class PeerLinks {
   private final Set<String> informedPeerIds = new HashSet<>();
 
   private final ByteBuf payload = Unpooled.buffer();
+  private final IoThread encodingThread;
+
+  /** The peers for which {@code encodingThread} has a message. */
+  private final Set<String> encodingPeerIds = new HashSet<>();
 
   PeerLinks(
       NodeConfig config,
@@ -59,7 +65,9 @@ final class PeerLinks {
       ClusterClock clock,
       CountRun countRequest,
       PeerRuns peerRuns,
-      ObjLongConsumer<String> onRunCounted) {
+      ObjLongConsumer<String> onRunCounted,
+      IoThread encodingThread) {
+    this.encodingThread = encodingThread;
     this.clock = clock;
     this.countRequest = countRequest;
     this.peerRuns = peerRuns;
@@ -119,6 +127,29 @@ final class PeerLinks {
       PeerMessage.CODEC.forVersion(link.getWireVersion()).encode(message, payload.clear());
       link.send(new ControllerPayload(payload));
     }
+  }
+
+  /**
+   * Like {@link #sendMessage}, but another thread encodes {@code message}, which must be immutable.
+   * Later messages can overtake it. It is also dropped while an earlier one is being encoded.
+   */
+  void sendLargeMessage(String peerId, PeerMessage message) {
+    if (!getLink(peerId).isWritable() || !encodingPeerIds.add(peerId)) {
+      return;
+    }
+    int wireVersion = getLink(peerId).getWireVersion();
+    encodingThread.submit(
+        () -> PeerMessage.CODEC.forVersion(wireVersion).encode(message),
+        bytes -> {
+          encodingPeerIds.remove(peerId);
+          Link link = getLink(peerId);
+          if (link.isWritable() && link.getWireVersion() == wireVersion) {
+            link.send(new ControllerPayload(bytes));
+          }
+        },
+        failure -> {
+          throw new UncheckedIOException(failure);
+        });
   }
 
   void broadcastMessage(PeerMessage message) {

@@ -451,9 +451,16 @@ public sealed interface Command {
    * Result: {@link Result.ClusterInspected}, with the metadata after {@code baseVersion}.
    *
    * @param requirement a broker that knows less is unavailable, since another may know more
+   * @param acceptsSample whether a controller may omit all but some hundred streams of a large
+   *     update, which it otherwise refuses
    */
   @TypeId(45)
-  record InspectCluster(long baseVersion, Requirement requirement) implements ControllerCommand {
+  record InspectCluster(long baseVersion, Requirement requirement, @Since(4) boolean acceptsSample)
+      implements ControllerCommand {
+    public InspectCluster(long baseVersion, Requirement requirement) {
+      this(baseVersion, requirement, /* acceptsSample= */ false);
+    }
+
     /** What the broker must know, from the most to the least. */
     public enum Requirement {
       LEADER,

@@ -85,6 +85,11 @@ public final class ClusterMetadata {
 
   /** Returns the changes after {@code baseVersion}, with tombstones. */
   public MetadataUpdate createUpdate(long baseVersion) {
+    return createUpdate(baseVersion, listChangedStreams(baseVersion));
+  }
+
+  /** The same, with {@code streams} in place of those that have changed. */
+  public MetadataUpdate createUpdate(long baseVersion, List<StreamMetadata> streams) {
     return new MetadataUpdate(
         baseVersion,
         version,
@@ -92,7 +97,7 @@ public final class ClusterMetadata {
             .flatMap(Collection::stream)
             .filter(node -> node.version() > baseVersion)
             .toList(),
-        listChangedStreams(baseVersion),
+        streams,
         featureLevel);
   }
 

@@ -21,8 +21,8 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Tells a node that has not registered yet when the cluster may need it, so that a warm-up does not
- * prolong an outage. It polls the leader for the {@link OutageDetector}. Confined to the event
- * loop.
+ * prolong an outage. It polls the leader for the {@link OutageDetector}. Of thousands of streams,
+ * it sees a sample. Confined to the event loop.
  */
 public final class OutageWatch implements Cancellable {
   private final ClusterMetadata metadata = new ClusterMetadata();
@@ -73,7 +73,9 @@ public final class OutageWatch implements Cancellable {
 
   private void requestReports() {
     long timeoutNanos = config.failureTimeout().multipliedBy(5).toNanos();
-    var command = new InspectCluster(metadata.getVersion(), InspectCluster.Requirement.NOTHING);
+    var command =
+        new InspectCluster(
+            metadata.getVersion(), InspectCluster.Requirement.NOTHING, /* acceptsSample= */ true);
     linksById.forEach(
         (controllerId, link) ->
             link.call(command, timeoutNanos, result -> handleResult(controllerId, result)));
