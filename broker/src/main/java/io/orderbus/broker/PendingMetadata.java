@@ -20,7 +20,9 @@ final class PendingMetadata {
   private final Consumer<StreamMetadata> onStream;
   private final Runnable onEmpty;
   private final SequencedMap<Integer, StreamMetadata> streamsById = new LinkedHashMap<>();
-  private boolean scheduled;
+
+  /** The streams of this iteration. */
+  private int passedCount;
 
   /** {@code onEmpty} runs whenever all changes have been passed to {@code onStream}. */
   PendingMetadata(EventLoop eventLoop, Consumer<StreamMetadata> onStream, Runnable onEmpty) {
@@ -34,9 +36,7 @@ final class PendingMetadata {
     streams.stream()
         .sorted(Comparator.comparingLong(StreamMetadata::version))
         .forEach(stream -> streamsById.put(stream.streamId(), stream));
-    if (!scheduled) {
-      passStreams();
-    }
+    passStreams();
   }
 
   void removeStream(int streamId) {
@@ -44,13 +44,19 @@ final class PendingMetadata {
   }
 
   private void passStreams() {
-    for (int count = 0; count < STREAMS_PER_ITERATION && !streamsById.isEmpty(); count++) {
+    boolean startsIteration = passedCount == 0;
+    while (passedCount < STREAMS_PER_ITERATION && !streamsById.isEmpty()) {
+      passedCount++;
       onStream.accept(streamsById.pollFirstEntry().getValue());
     }
-    scheduled = !streamsById.isEmpty();
-    if (scheduled) {
-      eventLoop.execute(this::passStreams);
-    } else {
+    if (startsIteration && passedCount > 0) {
+      eventLoop.execute(
+          () -> {
+            passedCount = 0;
+            passStreams();
+          });
+    }
+    if (streamsById.isEmpty()) {
       onEmpty.run();
     }
   }
