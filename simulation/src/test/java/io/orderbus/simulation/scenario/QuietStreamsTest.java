@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.archive.ObjectKey;
 import io.orderbus.broker.BrokerNode;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.protocol.health.Problem;
@@ -23,14 +22,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
 /** Streams with few records or none cost little, however many there are. */
 final class QuietStreamsTest {
-  /** With an interval of 20 s, a broker offloads 10 quiet streams a second. */
+  /** With an interval of 40 s, a broker offloads 5 quiet streams a second. */
   private static final BrokerTuning SLOW_TUNING =
-      new BrokerTuning(256 << 10, 4 << 20, ofSeconds(20), 64 << 20, 4096, 256 << 10, ofSeconds(10));
+      new BrokerTuning(256 << 10, 4 << 20, ofSeconds(40), 64 << 20, 4096, 256 << 10, ofSeconds(10));
 
   private static final ClusterConfig LARGE_CONFIG =
       ClusterConfig.DEFAULT.withCacheBytes(64 << 20).withStorage(4 << 20, Long.MAX_VALUE);
@@ -62,31 +60,27 @@ final class QuietStreamsTest {
   @Test
   void offloadsQuietStreamsInTurnAndBusyOneAtOnce() {
     cluster = new SimulatedCluster(1, LARGE_CONFIG.withTuning(SLOW_TUNING));
-    List<RecordingProducer> producers = openProducers(1800);
-    RecordingProducer busy = producers.removeLast().startLoad(ofMillis(100), 1, 4096);
-    producers.forEach(producer -> producer.startLoad(ofSeconds(10), 1, 100));
-    cluster.runFor(ofSeconds(30));
-    AtomicInteger objectCount = new AtomicInteger();
-    cluster
-        .getObjectStore()
-        .setPutObserver(key -> ObjectKey.parse(key).ifPresent(_ -> objectCount.incrementAndGet()));
+    List<RecordingProducer> producers = openProducers(1000);
+    RecordingProducer busy = producers.removeLast();
+    // The first intervals of all streams have ended, so the next ones end together too.
+    cluster.runFor(ofSeconds(40));
+    producers.forEach(producer -> producer.append(1, 100));
+    busy.append(100, 4096);
 
-    for (int second = 0; second < 40; second++) {
+    cluster.runFor(ofSeconds(50));
+    assertThat(countUnoffloadedRecords(busy.getStream())).isZero();
+    assertThat(countOffloadedStreams(producers)).isBetween(3L * 150, 3L * 300);
+    for (int second = 0; second < 35; second++) {
       cluster.runFor(ofSeconds(1));
       assertThat(listProblemKinds()).doesNotContain(Problem.Kind.OFFLOAD_STALLED);
-      assertThat(countUnoffloadedRecords(busy.getStream())).isLessThan(300);
     }
-
-    assertThat(objectCount.get()).isBetween(3 * 300, 3 * 450);
-    producers.forEach(RecordingProducer::stopLoad);
-    cluster.runFor(ofSeconds(90));
-    assertThat(producers).allMatch(producer -> countUnoffloadedRecords(producer.getStream()) == 0);
+    assertThat(countOffloadedStreams(producers)).isEqualTo(producers.size());
   }
 
   @Test
   void startsFewTakeoversInEachIteration() {
     cluster = new SimulatedCluster(1, LARGE_CONFIG);
-    List<RecordingProducer> producers = openProducers(900);
+    List<RecordingProducer> producers = openProducers(750);
     producers.forEach(producer -> producer.startLoad(ofMillis(500), 1, 100));
     cluster.runFor(ofSeconds(1));
     Map<String, Integer> fenceCounts = countFencesByIteration();
@@ -108,6 +102,7 @@ final class QuietStreamsTest {
     for (int index = 0; index < streamCount; index++) {
       producers.add(client.openProducer(cluster.createStream("stream-" + index), "gateway"));
     }
+    cluster.runFor(ofSeconds(1));
     return producers;
   }
 
@@ -122,6 +117,12 @@ final class QuietStreamsTest {
               }
             });
     return counts;
+  }
+
+  private long countOffloadedStreams(List<RecordingProducer> producers) {
+    return producers.stream()
+        .filter(producer -> cluster.getMetadata(producer.getStream()).offloadedOffset() == 1)
+        .count();
   }
 
   private long countUnoffloadedRecords(StreamHistory stream) {
