@@ -11,11 +11,14 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
@@ -25,6 +28,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 
 /**
  * A deterministic bucket with injectable faults. It outlives the processes that {@link #connect} to
@@ -283,7 +287,7 @@ public final class InMemoryObjectStore {
                     .map(generated -> generated.listObjects(startAfter))
                     .orElse(Stream.empty())
                     .takeWhile(object -> object.key().startsWith(prefix)),
-                objects.tailMap(startAfter, false).entrySet().stream()
+                listStoredObjects(prefix, startAfter)
                     .map(
                         object ->
                             new ObjectStore.Summary(
@@ -297,6 +301,17 @@ public final class InMemoryObjectStore {
             .toList();
     return new ObjectStore.Page(
         matches.subList(0, Math.min(maxKeyCount, matches.size())), matches.size() > maxKeyCount);
+  }
+
+  /** Visits no key outside {@code prefix}, which with thousands of streams are nearly all. */
+  private Stream<Map.Entry<String, byte[]>> listStoredObjects(String prefix, String startAfter) {
+    boolean startsAtPrefix = startAfter.compareTo(prefix) < 0;
+    Iterator<Map.Entry<String, byte[]>> entries =
+        objects.tailMap(startsAtPrefix ? prefix : startAfter, startsAtPrefix).entrySet().iterator();
+    // A stream of the view would first count its elements.
+    return StreamSupport.stream(
+            Spliterators.spliteratorUnknownSize(entries, Spliterator.ORDERED), false)
+        .takeWhile(object -> object.getKey().startsWith(prefix));
   }
 
   /** One process's connection to the bucket. It has one server, so its proofs are trivial. */
