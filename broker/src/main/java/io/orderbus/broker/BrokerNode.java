@@ -16,8 +16,8 @@ import io.orderbus.broker.primary.SettingsSync;
 import io.orderbus.broker.primary.StandbyMonitor;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
-import io.orderbus.broker.role.QueueBudget;
 import io.orderbus.broker.role.OffloadPacer;
+import io.orderbus.broker.role.QueueBudget;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.snapshot.SnapshotSweeper;
 import io.orderbus.broker.targets.ForwardingPolicy;
@@ -176,7 +176,9 @@ public final class BrokerNode implements Node {
             new StandbyMonitor(primary, settingsSync, metadata, controllers.getClock()));
     streams =
         new StreamRegistry(
-            context, new PeerPool(node, eventLoop, peers, clock, context.queueBudget()), this::handleMetadataApplied);
+            context,
+            new PeerPool(node, eventLoop, peers, clock, context.queueBudget()),
+            this::handleMetadataApplied);
     loadReporter = new LoadReporter(context, streams);
     pathMonitor =
         new PathMonitor(

@@ -61,15 +61,21 @@ final class ArchiveMaintenance {
   /**
    * Returns whether the cluster's bucket is proven to have the descriptor, which must precede the
    * first watermark, and else starts that proof. It can share the first upload's generation.
+   *
+   * @param onConfirmed runs at the end of a proof that this call starts
    */
-  boolean confirmDescriptor() {
+  boolean confirmDescriptor(Runnable onConfirmed) {
     StreamMetadata metadata = stream.getMetadata();
     if (isDescriptorConfirmed || metadata.offloadedIndex() > 0) {
       return true;
     }
     if (confirmation == null) {
       var descriptor = StreamDescriptor.of(stream.broker().config().clusterId(), metadata);
-      confirmation = stream.broker().archive().confirmDescriptor(descriptor, this::handleConfirmed);
+      confirmation =
+          stream
+              .broker()
+              .archive()
+              .confirmDescriptor(descriptor, () -> handleConfirmed(onConfirmed));
     }
     return false;
   }
@@ -109,9 +115,10 @@ final class ArchiveMaintenance {
     sweeper.close();
   }
 
-  private void handleConfirmed() {
+  private void handleConfirmed(Runnable onConfirmed) {
     isDescriptorConfirmed = true;
     stream.timer().requestTick();
+    onConfirmed.run();
   }
 
   private void handleRefreshed() {

@@ -186,7 +186,7 @@ final class Offloader {
 
   private void confirmStoredObjects() {
     if (!storedEnd.equals(confirmedEnd) && BucketRecorder.isBucketRecorded(stream)) {
-      maintenance.confirmDescriptor();
+      maintenance.confirmDescriptor(this::proposeWatermark);
       confirmation.confirmObjects(/* isUrgent= */ needsSpace());
     }
   }
@@ -243,7 +243,7 @@ final class Offloader {
       candidateEnd = confirmedEnd;
     }
     if (markedEnd.index() - 1 > stream.getMetadata().offloadedIndex()
-        && maintenance.confirmDescriptor()) {
+        && maintenance.confirmDescriptor(this::proposeWatermark)) {
       proposer.propose(new AdvanceWatermark(markedEnd.index() - 1, markedEnd.offset()));
     }
   }
