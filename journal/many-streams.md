@@ -1,1 +1,69 @@
 # 20,000 streams
+
+## Problem
+
+The research measured release 0.3.0. Every broker had a `BrokerStream` for every stream of the cluster, and visited all of them every 25 ms: an idle loop took 0.45 cores at 4,096 streams.
+`TailCache.evictExcess` was 31% of the samples of an owner with 50 MB/s among 8,192 streams. Every controller sent every changed stream whole to every node, which is 300 MB/s at 300 nodes by calculation.
+
+All real runs below had two groups on one machine with a load average of 60 to 85, no TLS, no warm-up, tmpfs, and an in-memory S3 server with 20 ms. So their latencies mean nothing.
+
+## Ticks
+
+| Option | Result |
+|---|---|
+| One timer of the event loop for each wait | Not built. About 25 classes poll, and most of their conditions are no deadlines. |
+| An `isIdle` method for each class | Not built. It repeats each condition of `update`, and the copies would drift apart. |
+| Each `update` requests its next tick where it waits, and `hasElapsed` sets a deadline | Built. Most classes changed by one or two lines. |
+
+The risk is a forgotten request. So the simulation runs the other streams' ticks three times a second, and fails at the first message, task or timer that one starts. More often would hide a stale timestamp, which a tick refreshes.
+In the first run of all simulation tests it found one omission: the end of a session timer changes the targets' reserve. Two timestamps had relied on a tick every 25 ms, a member's progress and the start of the checkpoint interval.
+
+The periodic audit sent three fences for each idle stream every 10 s. A probe already carries the target's count of corruptions, so an audit without a closed segment now runs only if that is not 0.
+
+| Real run | Broker loops, cores |
+|---|---|
+| 6 idle streams | 0.05 to 0.06 |
+| 20,000 idle streams | 0.06 to 0.08 |
+
+## Quiet streams
+
+With one record a second on each of 20,000 streams, offload was the whole load.
+
+| Real run | Requests to the store a second | Broker loops, cores | All six brokers, cores |
+|---|---|---|---|
+| An object of each stream every 5 s | 11,000 to 12,000 | 0.68 to 0.85 | 12 |
+| In turn, one queue; only markers of starts ran | 220 | 0.33 to 0.42 | 3.9 to 4.5 |
+| In turn, with a second queue for starts; first objects | 2,700 | 0.48 to 0.51 | 9.7, with busy compilers |
+
+One queue was a mistake: the starts of 20,000 new streams stood before every record for 83 s. A stream's first object costs about twelve requests, because it also proves the descriptor.
+
+The price is that a restore lacks up to 85 s of a quiet stream, and that its entries pin WAL files, which then spill. Objects that hold many streams would avoid both. They need a new format for objects, restore and verification, and were not built.
+
+## A zone's loss
+
+The first two real runs collapsed: single iterations outlasted the failure timeout, the new owners lost their streams, and 20,000 streams had 60,000 epochs after 16 s.
+The machine was too busy to separate causes, so I ran one group with 10,000 streams in the simulation, with each task's real CPU time as simulated time.
+
+| Version | Result |
+|---|---|
+| Slices of metadata and ticks | Collapse. A third of the time went to scans of the active streams for each heartbeat, and producers repeated 50,000 closes a second. A client's request also applied its stream's pending metadata at once, which defeated the slices. |
+| Lists kept by events, paced retries, no such shortcut | The 3,334 takeovers completed within 1 s, with iterations of at most 32 ms. |
+
+The second version still showed iterations of 370 ms afterwards. Those were the simulated object store's listings, which scanned all keys and were charged to the broker.
+
+Rolls are still charged 1 MiB each. Their backlog ends within 10 s anyway, and a stream commits meanwhile, so a lower charge would only take time from the takeovers.
+
+## Metadata
+
+| Option | Bytes from each controller, 300 nodes and 4,000 watermarks a second |
+|---|---|
+| Whole streams from the zone's controller | 100 MB/s, by calculation |
+| Deltas of 28 bytes; targets get only their own | 5.8 MB/s in `ControllerScaleTest` |
+| Brokers get only their own too | About 0.3 MB/s, by calculation. Not built. |
+
+A broker answers admin reads from its copy, and checks the bucket for the latest object of any stream. With a partial copy, both would need a second version for "complete up to", and each round of confirmations would fetch the rest anyway.
+A target that skips a watermark holds an earlier committed state of that stream, which was always possible. It still gets every version, so rollback detection is unchanged.
+
+## The limit
+
+Release 0.3.0 refuses a creation at 4,096 streams while it replays the log. So the limit rises only with the feature level. A refused creation must stay refused when a delayed copy arrives, so the state records the version of the finalization.

@@ -91,7 +91,8 @@ final class BrokerLink {
     this.trafficClass = trafficClass;
     this.linksByClass = linksByClass;
     this.sessions = sessions;
-    this.retries = new PermitQueue(RETRY_INTERVAL_NANOS, RETRY_BURST_COUNT, eventLoop.getTimeNanos());
+    this.retries =
+        new PermitQueue(RETRY_INTERVAL_NANOS, RETRY_BURST_COUNT, eventLoop.getTimeNanos());
     this.reconnectNanos = eventLoop.getTimeNanos() - FLAPPING_WINDOW_NANOS;
     var listener = new LinkListener();
     this.link =
