@@ -35,6 +35,18 @@ Findings on the way:
 - **A restart stores its descriptor before its proposal.** I tried to leave that to the next epoch, and seed 9 of the random simulation then found a gap in the standby's bucket.
 - A checkpoint's `offloadedIndex` describes the primary's bucket. In the standby's bucket it can only make `verify` and `restore` ignore a watermark marker, and so call an unfinished upload a gap.
 
+## Decisions for the promotion
+
+| Question | Chosen, and why |
+|---|---|
+| One change for all streams, or a mark that each owner acts on? | A mark. A loss that starts in any state of a stream needs special cases for an empty chain. A serving mirror already ends its generation for the primary's origins, so the promotion is the same proposal. |
+| Where is the mark? | In a tombstone, like the skipped ids after a loss of metadata. It needs no new field in `MetadataUpdate`. The terms below should replace it. |
+| The outcome of a missing write | `DATA_LOST` for every epoch of the old primary. An epoch's summary does not say whether the cut has ended it, and a false "rejected" makes a gateway send an order twice. The price is that a true rejection becomes `DATA_LOST` too. |
+| Positions below the cut | They fail too, because a position names its incarnation. The lineage below would let them continue. |
+| A running primary | A broker that it has answered within 2 s refuses. That catches the wrong address and the forgotten step, and proves nothing in a partition. |
+
+One case is open. An owner stores the descriptor of a restart that passes an origin of the primary, and fails before its proposal. If the cluster is promoted before the next owner has repeated that restart, the descriptor can stay the last in key order. The cluster is correct, but `verify` and `restore` would use that descriptor.
+
 ## The model
 
 `spec/standby.pml` found one fault in my design of the switchover. The new primary's unfenced mirror owner copied the origin of a concurrent promotion of the old one, and then both wrote to one generation.
@@ -57,7 +69,7 @@ A mirror must suspend producer sessions, so that the client tries the other regi
 **The old primary returns.** Brokers of both clusters keep reading their peer's metadata. One that sees a primary with a higher term proposes to fence its own cluster: every stream gets a `Mirror` and the next epoch, and no feed.
 A client remembers the highest term that it has seen, and refuses a lower one. Until they meet, both primaries acknowledge writes at the same offsets, in different generations.
 
-**Failback.** Each origin needs a random id, which a mirror copies, since a promotion and a loss can have the same end (`ORIGIN_HAS_IDENTITY`). A position then needs that id instead of the generation's number.
+**Failback.** A promotion must skip the stream ids that the old primary may have assigned, which it does not yet. Each origin needs a random id, which a mirror copies, since a promotion and a loss can have the same end (`ORIGIN_HAS_IDENTITY`). A position then needs that id instead of the generation's number.
 The common history ends at the first origin that either side lacks. A command exports the records after it, and only then allows the truncation. To truncate, the owner uploads the entries from the last object boundary up to that end,
 because an origin ignores an object that passes it, and proposes the peer's origins with that watermark. The same steps repair a standby that has diverged. The hard part is a cluster with an origin of its own to remove: its objects are in the index range that the peer's generation uses.
 So they must be deleted, and the deletion confirmed, before the feed starts, or the new origin must skip a multiple of 2^40 that depends on the term.

@@ -417,6 +417,7 @@ public final class BrokerNode implements Node {
       connections.reportBrokersChange(update);
       feeds.handleMetadataUpdate(update);
       settingsSync.handleMetadataUpdate(update);
+      context.standby().handleMetadataUpdate();
       deletionFences.handleMetadataUpdate(update);
       deletedStreamCleaner.handleMetadataUpdate(update);
       checkDrained();

@@ -148,6 +148,13 @@ final class RequestRouter {
     switch (adminCommand) {
       case ControllerCommand command -> controllerCommands.executeCommand(command, callback);
       case DescribeCluster command -> clusterReads.describeCluster(command, callback);
+      case Command.PromoteStandby _
+          when broker.metadata().isStandby() && broker.standby().getPrimary().isAnswering() ->
+          callback.accept(
+              new Failure(
+                  ErrorCode.PRECONDITION_FAILED,
+                  "the primary still answers broker %s: stop it first, or both clusters would take appends"
+                      .formatted(broker.self().nodeId())));
       // Until the first mirror exists, the controllers do not know that the cluster is a standby.
       case Command.CreateStream _, Command.CreateStreamInOrder _
           when broker.standby().getPrimary().isConfigured() && broker.metadata().isUnused() ->

@@ -121,6 +121,16 @@ public interface Admin {
   CompletableFuture<Void> skipExpiredRecordsAsync(String streamName);
 
   /**
+   * Makes a standby cluster a primary. <b>The records that it has not copied are lost, and new
+   * records reuse their offsets.</b> A stream takes appends once its description has {@code
+   * takeoverComplete} without {@code mirror}. Fails with {@code PRECONDITION_FAILED} while the
+   * primary answers, or if the cluster has never been a standby.
+   */
+  void promoteStandby();
+
+  CompletableFuture<Void> promoteStandbyAsync();
+
+  /**
    * Moves the work of a broker or target to other nodes, and keeps it away across restarts. Returns
    * at once; {@link #getClusterStatus} shows the progress. Fails with {@code PRECONDITION_FAILED}
    * unless two zones have another active node of the same role.

@@ -18,7 +18,8 @@ public final class OrderbusException extends RuntimeException {
     PRECONDITION_FAILED,
     /**
      * After a restore or an accepted loss of records, the stream's offsets may have been reused.
-     * Also for a saved position of another stream or cluster.
+     * Also for a saved position of another stream or cluster, and for the outcome of a write that a
+     * promoted standby lacks.
      */
     DATA_LOST,
     LIMIT_EXCEEDED,

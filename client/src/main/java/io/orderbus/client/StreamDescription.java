@@ -19,6 +19,7 @@ import java.util.Optional;
  * @param startOffset the first retained offset
  * @param resumedOffsets where it continued after each restore or accepted loss, oldest first. New
  *     records have reused the offsets from there on.
+ * @param mirror whether it belongs to a standby cluster, and takes no appends
  */
 public record StreamDescription(
     String name,
@@ -32,4 +33,5 @@ public record StreamDescription(
     long offloadedOffset,
     Optional<Duration> retention,
     long startOffset,
-    List<Long> resumedOffsets) {}
+    List<Long> resumedOffsets,
+    boolean mirror) {}

@@ -110,10 +110,11 @@ class RequestTest extends SimulatedClientTestBase {
             500,
             Optional.empty(),
             0,
-            List.of());
+            List.of(),
+            false);
     var orders =
         new StreamDescription(
-            "orders", 2, "", "", "", 0, false, List.of(), 0, Optional.empty(), 0, List.of());
+            "orders", 2, "", "", "", 0, false, List.of(), 0, Optional.empty(), 0, List.of(), false);
     var broker =
         new NodeDescription(
             "broker-0",

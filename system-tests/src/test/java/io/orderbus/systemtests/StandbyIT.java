@@ -34,7 +34,7 @@ class StandbyIT {
   }
 
   @Test
-  void standbyServesPrimaryRecordsToSameCertificates() throws IOException {
+  void standbyServesSameCertificatesAndIsPromoted() throws IOException {
     int basePort = Ports.findFreeRange(2 * PORTS_PER_REGION);
     Region primary = new Region("cluster.yaml", "", basePort);
     Region standby = new Region("standby.yaml", "standby-", basePort + PORTS_PER_REGION);
@@ -64,9 +64,21 @@ class StandbyIT {
     assertThat(refusal.stderr()).contains("this cluster is a read-only standby");
     assertThat(refusal.exitCode()).isNotZero();
 
+    assertThat(standby.runClient("admin", "", "cluster", "promote", "--force").stderr())
+        .contains("the primary still answers");
+
     primary.killServers();
     standby.waitForStatus("DEGRADED", "[standby_lagging] orders");
     assertThat(standby.consumeRecords(3)).isEqualTo("1\n2\n3\n");
+
+    assertThat(
+            standby
+                .runClient("admin", "", "cluster", "promote", "--force")
+                .assertSuccess()
+                .stdout())
+        .containsPattern("orders +1 +3\\n");
+    standby.produceRecords("4\n").assertSuccess();
+    assertThat(standby.consumeRecords(4)).isEqualTo("1\n2\n3\n4\n");
   }
 
   private Path getVenue() {

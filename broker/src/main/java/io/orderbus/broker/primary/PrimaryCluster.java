@@ -35,6 +35,7 @@ import java.util.function.LongSupplier;
 public final class PrimaryCluster {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final EventLoop eventLoop;
   private final ClusterMetadata localMetadata;
@@ -80,9 +81,14 @@ public final class PrimaryCluster {
     }
   }
 
-  /** Returns whether this broker's configuration names a primary. */
+  /** Returns whether this broker's configuration names a primary, which a promotion overrides. */
   public boolean isConfigured() {
-    return !addresses.isEmpty();
+    return !addresses.isEmpty() && !localMetadata.isPromoted();
+  }
+
+  /** Returns whether the last read of the primary's metadata has succeeded, and is recent. */
+  public boolean isAnswering() {
+    return hasMetadata() && readFailure.isEmpty() && getMetadataAgeNanos() < ANSWER_TIMEOUT_NANOS;
   }
 
   /** Calls {@code listener} with the id of each stream that changes in the primary. */
@@ -177,6 +183,11 @@ public final class PrimaryCluster {
   }
 
   private void pollMetadata() {
+    if (!isConfigured()) {
+      metadataLinks.forEach(PrimaryLink::close);
+      linksByBrokerId.values().forEach(PrimaryLink::close);
+      return;
+    }
     // The check of the primary's incarnation needs this cluster's metadata.
     if (localMetadata.getVersion() == 0) {
       lastReadNanos = eventLoop.getTimeNanos();

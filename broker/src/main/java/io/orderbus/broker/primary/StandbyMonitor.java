@@ -21,7 +21,7 @@ import java.util.function.Consumer;
 public final class StandbyMonitor {
   /** A mirror that this broker owns. */
   public interface Member {
-    /** The stream's metadata has changed in the primary. */
+    /** The stream's metadata has changed in the primary, or this cluster was promoted. */
     void handlePrimaryChange();
 
     Lag computeLag();
@@ -42,6 +42,8 @@ public final class StandbyMonitor {
   private final ClusterClock clock;
   private final Map<Integer, Member> membersByStreamId = new HashMap<>();
   private final Set<Member> laggingMembers = new LinkedHashSet<>();
+
+  private boolean promotionAnnounced;
 
   public StandbyMonitor(
       PrimaryCluster primary, SettingsSync settings, ClusterMetadata metadata, ClusterClock clock) {
@@ -66,6 +68,13 @@ public final class StandbyMonitor {
 
   public PrimaryCluster getPrimary() {
     return primary;
+  }
+
+  public void handleMetadataUpdate() {
+    if (metadata.isPromoted() && !promotionAnnounced) {
+      promotionAnnounced = true;
+      membersByStreamId.values().forEach(Member::handlePrimaryChange);
+    }
   }
 
   /** Adds a mirror that has not caught up. */

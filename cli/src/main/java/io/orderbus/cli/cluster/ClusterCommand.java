@@ -7,13 +7,14 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "cluster",
-    description = "Set up, inspect and upgrade a cluster.",
+    description = "Set up, inspect, upgrade and promote a cluster.",
     subcommands = {
       InitCommand.class,
       CheckCommand.class,
       CertificateCommand.class,
       StatusCommand.class,
       FinalizeUpgradeCommand.class,
+      PromoteCommand.class,
     },
     footer = "%nExample:%n  ./orderbus cluster status --local /tmp/bus")
 public final class ClusterCommand {}

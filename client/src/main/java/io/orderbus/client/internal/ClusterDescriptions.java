@@ -70,6 +70,7 @@ final class ClusterDescriptions {
             .filter(millis -> millis != Retention.FOREVER)
             .map(Duration::ofMillis),
         stream.getRetainedStart().offset(),
-        stream.getResumedOffsets());
+        stream.getResumedOffsets(),
+        stream.isMirror());
   }
 }

@@ -275,6 +275,19 @@ final class DefaultAdmin implements Admin {
   }
 
   @Override
+  public void promoteStandby() {
+    operations.awaitResult(this::promoteStandbyAsync);
+  }
+
+  @Override
+  public CompletableFuture<Void> promoteStandbyAsync() {
+    return readMetadata(
+        Command.DescribeCluster.ofVersion(),
+        (operation, cluster) ->
+            executeCommand(operation, new Command.PromoteStandby(cluster.update().version())));
+  }
+
+  @Override
   public void drainNode(String nodeId) {
     operations.awaitResult(() -> drainNodeAsync(nodeId));
   }

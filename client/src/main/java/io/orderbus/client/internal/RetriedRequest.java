@@ -188,6 +188,9 @@ final class RetriedRequest implements Cancellable {
 
   /** Only the controllers' log orders all attempts of an operator's command. */
   private boolean refusesOnlyOneAttempt(Result.Failure failure) {
+    if (command instanceof Command.PromoteStandby) {
+      return true;
+    }
     if (command instanceof Command.OperatorCommand || command instanceof Command.DeleteSnapshot) {
       return failure.code() == ErrorCode.PERMISSION_DENIED;
     }

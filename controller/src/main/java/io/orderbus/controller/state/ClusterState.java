@@ -9,6 +9,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.OperatorCommand;
+import io.orderbus.protocol.message.Command.PromoteStandby;
 import io.orderbus.protocol.message.Command.PutMirror;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.ErrorCode;
@@ -38,7 +39,8 @@ public final class ClusterState {
   private final ChainBudget chainBudget = new ChainBudget();
   private final NodeTransitions nodeTransitions = new NodeTransitions(metadata);
   private final OperatorTransitions operatorTransitions =
-      new OperatorTransitions(metadata, this::decideCreation, this::getStreamLimit);
+      new OperatorTransitions(
+          metadata, this::decideCreation, this::getStreamLimit, () -> creationNonces.size() + 1);
 
   private long incarnation = Incarnation.UNKNOWN;
   private long lastCommandVersion;
@@ -123,6 +125,8 @@ public final class ClusterState {
               } else if (change instanceof ApplyCommandInOrder(PutMirror command)) {
                 int skippedIdCount = Math.max(0, command.streamId() - creationNonces.size());
                 creationNonces.addAll(Collections.nCopies(skippedIdCount, 0L));
+              } else if (change instanceof ApplyCommandInOrder(PromoteStandby _)) {
+                creationNonces.add(0L);
               }
             });
   }

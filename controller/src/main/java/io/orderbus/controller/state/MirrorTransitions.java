@@ -65,6 +65,21 @@ final class MirrorTransitions {
         version);
   }
 
+  /** The tombstone takes the next stream id, so one record changes the whole cluster. */
+  static Decision promoteStandby(ClusterMetadata metadata, int nextStreamId, long nextVersion) {
+    if (metadata.isPromoted()) {
+      return Decision.DONE;
+    }
+    if (!metadata.isStandby()) {
+      return Decision.createRefusal("this cluster is not a standby, or has not copied any stream");
+    }
+    long version = MetadataLossTransitions.getCreationVersion(nextStreamId, nextVersion);
+    return new Decision.PutStream(
+        new StreamMetadata(nextStreamId, "promotion", 0, "", 0, List.of(), 0, 0, version)
+            .withAttribute(new StreamAttribute.Deleted(/* objectDeletionPending= */ true), version)
+            .withAttribute(new StreamAttribute.Promotion(), version));
+  }
+
   static Decision skipExpiredRecords(StreamMetadata stream, long version) {
     if (!stream.isMirror()) {
       return Decision.createRefusal("this cluster is not a standby");
@@ -77,7 +92,7 @@ final class MirrorTransitions {
 
   /** Returns the stream after its owner's {@code change}, if the conditions hold. */
   static Optional<StreamMetadata> applyChange(
-      StreamMetadata stream, MirrorChange change, long version) {
+      ClusterMetadata metadata, StreamMetadata stream, MirrorChange change, long version) {
     if (!stream.isMirror() || stream.isLossAccepted()) {
       return Optional.empty();
     }
@@ -102,8 +117,17 @@ final class MirrorTransitions {
                       .withAttribute(new Origins(origins), version)
                       .withAttribute(new RetainedStart(start), version))
               : Optional.empty();
-      case EndGeneration() -> Optional.of(OperatorTransitions.startLoss(stream, version));
+      case EndGeneration() ->
+          Optional.of(
+              OperatorTransitions.startLoss(
+                  metadata.isPromoted() ? endMirror(stream, version) : stream, version));
     };
+  }
+
+  private static StreamMetadata endMirror(StreamMetadata stream, long version) {
+    return stream
+        .withoutAttribute(Mirror.class, version)
+        .withAttribute(new StreamAttribute.FormerMirror(stream.getOrigins().size()), version);
   }
 
   private static Mirror getMirror(StreamMetadata stream) {

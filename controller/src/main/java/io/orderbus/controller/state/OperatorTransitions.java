@@ -11,6 +11,7 @@ import io.orderbus.protocol.message.Command.DeleteMirror;
 import io.orderbus.protocol.message.Command.DeleteStream;
 import io.orderbus.protocol.message.Command.MoveStream;
 import io.orderbus.protocol.message.Command.OperatorCommand;
+import io.orderbus.protocol.message.Command.PromoteStandby;
 import io.orderbus.protocol.message.Command.PutMirror;
 import io.orderbus.protocol.message.Command.SetNodeMode;
 import io.orderbus.protocol.message.Command.SetPreferredZone;
@@ -41,6 +42,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
+import java.util.function.IntSupplier;
 import java.util.function.LongToIntFunction;
 
 /**
@@ -57,10 +59,14 @@ final class OperatorTransitions {
   /** Returns the stream limit at a metadata version. */
   private final LongToIntFunction streamLimits;
 
+  private final IntSupplier nextStreamId;
+
   OperatorTransitions(
       ClusterMetadata metadata,
       BiFunction<CreateStream, Long, Decision> creationDecider,
-      LongToIntFunction streamLimits) {
+      LongToIntFunction streamLimits,
+      IntSupplier nextStreamId) {
+    this.nextStreamId = nextStreamId;
     this.streamLimits = streamLimits;
     this.metadata = metadata;
     this.creationDecider = creationDecider;
@@ -87,6 +93,8 @@ final class OperatorTransitions {
   Decision decideCommand(OperatorCommand command, long version) {
     return switch (command) {
       case CreateStreamInOrder create -> createStream(create, version);
+      case PromoteStandby _ ->
+          MirrorTransitions.promoteStandby(metadata, nextStreamId.getAsInt(), version);
       case PutMirror put -> MirrorTransitions.putMirror(metadata, put, version);
       case SetNodeMode change -> new NodeTransitions(metadata).setMode(change, version);
       case StreamOperatorCommand change ->
@@ -100,7 +108,8 @@ final class OperatorTransitions {
   /** A stream that is being deleted needs no version, since it refuses every command. */
   private Optional<Decision> recordCommandVersion(OperatorCommand command, long version) {
     return switch (command) {
-      case CreateStreamInOrder _, SnapshotChange _, PutMirror _ -> Optional.empty();
+      case CreateStreamInOrder _, SnapshotChange _, PutMirror _, PromoteStandby _ ->
+          Optional.empty();
       case SetNodeMode change ->
           new NodeTransitions(metadata).recordCommandVersion(change, version);
       case StreamOperatorCommand change ->
@@ -169,7 +178,7 @@ final class OperatorTransitions {
           new Decision.Answer(Result.Failure.createStandbyRefusal());
       case DeleteStream delete -> startDeletion(stream, delete.deleteObjects(), version);
       case DeleteMirror _ ->
-          stream.isMirror()
+          metadata.isStandby()
               ? startDeletion(stream, /* deleteObjects= */ true, version)
               : Decision.createRefusal("this cluster is not a standby");
       case SkipExpiredRecords _ -> MirrorTransitions.skipExpiredRecords(stream, version);

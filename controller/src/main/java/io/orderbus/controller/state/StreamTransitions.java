@@ -82,7 +82,7 @@ final class StreamTransitions {
           assessLoss(stream, assessment, version)
               .map(assessed -> MetadataLossTransitions.endLoss(assessed, version));
       case AdoptArchive adoption -> MetadataLossTransitions.adoptArchive(stream, adoption, version);
-      case MirrorChange change -> MirrorTransitions.applyChange(stream, change, version);
+      case MirrorChange change -> MirrorTransitions.applyChange(metadata, stream, change, version);
       case AdvanceRetentionClock advance ->
           RetentionTransitions.advanceClock(stream, advance, version);
       case AdvanceWatermark advance ->

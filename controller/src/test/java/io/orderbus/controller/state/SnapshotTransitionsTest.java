@@ -82,7 +82,7 @@ final class SnapshotTransitionsTest {
 
     stream =
         ((Decision.PutStream)
-                new OperatorTransitions(metadata, (_, _) -> Decision.DONE, _ -> 0)
+                new OperatorTransitions(metadata, (_, _) -> Decision.DONE, _ -> 0, () -> 1)
                     .decideCommand(new AcceptLoss(10, 1, stream.getOpenSegmentId()), 11))
             .stream();
 

@@ -41,7 +41,7 @@ public final class Permissions {
       case Command.DeleteStream delete -> new RightById(Action.ADMINISTER, delete.streamId());
       case Command.AcceptLoss accept -> new RightById(Action.ADMINISTER, accept.streamId());
       case Command.SetNodeMode _, Command.DeclareControllerLost _ -> Right.ADMINISTER_CLUSTER;
-      case Command.FinalizeUpgrade _ -> Right.ADMINISTER_CLUSTER;
+      case Command.FinalizeUpgrade _, Command.PromoteStandby _ -> Right.ADMINISTER_CLUSTER;
       case Command.PutMirror _, Command.DeleteMirror _ -> Sender.BROKER;
       case Command.SkipExpiredRecords skip -> new RightById(Action.ADMINISTER, skip.streamId());
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());

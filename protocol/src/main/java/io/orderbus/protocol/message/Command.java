@@ -677,4 +677,12 @@ public sealed interface Command {
   @Since(4)
   @TypeId(243)
   record SkipExpiredRecords(long baseVersion, int streamId) implements StreamOperatorCommand {}
+
+  /**
+   * Makes a standby cluster a primary. Its streams take appends once each has ended its generation.
+   * A broker refuses it while the primary answers.
+   */
+  @Since(4)
+  @TypeId(244)
+  record PromoteStandby(long baseVersion) implements OperatorCommand {}
 }

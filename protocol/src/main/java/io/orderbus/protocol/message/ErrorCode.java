@@ -23,7 +23,10 @@ public enum ErrorCode {
   /** The answer needs retained entries that are missing, corrupt or archived. */
   UNREADABLE,
 
-  /** The command names a position from before a restore or an accepted loss. */
+  /**
+   * The command names a position from before a restore or an accepted loss, or a write that a
+   * promoted standby lacks.
+   */
   @Since(value = 4, fallback = "PRECONDITION_FAILED")
   DATA_LOST
 }

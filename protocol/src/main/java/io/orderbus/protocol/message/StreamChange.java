@@ -166,8 +166,9 @@ public sealed interface StreamChange {
   record RestartMirror(List<Origin> origins, LogPosition start) implements MirrorChange {}
 
   /**
-   * The log has reached the end of an origin of the primary. Accepts a loss, whose assessment then
-   * finds that nothing is lost, and adds the same origin.
+   * Accepts a loss, whose assessment then finds that nothing is lost, and adds an origin at the end
+   * of the log. That repeats an origin of the primary. In a promoted cluster, the stream is no
+   * mirror afterwards.
    */
   @Since(4)
   @TypeId(244)

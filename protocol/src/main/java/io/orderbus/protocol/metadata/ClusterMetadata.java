@@ -66,6 +66,7 @@ public final class ClusterMetadata {
   private int featureLevel = SchemaVersions.OLDEST;
   private BucketGeneration bucketGeneration = BucketGeneration.NONE;
   private long primaryIncarnation = Incarnation.UNKNOWN;
+  private boolean promoted;
 
   /** Applies {@code update}, unless it is outdated or leaves a gap. Returns whether it did. */
   public boolean apply(MetadataUpdate update) {
@@ -133,12 +134,17 @@ public final class ClusterMetadata {
 
   /** Returns whether the cluster's streams are mirrors of another cluster's. */
   public boolean isStandby() {
-    return primaryIncarnation != Incarnation.UNKNOWN;
+    return getPrimaryIncarnation() != Incarnation.UNKNOWN;
+  }
+
+  /** Returns whether the cluster was a standby. Some of its streams may still be mirrors. */
+  public boolean isPromoted() {
+    return promoted;
   }
 
   /** Returns the cluster that a standby follows, or else {@link Incarnation#UNKNOWN}. */
   public long getPrimaryIncarnation() {
-    return primaryIncarnation;
+    return promoted ? Incarnation.UNKNOWN : primaryIncarnation;
   }
 
   /** Returns whether the cluster has never had a stream, so that it can still become a standby. */
@@ -357,6 +363,7 @@ public final class ClusterMetadata {
   /** A tombstone keeps the name and the version of its deletion. */
   private void putTombstone(StreamMetadata tombstone) {
     int streamId = tombstone.streamId();
+    promoted |= tombstone.findAttribute(StreamAttribute.Promotion.class).isPresent();
     deletedStreamsById.put(streamId, tombstone);
     deletedStreamIdsByName.computeIfAbsent(tombstone.name(), name -> new TreeSet<>()).add(streamId);
     tombstone

@@ -202,4 +202,20 @@ public sealed interface StreamAttribute {
       return new Mirror(primaryIncarnation, settingsVersion, primaryZone, newPhase);
     }
   }
+
+  /**
+   * Marks the tombstone that the promotion of a standby cluster adds. The cluster is a primary from
+   * then on, and the owner of each mirror ends its generation.
+   */
+  @Since(4)
+  @TypeId(242)
+  record Promotion() implements StreamAttribute {}
+
+  /**
+   * The stream was a mirror until the origin at {@code originIndex}. Its primary may have committed
+   * any write of an earlier epoch that it lacks.
+   */
+  @Since(4)
+  @TypeId(243)
+  record FormerMirror(int originIndex) implements StreamAttribute {}
 }

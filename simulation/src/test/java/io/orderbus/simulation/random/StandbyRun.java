@@ -16,6 +16,7 @@ import io.orderbus.transport.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
@@ -30,6 +31,7 @@ import org.slf4j.LoggerFactory;
 final class StandbyRun {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyRun.class);
   private static final double RETENTION_PROBABILITY = 0.3;
+  private static final double PROMOTION_PROBABILITY = 0.4;
 
   private final Sampler sampler;
   private final SimulatedCluster primary;
@@ -82,15 +84,20 @@ final class StandbyRun {
     replaceLinkFault();
     primary.runFor(Duration.ofSeconds(sampler.drawInt(3, 9)));
 
-    workload.stopProducerChanges();
     linkTimer.cancel();
     linkFault.cancel();
+    Optional<PromotionCheck> promotion = Optional.empty();
+    if (sampler.drawBoolean(PROMOTION_PROBABILITY)) {
+      promotion = Optional.of(new PromotionCheck(regions, sampler, standbyReaders));
+      primary.runFor(Duration.ofSeconds(sampler.drawInt(3, 6)));
+    }
+    workload.stopProducerChanges();
     schedules.forEach(FaultSchedule::healAllFaults);
     primary.runFor(Duration.ofSeconds(5));
     workload.stopRequests();
     primary.verifyHistories();
     injectors.forEach(injector -> injector.getClockFaults().correctAllClocks());
-    verifyStandby();
+    promotion.ifPresentOrElse(PromotionCheck::verifyPromotion, this::verifyStandby);
     return new RandomRun.Summary(
         /* traceHash= */ 0,
         primary.getTimeNanos(),

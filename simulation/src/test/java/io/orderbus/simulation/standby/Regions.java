@@ -10,6 +10,7 @@ import io.orderbus.archive.ObjectKey;
 import io.orderbus.archive.StreamDescriptor;
 import io.orderbus.broker.BrokerNode;
 import io.orderbus.broker.offline.MapBucket;
+import io.orderbus.client.Admin;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
 
@@ -34,15 +36,44 @@ public final class Regions {
 
   /** Starts the standby of {@code primary}. */
   public Regions(SimulatedCluster primary) {
+    this(primary, "standby-");
+  }
+
+  /** The same, with {@code namePrefix} before the names of its hosts. */
+  public Regions(SimulatedCluster primary, String namePrefix) {
     this.primary = primary;
     Predicate<Host> isRemote = host -> !primary.hasHost(host);
     primary.getNetworkFaults().addDelay(primary::hasHost, isRemote, () -> ONE_WAY_DELAY_NANOS);
     primary.getNetworkFaults().addDelay(isRemote, primary::hasHost, () -> ONE_WAY_DELAY_NANOS);
-    this.standby = primary.startStandby("standby-");
+    this.standby = primary.startStandby(namePrefix);
   }
 
   public Cancellable cutLink() {
     return primary.getNetworkFaults().cutBothWays(primary::hasHost, standby::hasHost);
+  }
+
+  /**
+   * Promotes the standby as soon as it permits that, and waits until every stream takes appends.
+   */
+  public void promoteStandby() {
+    Admin admin = standby.startClient("a").getClient().getAdmin();
+    long deadlineNanos = primary.getTimeNanos() + TIMEOUT.toNanos();
+    CompletableFuture<Void> promotion;
+    do {
+      assertThat(primary.getTimeNanos()).as("time of a promotion").isLessThan(deadlineNanos);
+      promotion = admin.promoteStandbyAsync();
+      primary.waitUntil("an answer to the promotion", TIMEOUT, promotion::isDone);
+    } while (promotion.isCompletedExceptionally());
+    waitForPromotedStreams();
+  }
+
+  public void waitForPromotedStreams() {
+    primary.waitUntil(
+        "every stream takes appends",
+        TIMEOUT,
+        () ->
+            standby.getMetadata().getStreams().stream()
+                .allMatch(stream -> !stream.isMirror() && stream.isTakeoverComplete()));
   }
 
   public void waitForMirror(String streamName) {

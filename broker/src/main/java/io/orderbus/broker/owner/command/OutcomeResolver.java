@@ -12,6 +12,8 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.WriteCommitted;
 import io.orderbus.protocol.message.Result.WriteNotCommitted;
+import io.orderbus.protocol.metadata.StreamAttribute;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -66,8 +68,30 @@ final class OutcomeResolver {
     step.start(producer);
   }
 
+  /**
+   * A producer epoch is at least its index, so those of the promoted cluster are above its origin.
+   */
+  private boolean mayBeLostByPromotion(QueryOutcome query, Optional<EpochSummary> found) {
+    StreamMetadata metadata = stream.getMetadata();
+    return metadata
+        .findAttribute(StreamAttribute.FormerMirror.class)
+        .map(former -> metadata.getOrigins().get(former.originIndex()).getNextStart().index())
+        .filter(
+            startIndex ->
+                found.isEmpty()
+                    || (query.producerEpoch() < startIndex
+                        && query.sequence() > found.get().lastSequence()))
+        .isPresent();
+  }
+
   private void handleEpoch(QueryOutcome query, Optional<EpochSummary> found, Search search) {
-    if (found.isEmpty() || query.sequence() < found.get().firstSequence()) {
+    if (mayBeLostByPromotion(query, found)) {
+      search.complete(
+          new Failure(
+              ErrorCode.DATA_LOST,
+              "the write is not in stream %s, but the primary before the promotion may have committed it"
+                  .formatted(stream.getMetadata().name())));
+    } else if (found.isEmpty() || query.sequence() < found.get().firstSequence()) {
       search.complete(
           new Failure(
               ErrorCode.INVALID_ARGUMENT,

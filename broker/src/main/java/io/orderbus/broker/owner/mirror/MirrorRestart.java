@@ -55,7 +55,17 @@ final class MirrorRestart implements Feed.Listener, Cancellable {
       LogPosition start = source.getRetainedStart();
       feed = primary.startFeed(source, start, this).orElse(null);
       change = feed == null ? null : new RestartMirror(listEarlierOrigins(source), start);
-    } else if (change != null && stored) {
+    }
+    proposeIfStored();
+  }
+
+  /** Returns whether the primary has sent the checkpoint of the running attempt. */
+  boolean hasCheckpoint() {
+    return change != null && feed == null && !cancelled;
+  }
+
+  void proposeIfStored() {
+    if (change != null && stored) {
       proposer.propose(change);
     }
   }

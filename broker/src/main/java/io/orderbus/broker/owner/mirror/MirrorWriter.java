@@ -100,7 +100,9 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     offload.endObjectIfDue(needsSpace);
     stopProblem = null;
     StreamMetadata source = primary.findStream(stream.getStreamId()).orElse(null);
-    if (source == null) {
+    if (stream.broker().metadata().isPromoted()) {
+      completePromotion();
+    } else if (source == null) {
       stopFeed(
           primary.hasMetadata() ? "the primary has no such stream" : "its metadata is unknown");
     } else if (restart != null) {
@@ -200,10 +202,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     }
     offload.followRetention(source);
     if (history.isAtOriginEnd()) {
-      stopFeed("it repeats a restore or an accepted loss of the primary");
-      if (log.getCommitIndex() == log.getLastIndex()) {
-        proposer.propose(new EndGeneration());
-      }
+      endGeneration("it repeats a restore or an accepted loss of the primary");
     } else if (!canStore) {
       // Its entries would hold the credit that other streams need.
       stopFeed("this cluster cannot store its entries");
@@ -215,6 +214,25 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
       handleExpiry(source);
     } else {
       startFeed(source, history);
+    }
+  }
+
+  /** A restart that has begun to change the bucket needs no primary, and ends first. */
+  private void completePromotion() {
+    if (restart != null && restart.hasCheckpoint()) {
+      restart.proposeIfStored();
+    } else {
+      endGeneration("the cluster was promoted");
+    }
+  }
+
+  private void endGeneration(String cause) {
+    stopFeed(cause);
+    if (restart != null) {
+      restart.cancel();
+    }
+    if (log.getCommitIndex() == log.getLastIndex()) {
+      proposer.propose(new EndGeneration());
     }
   }
 

@@ -1,0 +1,76 @@
+package io.orderbus.cli.cluster;
+
+import io.orderbus.cli.client.ClusterOptions;
+import io.orderbus.cli.console.ForceOption;
+import io.orderbus.cli.console.Output;
+import io.orderbus.cli.console.WaitOption;
+import io.orderbus.client.Admin;
+import io.orderbus.client.OrderbusClient;
+import io.orderbus.client.StreamDescription;
+import io.orderbus.server.process.ExitCode;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+@Command(
+    name = "promote",
+    description = {
+      "Make a standby cluster a primary, and print the offset at which each stream continues.",
+      "This loses the records that the standby has not copied. Stop the old primary first."
+    },
+    footer = "%nExample:%n  ./orderbus cluster promote --force --bootstrap 10.1.1.2:7100")
+final class PromoteCommand implements Callable<Integer> {
+  /** One row of the result, with a null {@code endOffset} while the stream takes no appends. */
+  record PromotedStream(String name, int streamId, @Nullable Long endOffset) {}
+
+  @Mixin ForceOption force;
+  @Mixin WaitOption wait;
+  @Mixin ClusterOptions cluster;
+  @Mixin Output output;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    force.requireConfirmation(
+        "The records that this standby has not copied would be lost, and new records would reuse their offsets."
+            + " Nothing stops the old primary from taking appends too, so it must never start again as it is.");
+    try (OrderbusClient client = cluster.createClient()) {
+      Admin admin = client.getAdmin();
+      admin.promoteStandby();
+      List<StreamDescription> streams =
+          wait.pollUntilDone(output, admin::listStreams, PromoteCommand::findPendingWork);
+      // A stream that was created after the promotion has no resumed offset.
+      output.printTable(
+          streams.stream()
+              .filter(stream -> isPending(stream) || !stream.resumedOffsets().isEmpty())
+              .map(
+                  stream ->
+                      new PromotedStream(
+                          stream.name(),
+                          stream.streamId(),
+                          isPending(stream) ? null : stream.resumedOffsets().getLast()))
+              .toList());
+      Optional<String> pendingWork = findPendingWork(streams);
+      output.printText(
+          pendingWork.orElse(
+              "the cluster is a primary. The old primary's records from each END_OFFSET on are lost."));
+      return (pendingWork.isPresent() ? ExitCode.IN_PROGRESS : ExitCode.SUCCESS).getValue();
+    }
+  }
+
+  private static boolean isPending(StreamDescription stream) {
+    return stream.mirror() || !stream.takeoverComplete();
+  }
+
+  private static Optional<String> findPendingWork(List<StreamDescription> streams) {
+    long pendingCount = streams.stream().filter(PromoteCommand::isPending).count();
+    return pendingCount == 0
+        ? Optional.empty()
+        : Optional.of(
+            "%d of %d streams take no appends yet; they need this cluster's targets and object store"
+                .formatted(pendingCount, streams.size()));
+  }
+}
