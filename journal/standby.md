@@ -23,6 +23,7 @@ preferred zones did not carry over. A venue's regulator asks for a loss close to
 | A loss in the primary | Truncate the mirror; stop | Stop. The records beyond the primary's cut were acknowledged, and the standby has the only copy. |
 | Crossing an origin | Copy the continuation; repeat the loss | Repeat it. `EndGeneration` starts the existing assessment, which offloads the tail and adds the same end, and every owner derives the same continuation. |
 | The first retained entry | A hold on the primary's retention; a restart of the mirror | A restart, which needs no state in the primary. The oldest records are the next to expire, so a first copy of many streams would nearly always hit an expiry. Hence the phase `COPYING`, in which a restart needs no operator. |
+| Snapshot ids | New ids; the same ids, recorded when copied; the same ids, recorded when they appear | The last. The sweep deletes any id that is below the last one and not listed, and copies finish out of order. So the mirror lists every live id of the primary as an upload at once. |
 | A linearizable end offset | Skip the proof; ask the controllers | Ask them, since a mirror cannot append a barrier. |
 
 Findings on the way:
@@ -74,6 +75,6 @@ The common history ends at the first origin that either side lacks. A command ex
 because an origin ignores an object that passes it, and proposes the peer's origins with that watermark. The same steps repair a standby that has diverged. The hard part is a cluster with an origin of its own to remove: its objects are in the index range that the peer's generation uses.
 So they must be deleted, and the deletion confirmed, before the feed starts, or the new origin must skip a multiple of 2^40 that depends on the term.
 
-**Snapshots.** The mirror's owner compares the two lists, reads the parts with `ReadSnapshotPart`, stores them in its own bucket, and records the snapshot with the same id once its watermark covers it. `AdvanceRetainedStart` must then stop at its oldest snapshot.
+**Renewal.** A mirror has no retention marks, so `SnapshotRenewal` would copy all its objects. It needs the primary's marks before a standby's bucket can have an expiry rule.
 
 **Not measured:** lag and the primary's latency at half the venue's peak. That needs a second region in the rig. I expect a feed to cost its owner as much as one more unfiltered reader.

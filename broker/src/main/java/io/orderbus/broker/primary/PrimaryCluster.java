@@ -3,7 +3,9 @@ package io.orderbus.broker.primary;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.log.SnapshotPart;
 import io.orderbus.protocol.message.Command.DescribeCluster;
+import io.orderbus.protocol.message.Command.ReadSnapshotPart;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.Failure;
@@ -25,6 +27,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
 
@@ -35,6 +38,7 @@ import java.util.function.LongSupplier;
 public final class PrimaryCluster {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
   private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
+  private static final long PART_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final EventLoop eventLoop;
@@ -49,9 +53,13 @@ public final class PrimaryCluster {
   /** They carry no entries, which would delay the metadata on a slow path. */
   private final List<PrimaryLink> metadataLinks = new ArrayList<>();
 
+  /** The same addresses, once a snapshot is copied. */
+  private final List<PrimaryLink> snapshotLinks = new ArrayList<>();
+
   private final Map<String, PrimaryLink> linksByBrokerId = new TreeMap<>();
 
   private int metadataLinkIndex;
+  private boolean snapshotCopyRunning;
   private long lastReadNanos;
   private String readFailure = "";
 
@@ -111,6 +119,38 @@ public final class PrimaryCluster {
                 linksByBrokerId.computeIfAbsent(
                     stream.ownerId(), _ -> createLink(owner.info().address())))
         .map(link -> link.startFeed(stream, start, listener));
+  }
+
+  /**
+   * Returns whether a stream may copy a snapshot now. One does at a time, which bounds the memory.
+   */
+  public boolean tryStartSnapshotCopy() {
+    if (snapshotLinks.isEmpty()) {
+      addresses.forEach(address -> snapshotLinks.add(createLink(address)));
+    }
+    if (snapshotCopyRunning
+        || snapshotLinks.stream().noneMatch(link -> link.getLink().isConnected())) {
+      return false;
+    }
+    snapshotCopyRunning = true;
+    return true;
+  }
+
+  public void endSnapshotCopy() {
+    snapshotCopyRunning = false;
+  }
+
+  /**
+   * Makes one attempt of the running copy, at the broker that answers the reads of the metadata.
+   */
+  public void readSnapshotPart(SnapshotPart part, Consumer<Result> callback) {
+    snapshotLinks
+        .get(metadataLinkIndex)
+        .getLink()
+        .call(
+            new ReadSnapshotPart(part.streamId(), part.snapshotId(), part.partIndex()),
+            PART_TIMEOUT_NANOS,
+            callback);
   }
 
   /** Returns whether this broker has read the primary's metadata at least once. */
@@ -185,6 +225,7 @@ public final class PrimaryCluster {
   private void pollMetadata() {
     if (!isConfigured()) {
       metadataLinks.forEach(PrimaryLink::close);
+      snapshotLinks.forEach(PrimaryLink::close);
       linksByBrokerId.values().forEach(PrimaryLink::close);
       return;
     }

@@ -88,7 +88,8 @@ public final class StandbyMonitor {
   }
 
   /**
-   * Records whether {@code member} has a feed, and has committed all that the feed has announced.
+   * Records whether {@code member} has a feed, has committed all that the feed has announced, and
+   * copies no snapshot.
    */
   public void setCaughtUp(Member member, boolean caughtUp) {
     if (caughtUp) {

@@ -164,7 +164,12 @@ public final class SnapshotService {
       StreamMetadata stream,
       StoreSnapshotPart store) {
     var part = new SnapshotPart(store.streamId(), store.snapshotId(), store.partIndex());
-    if (stream.getSnapshots().findUpload(store.producerName(), store.snapshotId()).isEmpty()) {
+    if (stream.isMirror()) {
+      request.complete(Failure.createStandbyRefusal());
+    } else if (stream
+        .getSnapshots()
+        .findUpload(store.producerName(), store.snapshotId())
+        .isEmpty()) {
       request.complete(Failure.createUploadEnded(store.producerName(), store.snapshotId()));
     } else if (part.partIndex() < 0 || part.partIndex() >= SnapshotPart.MAX_PART_COUNT) {
       request.fail(

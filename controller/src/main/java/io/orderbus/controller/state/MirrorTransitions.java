@@ -5,11 +5,14 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.PutMirror;
 import io.orderbus.protocol.message.StreamChange.AdvanceMirrorPhase;
 import io.orderbus.protocol.message.StreamChange.AdvanceRetainedStart;
+import io.orderbus.protocol.message.StreamChange.CommitCopiedSnapshot;
 import io.orderbus.protocol.message.StreamChange.EndGeneration;
+import io.orderbus.protocol.message.StreamChange.FollowSnapshots;
 import io.orderbus.protocol.message.StreamChange.MirrorChange;
 import io.orderbus.protocol.message.StreamChange.RestartMirror;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.StreamAttribute;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror.Phase;
@@ -17,6 +20,7 @@ import io.orderbus.protocol.metadata.StreamAttribute.Origins;
 import io.orderbus.protocol.metadata.StreamAttribute.PreferredZone;
 import io.orderbus.protocol.metadata.StreamAttribute.RetainedStart;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
+import io.orderbus.protocol.metadata.StreamAttribute.Snapshots;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import java.util.Optional;
@@ -105,18 +109,25 @@ final class MirrorTransitions {
       case AdvanceRetainedStart(LogPosition start) ->
           start.index() > stream.getRetainedStart().index()
                   && start.index() <= stream.offloadedIndex()
+                  && stream.getSnapshots().allowsStart(start)
               ? Optional.of(stream.withAttribute(new RetainedStart(start), version))
               : Optional.empty();
       case RestartMirror(List<Origin> origins, LogPosition start) ->
           start.index() > stream.offloadedIndex()
               ? Optional.of(
-                  stream
+                  removeSnapshotsBefore(stream, start, version)
                       .withLog(List.of(), start.index(), start.offset(), version)
                       .withNextEpoch(stream.ownerId(), stream.ownerBootId(), version)
                       .withoutAttribute(StreamAttribute.Gap.class, version)
                       .withAttribute(new Origins(origins), version)
                       .withAttribute(new RetainedStart(start), version))
               : Optional.empty();
+      case FollowSnapshots(Snapshots primary) ->
+          Optional.of(stream.getSnapshots().followPrimary(primary))
+              .filter(snapshots -> !snapshots.equals(stream.getSnapshots()))
+              .map(snapshots -> SnapshotTransitions.withSnapshots(stream, snapshots, version));
+      case CommitCopiedSnapshot(Snapshot snapshot) -> commitSnapshot(stream, snapshot, version);
+      // Without a promotion, the uploads stay: an id that has left them is never copied.
       case EndGeneration() ->
           Optional.of(
               OperatorTransitions.startLoss(
@@ -125,9 +136,32 @@ final class MirrorTransitions {
   }
 
   private static StreamMetadata endMirror(StreamMetadata stream, long version) {
-    return stream
+    return SnapshotTransitions.abortUploads(stream, version)
         .withoutAttribute(Mirror.class, version)
         .withAttribute(new StreamAttribute.FormerMirror(stream.getOrigins().size()), version);
+  }
+
+  private static Optional<StreamMetadata> commitSnapshot(
+      StreamMetadata stream, Snapshot snapshot, long version) {
+    LogPosition offloadedEnd =
+        new LogPosition(stream.offloadedIndex() + 1, stream.offloadedOffset());
+    return snapshot.upload().isCoveredBy(offloadedEnd)
+            && !stream.getSnapshots().hasSnapshotAfter(snapshot)
+            && SnapshotTransitions.commitSnapshot(stream, snapshot, version)
+                instanceof Decision.PutStream(StreamMetadata changed)
+        ? Optional.of(changed)
+        : Optional.empty();
+  }
+
+  private static StreamMetadata removeSnapshotsBefore(
+      StreamMetadata stream, LogPosition start, long version) {
+    Snapshots old = stream.getSnapshots();
+    List<Snapshot> kept =
+        old.committed().stream()
+            .filter(snapshot -> snapshot.upload().offset() >= start.offset())
+            .toList();
+    return SnapshotTransitions.withSnapshots(
+        stream, new Snapshots(old.lastSnapshotId(), old.uploads(), kept), version);
   }
 
   private static Mirror getMirror(StreamMetadata stream) {

@@ -310,13 +310,12 @@ final class OperatorTransitions {
       return Decision.createRefusal(
           "stream \"%s\" is not blocked, so it needs no loss".formatted(stream.name()));
     }
-    return new PutStream(startLoss(stream, version));
+    return new PutStream(startLoss(SnapshotTransitions.abortUploads(stream, version), version));
   }
 
   /** Makes the next owner end the stream's generation with the entries that survive. */
   static StreamMetadata startLoss(StreamMetadata stream, long version) {
-    return RetentionTransitions.dropMarksAboveWatermark(
-            SnapshotTransitions.abortUploads(stream, version), version)
+    return RetentionTransitions.dropMarksAboveWatermark(stream, version)
         .withNextEpoch("", 0, version)
         .withAttribute(new AcceptedLoss(stream.getOpenSegmentId()), version);
   }

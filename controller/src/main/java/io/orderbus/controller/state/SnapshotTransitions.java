@@ -80,7 +80,7 @@ final class SnapshotTransitions {
         stream, new Snapshots(snapshotId, List.copyOf(uploads), old.committed()), version);
   }
 
-  private static Decision commitSnapshot(StreamMetadata stream, Snapshot snapshot, long version) {
+  static Decision commitSnapshot(StreamMetadata stream, Snapshot snapshot, long version) {
     Snapshots old = stream.getSnapshots();
     if (old.committed().contains(snapshot)) {
       return Decision.DONE;
@@ -117,6 +117,11 @@ final class SnapshotTransitions {
   }
 
   private static Decision putSnapshots(StreamMetadata stream, Snapshots snapshots, long version) {
+    return new Decision.PutStream(withSnapshots(stream, snapshots, version));
+  }
+
+  /** Replaces the stream's snapshots, and remembers the committed ones that this removes. */
+  static StreamMetadata withSnapshots(StreamMetadata stream, Snapshots snapshots, long version) {
     StreamMetadata changed = stream.withAttribute(snapshots, version);
     for (Snapshot snapshot : stream.getSnapshots().committed()) {
       if (!snapshots.committed().contains(snapshot)) {
@@ -124,7 +129,7 @@ final class SnapshotTransitions {
             changed.withAttribute(addRemoved(changed.getRemovedSnapshots(), snapshot), version);
       }
     }
-    return new Decision.PutStream(changed);
+    return changed;
   }
 
   /**

@@ -5,6 +5,7 @@ import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.StreamAttribute;
 import java.util.List;
 
@@ -148,7 +149,8 @@ public sealed interface StreamChange {
   record AdvanceMirrorPhase(StreamAttribute.Mirror.Phase phase) implements MirrorChange {}
 
   /**
-   * Expires the entries before {@code start}, as the primary has. Requires that it is offloaded.
+   * Expires the entries before {@code start}, as the primary has. Requires that it is offloaded,
+   * and that no snapshot needs them.
    */
   @Since(4)
   @TypeId(242)
@@ -173,4 +175,17 @@ public sealed interface StreamChange {
   @Since(4)
   @TypeId(244)
   record EndGeneration() implements MirrorChange {}
+
+  /** Adds the primary's new snapshots as uploads, and removes what it has removed. */
+  @Since(4)
+  @TypeId(245)
+  record FollowSnapshots(StreamAttribute.Snapshots primary) implements MirrorChange {}
+
+  /**
+   * Commits a snapshot that the object store has. Requires that it is an upload, and that the
+   * watermark covers it.
+   */
+  @Since(4)
+  @TypeId(246)
+  record CommitCopiedSnapshot(Snapshot snapshot) implements MirrorChange {}
 }

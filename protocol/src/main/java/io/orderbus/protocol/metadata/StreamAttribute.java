@@ -170,6 +170,42 @@ public sealed interface StreamAttribute {
           .findFirst();
     }
 
+    /**
+     * Returns these snapshots of a mirror, after it has learned those of its {@code primary}, of
+     * any age. Each id that is new becomes an upload until it is copied, so a producer name can
+     * have two. A snapshot stays until its successor is copied.
+     */
+    public Snapshots followPrimary(Snapshots primary) {
+      return new Snapshots(
+          Math.max(lastSnapshotId, primary.lastSnapshotId),
+          Stream.concat(
+                  uploads.stream().filter(upload -> !primary.isObsolete(upload.snapshotId())),
+                  primary.listLiveUploads().stream()
+                      .filter(upload -> upload.snapshotId() > lastSnapshotId))
+              .toList(),
+          committed.stream()
+              .filter(
+                  snapshot ->
+                      !primary.isObsolete(snapshot.getId()) || primary.hasSnapshotAfter(snapshot))
+              .toList());
+    }
+
+    /** Returns whether a later snapshot of the same producer name is committed. */
+    public boolean hasSnapshotAfter(Snapshot earlier) {
+      return committed.stream()
+          .anyMatch(
+              later ->
+                  later.getId() > earlier.getId()
+                      && later.getProducerName().equals(earlier.getProducerName()));
+    }
+
+    /**
+     * Returns whether a replay from each committed snapshot needs no entry before {@code start}.
+     */
+    public boolean allowsStart(LogPosition start) {
+      return committed.stream().allMatch(snapshot -> start.offset() < snapshot.upload().offset());
+    }
+
     public boolean isObsolete(long snapshotId) {
       return snapshotId <= lastSnapshotId
           && listLiveUploads().stream().noneMatch(upload -> upload.snapshotId() == snapshotId);

@@ -64,7 +64,9 @@ final class MirrorOffload {
     if (pendingExpiry == null || pendingExpiry.getRetainedStart().index() <= startIndex) {
       pendingExpiry = source.getRetainedStart().index() > startIndex ? source : null;
     }
-    if (pendingExpiry != null && metadata.offloadedIndex() >= pendingExpiry.offloadedIndex()) {
+    if (pendingExpiry != null
+        && metadata.offloadedIndex() >= pendingExpiry.offloadedIndex()
+        && metadata.getSnapshots().allowsStart(pendingExpiry.getRetainedStart())) {
       proposer.propose(new AdvanceRetainedStart(pendingExpiry.getRetainedStart()));
     }
   }

@@ -38,6 +38,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   private final DeferredTask flushTask;
   private final MirrorLag lag;
   private final MirrorOffload offload;
+  private final MirrorSnapshots snapshots;
   private final Backoff retryBackoff = new Backoff(Duration.ofMillis(50), Duration.ofSeconds(1));
 
   private @Nullable Feed feed;
@@ -78,6 +79,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
             });
     this.lag = new MirrorLag(log, stream.broker().controllers().getClock());
     this.offload = new MirrorOffload(stream, proposer);
+    this.snapshots = new MirrorSnapshots(stream, proposer, primary);
     this.retryNanos = stream.broker().eventLoop().getTimeNanos();
     monitor.addMember(stream.getStreamId(), this);
   }
@@ -115,12 +117,13 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   public void handleCommit() {
     if (feed != null) {
       feed.releaseEntries(log.getCommitIndex());
-      monitor.setCaughtUp(this, lag.isCaughtUp());
     }
+    updateMonitor();
   }
 
   public void close() {
     closed = true;
+    snapshots.cancel();
     stopFeed("");
     if (restart != null) {
       restart.cancel();
@@ -153,7 +156,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   @Override
   public void handleStatus(LogPosition end) {
     lag.handleStatus(Objects.requireNonNull(feed), end);
-    monitor.setCaughtUp(this, lag.isCaughtUp());
+    updateMonitor();
     stream.timer().requestTick();
   }
 
@@ -186,7 +189,16 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
                 .orElse(retryBackoff.getDelayNanos() > 0 ? cause : "it is catching up");
       }
       sink.accept(StandbyMonitor.createLagProblem(stream.getStreamId(), cause));
+    } else {
+      snapshots
+          .findLastingFailure()
+          .ifPresent(
+              cause -> sink.accept(StandbyMonitor.createLagProblem(stream.getStreamId(), cause)));
     }
+  }
+
+  private void updateMonitor() {
+    monitor.setCaughtUp(this, lag.isCaughtUp() && !snapshots.hasCopies());
   }
 
   private LogPosition getNextPosition() {
@@ -201,6 +213,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
       return;
     }
     offload.followRetention(source);
+    snapshots.update(source);
     if (history.isAtOriginEnd()) {
       endGeneration("it repeats a restore or an accepted loss of the primary");
     } else if (!canStore) {
@@ -219,6 +232,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
 
   /** A restart that has begun to change the bucket needs no primary, and ends first. */
   private void completePromotion() {
+    snapshots.cancel();
     if (restart != null && restart.hasCheckpoint()) {
       restart.proposeIfStored();
     } else {
