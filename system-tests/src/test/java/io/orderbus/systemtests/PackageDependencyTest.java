@@ -43,7 +43,8 @@ class PackageDependencyTest {
         List.of(
             "protocol",
             "protocol.codec",
-            "protocol.log protocol.statistics",
+            "protocol.log",
+            "protocol.statistics",
             "protocol.metadata",
             "protocol.health",
             "protocol.message"),

@@ -304,6 +304,8 @@ final class BrokerLink {
 
     @Override
     public void handleDisconnect(String reason) {
+      // In standby, the link would miss the further failures that show a flapping broker.
+      activity.extendActivity(FLAPPING_WINDOW_NANOS);
       peerCheck.restart();
       appends.discardItems();
       blockedTasks.clear();

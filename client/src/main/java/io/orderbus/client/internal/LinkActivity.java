@@ -27,7 +27,7 @@ final class LinkActivity {
   private long firstDialNanos;
   private boolean active;
   private boolean usedSinceTick;
-  private long lastUseNanos;
+  private long standbyStartNanos;
   private boolean confirmed;
 
   /** Takes a {@code link} that has not dialed. */
@@ -35,7 +35,7 @@ final class LinkActivity {
     this.eventLoop = eventLoop;
     this.link = link;
     this.onConfirmed = onConfirmed;
-    this.lastUseNanos = eventLoop.getTimeNanos() - STANDBY_DELAY_NANOS;
+    this.standbyStartNanos = eventLoop.getTimeNanos();
   }
 
   /** Keeps the link connected from now on, so that its first use waits for no handshake. */
@@ -82,13 +82,20 @@ final class LinkActivity {
     link.setStandby(!active);
   }
 
+  /** Keeps an active link so for {@code durationNanos}, even if nothing uses it. */
+  void extendActivity(long durationNanos) {
+    if (active) {
+      standbyStartNanos = eventLoop.getTimeNanos() + durationNanos;
+    }
+  }
+
   void handleTick(long nowNanos) {
     if (usedSinceTick) {
       usedSinceTick = false;
-      lastUseNanos = nowNanos;
-    } else if (active
-        && (confirmed || !link.isConnected())
-        && nowNanos - lastUseNanos >= STANDBY_DELAY_NANOS) {
+      if (standbyStartNanos - nowNanos < STANDBY_DELAY_NANOS) {
+        standbyStartNanos = nowNanos + STANDBY_DELAY_NANOS;
+      }
+    } else if (active && (confirmed || !link.isConnected()) && nowNanos - standbyStartNanos >= 0) {
       active = false;
       confirmed = false;
       link.setDialing(Link.Dialing.SLOWLY);
