@@ -52,6 +52,7 @@ These tested policies that [were replaced](return-at-peak.md).
 
 `commitsEveryWriteOfMoreActiveProducersThanRows` was expected to fail, and required that an eleventh producer is served by ten rows. The product now refuses that open.
 `LiveProducerLimitTest.refusesAnOpenAndCommitsEveryWriteOfTheOthers` replaces it and its control, with the same load: every write of the ten commits, and each further open is refused with its reason.
+`InputLimitsTest.opensMoreProducerNamesThanTheTableHolds` opened a name beside 10,000 live ones. It now requires the refusal, and that the same open succeeds after 500 closes.
 
 ## The transport's tests with a socket thread
 

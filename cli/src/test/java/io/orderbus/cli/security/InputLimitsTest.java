@@ -14,6 +14,7 @@ import io.orderbus.protocol.log.BatchWriter;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
@@ -154,7 +155,7 @@ class InputLimitsTest {
   }
 
   @Test
-  void opensMoreProducerNamesThanTheTableHolds() throws IOException {
+  void opensMoreProducerNamesThanTheTableHoldsOnceSomeAreClosed() throws IOException {
     int streamIdAtLimit = cluster.createStream("at-limit");
     int windowSize = 250;
     try (TestPeer peer = cluster.connectPeer("load", "broker-a")) {
@@ -174,9 +175,20 @@ class InputLimitsTest {
         }
       }
 
-      assertThat(
-              peer.callUntilAvailable(createOpen(streamIdAtLimit, Limits.MAX_PRODUCERS_PER_STREAM)))
-          .isInstanceOf(Result.ProducerInfo.class);
+      Command furtherOpen = createOpen(streamIdAtLimit, Limits.MAX_PRODUCERS_PER_STREAM);
+      assertThat(peer.callUntilAvailable(furtherOpen))
+          .hasFieldOrPropertyWithValue("code", ErrorCode.LIMIT_EXCEEDED);
+
+      for (int index = 0; index < 500; index++) {
+        var info =
+            (Result.ProducerInfo)
+                peer.callUntilAvailable(new Command.DescribeProducer(streamIdAtLimit, "p" + index));
+        peer.callUntilAvailable(
+            new Command.CloseProducer(
+                streamIdAtLimit, "p" + index, info.producerEpoch(), /* writeTimedOut= */ false));
+      }
+
+      assertThat(peer.callUntilAvailable(furtherOpen)).isInstanceOf(Result.ProducerInfo.class);
     }
   }
 
