@@ -1,7 +1,8 @@
 package io.orderbus.rig.load;
 
-import java.util.ArrayList;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Queue;
 
 /**
  * Advances the open requests and outcome queries of one sender's producers. It visits each producer
@@ -12,8 +13,12 @@ final class RequestPoller {
   /** Limits the producers that open, or repeat their queries, at the same time. */
   private static final int MAX_VISITED_COUNT = 1_024;
 
+  // A poll delays the orders that are due, so it covers only a part of the producers.
+  private static final int MIN_COUNT_PER_POLL = 16;
+  private static final int MAX_POLLS_PER_ROUND = 64;
+
   private final List<OrderProducer> producers;
-  private final List<OrderProducer> polledProducers = new ArrayList<>();
+  private final Queue<OrderProducer> polledProducers = new ArrayDeque<>();
   private boolean hasBegunFinalRead;
   private int nextVisitIndex;
 
@@ -37,15 +42,14 @@ final class RequestPoller {
     while (nextVisitIndex < producers.size() && polledProducers.size() < MAX_VISITED_COUNT) {
       addProducer(producers.get(nextVisitIndex++));
     }
-    int remainingCount = 0;
-    for (int index = 0; index < polledProducers.size(); index++) {
-      OrderProducer producer = polledProducers.get(index);
+    int count = Math.max(MIN_COUNT_PER_POLL, polledProducers.size() / MAX_POLLS_PER_ROUND);
+    for (int remaining = Math.min(count, polledProducers.size()); remaining > 0; remaining--) {
+      OrderProducer producer = polledProducers.remove();
       producer.pollRequests(phase, nowNanos);
-      producer.setPolled(producer.isWaiting());
-      if (producer.isPolled()) {
-        polledProducers.set(remainingCount++, producer);
+      producer.setPolled(false);
+      if (producer.isWaiting()) {
+        addProducer(producer);
       }
     }
-    polledProducers.subList(remainingCount, polledProducers.size()).clear();
   }
 }

@@ -36,7 +36,7 @@ final class Worker {
 
   // At a heavy load, one sender falls behind in a burst, and the wake-ups of short sleeps take the
   // cores of the client library.
-  private static final double HEAVY_LOAD_RECORDS_PER_SECOND = 1_000_000;
+  private static final double HEAVY_LOAD_RECORDS_PER_SECOND = 500_000;
   private static final int HEAVY_LOAD_SENDER_COUNT = 2;
   private static final long HEAVY_LOAD_MIN_IDLE_NANOS = 100_000;
 

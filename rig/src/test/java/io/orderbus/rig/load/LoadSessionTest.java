@@ -84,6 +84,14 @@ class LoadSessionTest {
   }
 
   @Test
+  void checksMoreLogsThanAProcessCanMap() throws Exception {
+    startRun("streams: [{count: 3000, rate: 2000, zipf: 1.5, producers: {a: 12}}]");
+
+    JsonNode report = assertPassed(finishRun());
+    assertThat(report.at("/orders/committed").longValue()).isCloseTo(4_000, within(300L));
+  }
+
+  @Test
   void queriesOrdersThatTimeOut() throws Exception {
     bus.setBehavior(Zone.B, Behavior.DROP_ANSWERS);
     startRun("streams: [{rate: 1200, arrival: constant, timeout: 100ms, matcher: {}}]");
