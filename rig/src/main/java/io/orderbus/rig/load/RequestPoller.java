@@ -11,7 +11,7 @@ import java.util.Queue;
  */
 final class RequestPoller {
   /** Limits the producers that open, or repeat their queries, at the same time. */
-  private static final int MAX_VISITED_COUNT = 1_024;
+  private static final int MAX_VISITED_COUNT = 256;
 
   // A poll delays the orders that are due, so it covers only a part of the producers.
   private static final int MIN_COUNT_PER_POLL = 16;

@@ -46,6 +46,8 @@ final class WorkloadRun {
   /** Startup may also take this long for each byte of WAL that a zone preallocates. */
   private static final long WAL_FORMAT_NANOS_PER_BYTE = 50;
 
+  private static final long OPEN_MILLIS_PER_PRODUCER = 1;
+
   /** The tmpfs holds each record's object bytes, and its rows in the clients' histories. */
   private static final double MEMORY_BYTES_PER_PAYLOAD_BYTE = 1.6;
 
@@ -267,7 +269,9 @@ final class WorkloadRun {
           .getMachine(worker.name())
           .startProcess(JavaCommand.buildCommand(jvmOptions, arguments));
     }
-    load.waitUntilReady(STARTUP_TIMEOUT);
+    long producerCount =
+        load.getPlan().streams().stream().mapToLong(s -> s.producers().size()).sum();
+    load.waitUntilReady(STARTUP_TIMEOUT.plusMillis(producerCount * OPEN_MILLIS_PER_PRODUCER));
   }
 
   private Report runTraffic(
