@@ -1,6 +1,8 @@
 package io.orderbus.storage;
 
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.log.BatchHeaders;
+import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Command.GetWatermark;
 import io.orderbus.protocol.message.Command.ListCopies;
@@ -54,6 +56,7 @@ final class TargetService implements ConnectionHandler {
   private final long bootId;
   private final EventLoop eventLoop;
   private final long startNanos;
+  private final BatchHeaders batchHeaders = new BatchHeaders();
   private boolean hadSpace = true;
 
   TargetService(EventLoop eventLoop, SegmentStore store, EntryForwarder forwarder, long bootId) {
@@ -162,6 +165,9 @@ final class TargetService implements ConnectionHandler {
 
   private static void checkEntry(StoreEntry request) {
     long index = request.entry().verify().getIndex();
+    if (request.entry().getType() == EntryType.BATCH_HEADERS) {
+      throw new MalformedDataException("entry index=%d lacks its records".formatted(index));
+    }
     if (request.firstIndex() < 0 || index < request.firstIndex() || index == Long.MAX_VALUE) {
       throw new MalformedDataException(
           "entry index=%d is invalid with firstIndex=%d".formatted(index, request.firstIndex()));
@@ -268,7 +274,7 @@ final class TargetService implements ConnectionHandler {
     RejectReason reason = store.appendEntry(segment, request);
     if (reason == null) {
       segment.setAcceptedIndex(request.entry().getIndex());
-      stream.relayEntry(request);
+      stream.relayEntry(request, batchHeaders);
     }
     return reason;
   }

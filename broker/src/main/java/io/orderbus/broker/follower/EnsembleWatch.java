@@ -24,6 +24,10 @@ final class EnsembleWatch {
   private final long[] memberStates;
 
   private long quorumIndex;
+  private WatchLevel localLevel = WatchLevel.ENTRIES;
+
+  /** What has been relayed since the stream last had a reader on this broker. */
+  private long unreadBytes;
 
   /** The last entry that the owner sent with {@link StoreEntry#soleSegment}. */
   private long soleSegmentIndex;
@@ -102,6 +106,7 @@ final class EnsembleWatch {
   }
 
   void handleRelayedEntry(StoreEntry relayed) {
+    updateLocalLevel(relayed.entry().getLength());
     if (relayed.soleSegment() && relayed.segmentId() == segmentId) {
       soleSegmentIndex = Math.max(soleSegmentIndex, relayed.entry().getIndex());
     }
@@ -123,8 +128,25 @@ final class EnsembleWatch {
     segment.ensemble().forEach(member -> setLevel(member, WatchLevel.NONE));
   }
 
+  /**
+   * A loaded broker does without the records that nobody reads from it. A quiet stream, or one
+   * whose readers come and go, keeps them: each return costs a read of the targets.
+   */
+  private void updateLocalLevel(int relayedBytes) {
+    unreadBytes = stream.listener().getReaderCount() > 0 ? 0 : unreadBytes + relayedBytes;
+    WatchLevel level =
+        unreadBytes >= stream.broker().tuning().checkpointBytes()
+                && stream.broker().targets().getForwardingPolicy().isBrokerLoaded()
+            ? WatchLevel.BATCH_HEADERS
+            : WatchLevel.ENTRIES;
+    if (level != localLevel) {
+      localLevel = level;
+      segment.ensemble().stream().filter(this::isLocal).forEach(this::subscribe);
+    }
+  }
+
   private void subscribe(Member member) {
-    setLevel(member, isLocal(member) ? WatchLevel.ENTRIES : WatchLevel.NOTICES);
+    setLevel(member, isLocal(member) ? localLevel : WatchLevel.NOTICES);
   }
 
   private void setLevel(Member member, WatchLevel level) {

@@ -93,7 +93,7 @@ public final class ProducerTable {
 
   /** Call it for each entry, in order. */
   public void recordTimestamp(EntryType type, long timestampMicros) {
-    if (type == EntryType.DATA) {
+    if (type == EntryType.DATA || type == EntryType.BATCH_HEADERS) {
       lastRecordMicros = timestampMicros;
     } else if (type == EntryType.PRODUCER_OPENED || type == EntryType.PRODUCER_CLOSED) {
       lastEventMicros = timestampMicros;

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
  * producer table as of the commit index. A new instance is the empty log, which is a true prefix of
  * every stream. The committed part only grows, across all changes of owner and role.
  *
- * <p>An entry that this class returns is valid until the next commit on any stream.
+ * <p>An entry that this class returns is valid until the next commit on any stream. Only a
+ * follower's uncommitted entries can lack their records.
  */
 public final class StreamLog {
   /** Observes commits. It must not change the log. */
@@ -38,12 +39,18 @@ public final class StreamLog {
     void handleCommit(boolean producersChanged);
   }
 
+  private static final int MAX_UNCACHED_CHECKPOINTS = 1024;
+
   private final int streamId;
   private final TailCache cache;
   private final TailCache.Slot cacheSlot;
   private final ByteBufAllocator allocator;
   private final Listener listener;
   private final EntryRing entries;
+
+  /** A {@link EntryType#BATCH_HEADERS} entry evicts the checkpoints before it. */
+  private final List<LogPosition> uncachedCheckpoints = new ArrayList<>();
+
   private final List<Runnable> nextCommitListeners = new ArrayList<>();
 
   private ProducerTable producers = new ProducerTable(new Checkpoint(List.of()));
@@ -58,6 +65,9 @@ public final class StreamLog {
   private long uncommittedBytes;
   private long offloadedIndex;
   private boolean owned;
+
+  /** The last committed entry that came without its records. The cache starts after it. */
+  private long lastUnreadableIndex;
 
   public StreamLog(int streamId, TailCache cache, ByteBufAllocator allocator, Listener listener) {
     this.streamId = streamId;
@@ -150,6 +160,11 @@ public final class StreamLog {
     return byteCount;
   }
 
+  /** Returns the positions after the unoffloaded checkpoints that the cache cannot hold. */
+  public List<LogPosition> getUncachedCheckpointEnds() {
+    return uncachedCheckpoints;
+  }
+
   public boolean isCommitted(LogPosition position) {
     return position.isWithin(commitIndex, commitOffset);
   }
@@ -227,6 +242,9 @@ public final class StreamLog {
       setCommitted(entry);
       updateFootprint(-entry.getLength());
     }
+    if (entries.getFirstIndex() <= lastUnreadableIndex) {
+      evict(Long.MAX_VALUE, lastUnreadableIndex);
+    }
     listener.handleCommit(producersChanged);
     if (!nextCommitListeners.isEmpty()) {
       nextCommitListeners.forEach(Runnable::run);
@@ -257,6 +275,7 @@ public final class StreamLog {
   /** Sets the watermark, above which the cache prefers to keep an owner's entries. */
   public void setOffloadedIndex(long index) {
     offloadedIndex = index;
+    uncachedCheckpoints.removeIf(end -> end.index() <= index + 1);
     cache.updateSlot(cacheSlot);
   }
 
@@ -347,6 +366,10 @@ public final class StreamLog {
     producers.recordTimestamp(entry.getType(), entry.getTimestampMicros());
     switch (entry.getType()) {
       case DATA -> applyBatches(entry);
+      case BATCH_HEADERS -> {
+        applyBatches(entry);
+        lastUnreadableIndex = entry.getIndex();
+      }
       case PRODUCER_OPENED, PRODUCER_CLOSED -> {
         producers.applyState(
             ProducerState.CODEC.decode(entry.getBody()),
@@ -356,6 +379,10 @@ public final class StreamLog {
       case CHECKPOINT -> {
         checkpointIndex = entry.getIndex();
         checkpointOffset = entry.getBaseOffset();
+        if (lastUnreadableIndex > offloadedIndex
+            && uncachedCheckpoints.size() < MAX_UNCACHED_CHECKPOINTS) {
+          uncachedCheckpoints.add(entry.getNextPosition());
+        }
       }
       case PRODUCER_PAGING ->
           producers.applyChange(

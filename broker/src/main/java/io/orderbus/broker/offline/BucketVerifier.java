@@ -155,7 +155,7 @@ public final class BucketVerifier {
         case PRODUCER_PAGING -> PagingChange.CODEC.decode(entry.getBody());
         case READER_CHANGE -> ReaderChange.CODEC.decode(entry.getBody());
         case BARRIER -> {}
-        case SELECTION, DETAILED_SELECTION ->
+        case SELECTION, DETAILED_SELECTION, BATCH_HEADERS ->
             throw new MalformedDataException(
                 "entry index=%d has a type that no log holds".formatted(entry.getIndex()));
       }

@@ -22,7 +22,7 @@ import java.time.Duration;
  * @param readsTrimmedEntries whether a read of offloaded entries asks the targets first. Without
  *     it, a short stream is read from the object store as a long one is.
  * @param forwardingBytesPerSecond the rate of the broker's entries from which it has the target in
- *     its zone forward them
+ *     its zone forward them, and follows unread streams without their records
  */
 public record BrokerTuning(
     int entryBytes,

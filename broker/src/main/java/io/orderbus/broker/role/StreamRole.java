@@ -14,6 +14,8 @@ public interface StreamRole {
   interface Listener {
     void handleAvailabilityChange(Availability availability);
 
+    int getReaderCount();
+
     /** The owner dropped a batch of {@code producerEpoch} that was forwarded to it. */
     void handleAppendRefused(long producerEpoch);
   }

@@ -129,7 +129,7 @@ final class ProducerSession implements Producer.Observer {
   public void handleCommittedBatch(BatchReader batch, long baseOffset) {
     if (batch.getBaseSequence() == ackedSequence + 1) {
       if (!arrivals.isEmpty() && !log.isOwned()) {
-        counters.recordConfirmedBytes(batch.getLength());
+        counters.recordConfirmedBytes(batch.getOriginalLength());
       }
       acknowledgeNextBatch(batch.getRecordCount(), baseOffset);
     } else if (search == null

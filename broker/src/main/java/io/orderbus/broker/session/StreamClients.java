@@ -82,7 +82,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     fairShares.recordCommit(
         batch.getStreamId(),
         batch.getProducerEpoch(),
-        batch.getLength(),
+        batch.getOriginalLength(),
         lateLatencyNanos,
         nowNanos);
   }
@@ -137,6 +137,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     return sessionsByEpoch.size();
   }
 
+  @Override
   public int getReaderCount() {
     return subscriptions.size();
   }

@@ -108,9 +108,14 @@ public final class ForwardingPolicy {
     sampleBytes += byteCount;
   }
 
+  /** Returns whether the broker orders enough that its loop's time is worth a further hop. */
+  public boolean isBrokerLoaded() {
+    return bytesPerSecond >= minBytesPerSecond;
+  }
+
   /** Returns whether {@code destination} may get forwarded entries now. */
   public boolean permitsForwarding(Target destination) {
-    if (bytesPerSecond < minBytesPerSecond) {
+    if (!isBrokerLoaded()) {
       return false;
     }
     Backoff holdDown = holdDownsByTargetId.get(destination.getId());

@@ -409,7 +409,7 @@ final class ReaderMachine
                   && options.hasRecordMetadata()
                       == (entry.getType() == EntryType.DETAILED_SELECTION);
           case PRODUCER_OPENED, PRODUCER_CLOSED -> options.hasProducerEvents();
-          case CHECKPOINT, BARRIER, PRODUCER_PAGING, READER_CHANGE -> false;
+          case CHECKPOINT, BARRIER, PRODUCER_PAGING, READER_CHANGE, BATCH_HEADERS -> false;
         };
     if (!isExpectedType || entry.getBaseOffset() > nextOffset) {
       throw new MalformedDataException(

@@ -22,6 +22,7 @@ public final class BatchReader {
   private int recordIndex;
   private int recordLength;
   private long recordTag;
+  private boolean lacksRecords;
 
   // The header is read once, because each read of a ByteBuf slice is a checked virtual call.
   private int expectedChecksum;
@@ -36,6 +37,7 @@ public final class BatchReader {
   public BatchReader reset(ByteBuf batches) {
     buffer = batches;
     checksumView = null;
+    lacksRecords = false;
     end = batches.readerIndex();
     return this;
   }
@@ -44,6 +46,7 @@ public final class BatchReader {
   public BatchReader reset(Entry entry) {
     reset(entry.bytes());
     end += Entry.HEADER_BYTES;
+    lacksRecords = entry.getType() == EntryType.BATCH_HEADERS;
     return this;
   }
 
@@ -164,6 +167,19 @@ public final class BatchReader {
     return version == BatchFormat.TAGGED_VERSION;
   }
 
+  /** Appends the current batch without its records. Its former length replaces the checksum. */
+  void copyHeaderTo(ByteBuf output) {
+    if (recordsEnd < start + BatchFormat.HEADER_BYTES) {
+      throw createError("no space for its cursor");
+    }
+    output.writeInt(BatchFormat.HEADER_BYTES + end - recordsEnd).writeInt(getLength());
+    output.writeBytes(
+        buffer, start + BatchFormat.VERSION, BatchFormat.HEADER_BYTES - BatchFormat.VERSION);
+    if (hasCursor()) {
+      output.writeLong(getCursor());
+    }
+  }
+
   /** Appends the current batch to {@code output}. */
   public void copyBatchTo(ByteBuf output) {
     output.writeBytes(buffer, start, getLength());
@@ -171,6 +187,11 @@ public final class BatchReader {
 
   public int getLength() {
     return end - start;
+  }
+
+  /** Returns the length with the records, which a {@link BatchHeaders} entry omits. */
+  public int getOriginalLength() {
+    return lacksRecords ? expectedChecksum : getLength();
   }
 
   public int getStreamId() {

@@ -30,7 +30,11 @@ public enum EntryType {
 
   /** A {@link #SELECTION} that also has each record's sequence, and the ends of batches. */
   @Since(4)
-  DETAILED_SELECTION;
+  DETAILED_SELECTION,
+
+  /** A data entry without its records. Relayed only to followers, and never stored. */
+  @Since(4)
+  BATCH_HEADERS;
 
   public boolean isSelection() {
     return this == SELECTION || this == DETAILED_SELECTION;

@@ -189,7 +189,10 @@ public sealed interface TargetMessage extends Message {
     /** Each {@link Synced}. */
     NOTICES,
     /** Also each {@link StoreEntry}, unless the connection is congested. */
-    ENTRIES
+    ENTRIES,
+    /** The same, but a data entry has only its batches' headers. */
+    @Since(value = 4, fallback = "ENTRIES")
+    BATCH_HEADERS
   }
 
   /** Why a target did not store an entry. */

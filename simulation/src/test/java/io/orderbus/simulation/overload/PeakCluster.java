@@ -88,6 +88,12 @@ final class PeakCluster {
     }
   }
 
+  /** Returns whether one of the two followers of {@code stream} has no reader. */
+  boolean hasReaderInOwnersZone(StreamHistory stream) {
+    String unreadZone = ZONES.get((streams.indexOf(stream) + 2) % ZONES.size());
+    return !cluster.getOwner(stream).getZone().equals(unreadZone);
+  }
+
   /** Returns the time at the end. */
   long runFor(Duration duration) {
     cluster.runFor(duration);

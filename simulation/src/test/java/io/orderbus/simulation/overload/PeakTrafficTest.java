@@ -36,7 +36,7 @@ final class PeakTrafficTest {
           // The owner's local target forwards each entry to the two others.
           new Budget(BROKER, STORAGE, 1, 1.1),
           new Budget(STORAGE, STORAGE, 2, 2.0),
-          // Two relays, and a message from each target to each of three brokers for each WAL write.
+          // Two relays, less the unread records, and a message from each target to each of three brokers for each WAL write.
           new Budget(STORAGE, BROKER, 2, 7.0),
           // Two readers, and an acknowledgement.
           new Budget(BROKER, CLIENT, 2, 3.1));
@@ -53,7 +53,11 @@ final class PeakTrafficTest {
 
     for (Budget budget : BUDGETS) {
       Traffic traffic = peak.traffic.getTraffic(budget.source, budget.destination);
-      assertThat((double) traffic.byteCount() / payloadBytes)
+      long omittedBytes =
+          budget.source == STORAGE && budget.destination == BROKER
+              ? countUnreadBytes(peak, startNanos, endNanos)
+              : 0;
+      assertThat((double) (traffic.byteCount() + omittedBytes) / payloadBytes)
           .as("copies of %s in%n%s", budget, peak.traffic)
           .isBetween(0.98 * budget.copyCount, (1 + MAX_OVERHEAD) * budget.copyCount);
       assertThat((double) traffic.messageCount() / (double) recordCount)
@@ -68,5 +72,15 @@ final class PeakTrafficTest {
     assertThat(control.messageCount())
         .as("controllers in%n%s", peak.traffic)
         .isLessThan(recordCount);
+  }
+
+  /** Returns the payload of the streams that a follower has no reader for. */
+  private static long countUnreadBytes(PeakCluster peak, long startNanos, long endNanos) {
+    var producers =
+        peak.producers.stream()
+            .filter(producer -> peak.hasReaderInOwnersZone(producer.getStream()))
+            .toList();
+    return WriteStatistics.of(producers, startNanos, endNanos).committedCount()
+        * OverloadCluster.RECORD_BYTES;
   }
 }

@@ -24,6 +24,7 @@ enum RarePath {
   NO_SPACE,
   STORE_REJECTED,
   FORWARDING_GAP,
+  HEADER_RELAY,
   CORRUPTION_REPORTED,
   WRITE_NOT_COMMITTED,
   PRODUCER_PAGING,
@@ -44,6 +45,9 @@ enum RarePath {
               when store.entry().getType() == EntryType.PRODUCER_PAGING ->
               PRODUCER_PAGING;
           case TargetMessage.ForwardingStatus status when !status.contiguous() -> FORWARDING_GAP;
+          case TargetMessage.StoreEntry store
+              when store.entry().getType() == EntryType.BATCH_HEADERS ->
+              HEADER_RELAY;
           case TargetMessage.StoreRejected _ -> STORE_REJECTED;
           case Response(_, SegmentStatus status) when !status.intact() -> CORRUPTION_REPORTED;
           case Response(_, Result.WriteNotCommitted _) -> WRITE_NOT_COMMITTED;

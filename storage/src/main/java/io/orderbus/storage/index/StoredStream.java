@@ -2,6 +2,7 @@ package io.orderbus.storage.index;
 
 import io.netty.util.collection.LongObjectHashMap;
 import io.netty.util.collection.LongObjectMap;
+import io.orderbus.protocol.log.BatchHeaders;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
@@ -43,8 +44,17 @@ public final class StoredStream {
    * Passes a new entry on to its watchers. One that misses it gets it from the owner, which loads
    * both brokers, so the entry is dropped only for a watcher that is far behind.
    */
-  public void relayEntry(StoreEntry message) {
-    for (Connection watcher : watchers.getEntryWatchers()) {
+  public void relayEntry(StoreEntry message, BatchHeaders batchHeaders) {
+    sendEntry(watchers.getEntryWatchers(), message);
+    if (watchers.getHeaderWatchers().length > 0) {
+      sendEntry(
+          watchers.getHeaderWatchers(),
+          message.withEntry(batchHeaders.removeRecords(message.entry())));
+    }
+  }
+
+  private static void sendEntry(Connection[] connections, StoreEntry message) {
+    for (Connection watcher : connections) {
       if (!watcher.isOverflowing()) {
         watcher.send(message);
       }

@@ -11,6 +11,7 @@ final class Watchers {
 
   private Connection[] noticeWatchers = NONE;
   private Connection[] entryWatchers = NONE;
+  private Connection[] headerWatchers = NONE;
 
   /** Returns all watchers. The caller must not change the array. */
   Connection[] getNoticeWatchers() {
@@ -22,9 +23,15 @@ final class Watchers {
     return entryWatchers;
   }
 
+  /** The same, for those at {@link WatchLevel#BATCH_HEADERS}. */
+  Connection[] getHeaderWatchers() {
+    return headerWatchers;
+  }
+
   void setLevel(Connection connection, WatchLevel level) {
     noticeWatchers = updateArray(noticeWatchers, connection, level != WatchLevel.NONE);
     entryWatchers = updateArray(entryWatchers, connection, level == WatchLevel.ENTRIES);
+    headerWatchers = updateArray(headerWatchers, connection, level == WatchLevel.BATCH_HEADERS);
   }
 
   private static Connection[] updateArray(

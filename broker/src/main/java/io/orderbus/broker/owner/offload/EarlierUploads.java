@@ -24,7 +24,7 @@ final class EarlierUploads implements Cancellable {
   private boolean pending;
   private LogPosition end;
 
-  /** Lists the bucket only if the cache holds an object's worth of unoffloaded entries. */
+  /** Lists the bucket only if this broker has seen an object's worth of unoffloaded entries. */
   EarlierUploads(StreamContext stream) {
     log = stream.log();
     timer = stream.timer();
@@ -32,7 +32,8 @@ final class EarlierUploads implements Cancellable {
         new LogPosition(
             stream.getMetadata().offloadedIndex() + 1, stream.getMetadata().offloadedOffset());
     if (log.countCachedBytes(end.index(), log.getCommitIndex())
-        >= stream.broker().tuning().checkpointBytes()) {
+            >= stream.broker().tuning().checkpointBytes()
+        || !log.getUncachedCheckpointEnds().isEmpty()) {
       pending = true;
       listing = stream.broker().archive().listKeys(stream.getStreamId(), end, this::handleKeys);
     }
@@ -59,7 +60,8 @@ final class EarlierUploads implements Cancellable {
     for (ObjectKey key : keys) {
       if (key.start().index() <= adjoiningEnd.index() && adjoiningEnd.index() < key.end().index()) {
         adjoiningEnd = key.end();
-        if (followsCachedCheckpoint(adjoiningEnd)) {
+        if (followsCachedCheckpoint(adjoiningEnd)
+            || log.getUncachedCheckpointEnds().contains(adjoiningEnd)) {
           end = adjoiningEnd;
         }
       }
