@@ -95,6 +95,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [The cost of a record in the event loops](loop-cost.md)
 - [Frames, notices and cache misses](cache-misses.md)
 - [Fan-out through the local target](fan-out.md)
+- [What a follower needs from the targets](header-relay.md)
 - [Where venue peak's tail comes from](hop-trace.md)
 - [Where the time goes at venue peak](where-the-time-goes.md)
 - [Performance before the scorecard](performance-before-the-scorecard.md)

@@ -47,6 +47,16 @@ One adjacent pair of `venue-peak` for 25 s, with TLS and emulated syncs, on a qu
 
 Other runs of b8e272fe have a p99 of 13 to 19 ms, so this pair shows no gain by itself.
 
+One pair of `double-peak` for 15 s, with the final policy, on d6c2791e with forwarding off and on. The host was quiet, and both histories had no violation.
+
+| | Rejected | Ack p50, p99, ms | Read p99, ms | Target loops, cores |
+|---|---|---|---|---|
+| Off | 156,927, all after 5 s | 17.2, 440 | 934 | 3.4 |
+| On | 10,940, all before 5 s | 19.7, 145 | 11,543 | 4.3 |
+
+With forwarding, 162 fallbacks had 5.4 s of hold-down in all, which is about 2% of the 12 routes' time. The clients' cores were saturated, and one reader fell 11 s behind; that is not traced.
+Twice the peak still misses its 10 ms by far. A trace at the peak timed the further hop: 0.2 ms to the forwarder and 0.7 ms from there, against 0.6 ms directly.
+
 ## What failed
 
 **The first hold-down removed the forwarding where it was needed most.** It doubled up to 8 s unless a whole second had passed without a late entry. One run of the venue's peak had 8 cores of steal time and a load
