@@ -36,7 +36,8 @@ final class PeakTrafficTest {
           // The owner's local target forwards each entry to the two others.
           new Budget(BROKER, STORAGE, 1, 1.1),
           new Budget(STORAGE, STORAGE, 2, 2.0),
-          // Two relays, less the unread records, and a message from each target to each of three brokers for each WAL write.
+          // Two relays, less the unread records, and a message from each target to each of three
+          // brokers for each WAL write.
           new Budget(STORAGE, BROKER, 2, 7.0),
           // Two readers, and an acknowledgement.
           new Budget(BROKER, CLIENT, 2, 3.1));
