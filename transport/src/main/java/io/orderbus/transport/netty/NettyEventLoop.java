@@ -33,6 +33,12 @@ final class NettyEventLoop implements EventLoop {
   /** Linux ends a sleep this much late. */
   private static final long TIMER_SLACK_NANOS = 50_000;
 
+  /**
+   * The shortest iteration plus pause while socket threads are in use. A loop that is free of its
+   * busy sockets would otherwise give those threads many small writes, each with a wake-up.
+   */
+  private static final long MIN_HAND_OFF_PERIOD_NANOS = 200_000;
+
   // Netty drains its own queue until it is empty, so a task that resubmitted itself there would
   // starve the sockets. An array queue, so that a thread allocates nothing to wake the loop.
   private final Queue<Runnable> tasks = new MpscUnboundedAtomicArrayQueue<>(1024);
@@ -311,7 +317,11 @@ final class NettyEventLoop implements EventLoop {
     readLimitReached = false;
     if (working) {
       working = false;
-      long pauseNanos = pacer.finishIteration(workStartNanos, System.nanoTime());
+      long nowNanos = System.nanoTime();
+      long pauseNanos = pacer.finishIteration(workStartNanos, nowNanos);
+      if (socketThreads.areOtherThreadsInUse()) {
+        pauseNanos = Math.max(pauseNanos, workStartNanos + MIN_HAND_OFF_PERIOD_NANOS - nowNanos);
+      }
       // Neither a packet nor a task ends the pause, so their senders pay for no wake-up.
       LockSupport.parkNanos(pauseNanos - TIMER_SLACK_NANOS);
       busyPoll.startIdlePeriod();

@@ -45,6 +45,7 @@ final class NettySocket {
   /** Set while the channel has no thread. Runs on the next one. */
   private @Nullable List<Runnable> deferredTasks;
 
+  private int readLimitBytes;
   private int writesInFlight;
   private boolean closed;
 
@@ -59,9 +60,9 @@ final class NettySocket {
   }
 
   /** Completes the pipeline, whose TLS handlers must have been added, and starts its events. */
-  void register(int readLimitBytes) {
+  void register(int limitBytes) {
     channel.pipeline().addLast(handler);
-    handler.setReadLimit(readLimitBytes);
+    setReadLimit(limitBytes);
     thread.register(channel).addListener(this::reportFailure);
   }
 
@@ -78,7 +79,8 @@ final class NettySocket {
   }
 
   void setReadLimit(int limitBytes) {
-    handler.setReadLimit(limitBytes);
+    readLimitBytes = limitBytes;
+    handler.setReadLimit(limitBytes, thread.inEventLoop());
   }
 
   void recordInput(int byteCount) {
@@ -196,6 +198,7 @@ final class NettySocket {
       return;
     }
     thread = destination;
+    setReadLimit(readLimitBytes);
     channel.config().setAllocator(destination.getBuffers());
     // It fails if the peer has closed the socket, whose disconnect is then reported anyway.
     destination

@@ -29,8 +29,12 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     void handleError(Throwable error);
   }
 
-  /** Another thread pauses its reads while the loop has not handled this many read limits. */
-  private static final int READ_AHEAD_FACTOR = 2;
+  /**
+   * Another thread reads until this much waits for the loop, or twice the read limit if that is
+   * more. Its iterations can be far longer than the loop's, so one read limit in each is too
+   * little.
+   */
+  private static final int MIN_READ_AHEAD_BYTES = 2 << 20;
 
   private final NettyEventLoop eventLoop;
   private final Channel channel;
@@ -59,11 +63,13 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     this.listener = listener;
   }
 
-  /** Netty reads again only after a read has filled its buffer. Call it on the loop. */
-  void setReadLimit(int limitBytes) {
+  /** Call it on the loop, and again before each change of the socket's thread. */
+  void setReadLimit(int limitBytes, boolean isOnLoop) {
     readLimitBytes = limitBytes;
+    // Netty reads again only after a read has filled its buffer.
     MaxMessagesRecvByteBufAllocator allocator = channel.config().getRecvByteBufAllocator();
-    allocator.maxMessagesPerRead(limitBytes / SocketBuffers.CAPACITY_BYTES);
+    allocator.maxMessagesPerRead(
+        (isOnLoop ? limitBytes : getMaxQueuedBytes()) / SocketBuffers.CAPACITY_BYTES);
     if (queuedBytes.get() > 0) {
       socketExecutor.execute(this::updateReading);
     }
@@ -177,7 +183,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   }
 
   private int getMaxQueuedBytes() {
-    return READ_AHEAD_FACTOR * readLimitBytes;
+    return Math.max(MIN_READ_AHEAD_BYTES, 2 * readLimitBytes);
   }
 
   private void updateReading() {

@@ -56,6 +56,7 @@ final class SocketThreads {
   private long intervalStartNanos = System.nanoTime();
   private int unregisteredCount;
   private long delayNanos;
+  private boolean otherThreadsInUse;
 
   SocketThreads(List<SocketThread> threads, SocketPlacement placement) {
     this.threads = List.copyOf(threads);
@@ -72,6 +73,10 @@ final class SocketThreads {
 
   boolean hasOtherThreads() {
     return threads.size() > 1;
+  }
+
+  boolean areOtherThreadsInUse() {
+    return otherThreadsInUse;
   }
 
   Meter createMeter(NettySocket socket) {
@@ -109,6 +114,7 @@ final class SocketThreads {
             .mapToLong(index -> threads.get(index).measureDelayNanos(nowNanos))
             .max()
             .orElse(0);
+    otherThreadsInUse = loads.stream().anyMatch(load -> load.threadIndex() != 0);
     int[] threadIndexes = placement.assignThreads(loads, threads.size());
     for (int index = 0; index < threadIndexes.length; index++) {
       Meter meter = meters.get(index);

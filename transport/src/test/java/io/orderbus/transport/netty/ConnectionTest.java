@@ -240,6 +240,22 @@ class ConnectionTest extends LoopbackTestBase {
   }
 
   @Test
+  void readsSeveralReadLimitsAheadOfBlockedLoop() throws Exception {
+    assumeTrue(hasSocketThread);
+    Connection connection = openConnection(server.listen(LONG_TIMEOUT, serverHandler));
+    long idleBytes = server.getAllocatedBytes();
+    Message message = createAppend(64 << 10);
+
+    server.runOnLoop(
+        () -> {
+          client.runOnLoop(() -> IntStream.range(0, 64).forEach(index -> connection.send(message)));
+          await()
+              .until(
+                  () -> server.getAllocatedBytes() - idleBytes >= 6 * SocketBuffers.CAPACITY_BYTES);
+        });
+  }
+
+  @Test
   void abortsWhenSendQueueExceedsLimit() throws Exception {
     try (RawPeer peer = RawPeer.connect(server.listen(LONG_TIMEOUT, serverHandler))) {
       peer.writeHex(RawPeer.CLIENT_HANDSHAKE);
