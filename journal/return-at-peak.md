@@ -69,10 +69,32 @@ sum of squares. Placing it near its matcher was not built; `stream prefer-zone` 
 **Not built.** Evening out the two survivors at once, without waiting for saturation: their loops differ by only a tenth now. Moving streams to other groups for a short outage would gain
 about 14% on the busiest loop by calculation, and be undone at the return.
 
+## The drain
+
+One run on a quiet host had three outages of the object store, each of 7 s, and limited the surplus of loaded brokers differently in each drain. It rejected no order.
+Without any upload, during the first outage, p99 was 12 ms. The first drain also ran cold code, so the order favours the limits.
+
+| Offload's limit, for a broker that orders r | Ack p99, ms | Longest stall, ms | Most read back in 3 s, MB/s | Brokers' other threads, cores |
+|---|---|---|---|---|
+| None | 61 | 136 | 387 | 3.2 |
+| 1.5 r + 36 MB/s | 38 | 70 | 347 | 3.1 |
+| 1.5 r + 4 MB/s | 19 | 73 | 431 | 2.8 |
+
+The simulation shows a rise of only a fifth in a drain, so the loops' own work is not the main cause. The means over 3 s hardly differ, which points at the bursts of the
+unlimited drain. **The limit is now 2 r + 4 MB/s**, close to the second row, and not itself measured. `BacklogReadTest` requires a drain within 5 s: it takes 3.2 s without a limit, 4.4 s at 2 r,
+5.2 s at 1.75 r and 6.8 s at 1.5 r. The limit applies only to offload, because a zone's readers need the surplus to outrun their streams.
+
+## A zone's heal
+
+One quiet run of `peak-zone-loss.yaml`, at b8e272fe with the warm-up's fix, rejected no order outside the isolated zone. An earlier one had rejected 5,235 at 2.7 cores of steal time.
+The cut stalled for 284 ms. Ack p99 was 14 ms without the zone, 148 ms in the heal's first second, and 23 ms from its third second on, with a stall of 109 ms.
+Until their streams had rolled, the owners sent the healed zone's followers about 570 MB themselves. Nothing was changed for this.
+
 ## A planned handover
 
 A simulated handover takes 9 ms from the new epoch to the first append, and no step waits for a timer: the fence 1.1 ms, the tail read 0.7, the new segment's sync 1.4,
 the controllers' commit 2.5, and then the followers and clients. A few milliseconds would need the new segment in the chain before the old owner stops, which changes the protocol. It was not built.
+On real processes at the peak, a graceful stop of the hot owner stalled for 56 ms in one quiet run.
 
 ## A target's loss
 

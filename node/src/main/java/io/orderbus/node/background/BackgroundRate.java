@@ -15,6 +15,12 @@ final class BackgroundRate {
   /** A backlog starts with this surplus. It grows further only while half of the rate is used. */
   private static final double INITIAL_SURPLUS_BYTES_PER_SECOND = 128e6;
 
+  /** From this rate of appends on, a broker's loop is never idle. */
+  private static final double LOADED_BYTES_PER_SECOND = 25e6;
+
+  /** Under load, a backlog then lasts about as long as the outage that has caused it. */
+  private static final double MAX_OFFLOAD_MULTIPLE_OF_APPEND_RATE = 2;
+
   /** Appends are delayed if they take this much longer than twice the baseline. */
   private static final long DELAY_TOLERANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
@@ -25,6 +31,15 @@ final class BackgroundRate {
   private double minBytesPerSecond = BASE_BYTES_PER_SECOND;
   private double surplusBytesPerSecond = INITIAL_SURPLUS_BYTES_PER_SECOND;
   private double baselineNanos;
+  private double maxOffloadBytesPerSecond = Double.POSITIVE_INFINITY;
+
+  /**
+   * Returns infinity unless the node is loaded. Most of offload's cost is on other threads and
+   * nodes, where it delays the slowest appends long before their usual delay doubles.
+   */
+  double getMaxOffloadBytesPerSecond() {
+    return maxOffloadBytesPerSecond;
+  }
 
   double getMinBytesPerSecond() {
     return minBytesPerSecond;
@@ -37,6 +52,10 @@ final class BackgroundRate {
   /** Takes the measurements of one interval. {@code delayNanos} is 0 if it is unknown. */
   void addSample(long delayNanos, double appendBytesPerSecond, double usedBytesPerSecond) {
     minBytesPerSecond = BASE_BYTES_PER_SECOND + MIN_MULTIPLE_OF_APPEND_RATE * appendBytesPerSecond;
+    maxOffloadBytesPerSecond =
+        appendBytesPerSecond < LOADED_BYTES_PER_SECOND
+            ? Double.POSITIVE_INFINITY
+            : BASE_BYTES_PER_SECOND + MAX_OFFLOAD_MULTIPLE_OF_APPEND_RATE * appendBytesPerSecond;
     if (baselineNanos > 0 && delayNanos > 2 * baselineNanos + DELAY_TOLERANCE_NANOS) {
       surplusBytesPerSecond /= 2;
     } else {

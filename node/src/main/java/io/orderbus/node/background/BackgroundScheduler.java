@@ -63,7 +63,11 @@ public final class BackgroundScheduler {
     /** The charges divided by the weight. The queue with the lowest value runs next. */
     long virtualTime;
 
-    WorkQueue(WorkClass workClass) {
+    /** If the class has a rate of its own, the time until which its charges have used that. */
+    long earliestStartNanos;
+
+    WorkQueue(WorkClass workClass, long nowNanos) {
+      this.earliestStartNanos = nowNanos;
       this.workClass = workClass;
     }
 
@@ -123,7 +127,7 @@ public final class BackgroundScheduler {
     this.refillNanos = eventLoop.getTimeNanos();
     this.sampleNanos = refillNanos;
     for (WorkClass workClass : WorkClass.values()) {
-      queues.put(workClass, new WorkQueue(workClass));
+      queues.put(workClass, new WorkQueue(workClass, refillNanos));
     }
     eventLoop.scheduleRepeating(
         SAMPLE_INTERVAL_NANOS,
@@ -261,14 +265,29 @@ public final class BackgroundScheduler {
       long byteCount = next.runTask();
       next.virtualTime = virtualTime + byteCount / next.workClass.weight;
       takeTokens(byteCount);
+      if (next.workClass == WorkClass.OFFLOAD) {
+        limitRate(next, byteCount, rate.getMaxOffloadBytesPerSecond());
+      }
     }
     runRequested = false;
-    if (next != null && refillTimer == null) {
-      long delayNanos = (long) Math.ceil(-tokenBytes * 1e9 / rate.getBytesPerSecond());
+    WorkQueue offload = getQueue(WorkClass.OFFLOAD);
+    if ((next != null || offload.hasRunnableTask()) && refillTimer == null) {
+      long delayNanos =
+          next != null
+              ? (long) Math.ceil(-tokenBytes * 1e9 / rate.getBytesPerSecond())
+              : offload.earliestStartNanos - refillNanos;
       refillTimer =
           eventLoop.schedule(Math.min(delayNanos, SAMPLE_INTERVAL_NANOS), this::handleRefillTimer);
     }
     queues.values().forEach(this::wakeUpFor);
+  }
+
+  /** The queue saves up one sample interval, because it also waits for fetches and uploads. */
+  private void limitRate(WorkQueue queue, long byteCount, double bytesPerSecond) {
+    queue.earliestStartNanos =
+        refillNanos
+            + Math.max(queue.earliestStartNanos - refillNanos, -SAMPLE_INTERVAL_NANOS)
+            + (long) (byteCount * 1e9 / bytesPerSecond);
   }
 
   private void handleRefillTimer() {
@@ -281,6 +300,7 @@ public final class BackgroundScheduler {
     for (WorkQueue queue : queues.values()) {
       if (queue.workClass.weight > 0
           && queue.hasRunnableTask()
+          && queue.earliestStartNanos - refillNanos <= 0
           && (next == null || queue.virtualTime < next.virtualTime)) {
         next = queue;
       }

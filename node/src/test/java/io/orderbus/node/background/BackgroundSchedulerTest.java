@@ -21,11 +21,15 @@ final class BackgroundSchedulerTest {
   private final Simulator simulator = new Simulator(1);
   private final Map<WorkClass, Long> bytesByClass = new EnumMap<>(WorkClass.class);
   private Duration appendDelay = ofMillis(2);
+  private long appendEndNanos = Long.MAX_VALUE;
   private final BackgroundScheduler scheduler =
       new BackgroundScheduler(
           new SimulatedEventLoop(simulator, Assertions::fail),
           () -> appendDelay.toNanos(),
-          () -> simulator.getTimeNanos() * APPEND_BYTES_PER_SECOND / 1_000_000_000);
+          () ->
+              Math.min(simulator.getTimeNanos(), appendEndNanos)
+                  * APPEND_BYTES_PER_SECOND
+                  / 1_000_000_000);
 
   @BeforeEach
   void measureBaseline() {
@@ -52,6 +56,24 @@ final class BackgroundSchedulerTest {
 
     assertThat(measureRate(WorkClass.OFFLOAD)).isGreaterThan(APPEND_BYTES_PER_SECOND * 11 / 10);
     assertThat(measureRate(WorkClass.REPAIR)).isBetween(1L, measureRate(WorkClass.CATCH_UP) / 2);
+  }
+
+  @Test
+  void leavesSurplusToReadersUntilTheLoadEnds() {
+    List.of(WorkClass.OFFLOAD, WorkClass.CATCH_UP).forEach(this::startEndlessWork);
+    assertThat(measureRate(WorkClass.OFFLOAD))
+        .isBetween(APPEND_BYTES_PER_SECOND * 19 / 10, APPEND_BYTES_PER_SECOND * 22 / 10);
+    assertThat(measureRate(WorkClass.CATCH_UP)).isGreaterThan(8 * APPEND_BYTES_PER_SECOND);
+
+    appendEndNanos = simulator.getTimeNanos();
+    assertThat(measureRate(WorkClass.OFFLOAD)).isGreaterThan(8 * APPEND_BYTES_PER_SECOND);
+  }
+
+  @Test
+  void limitsOffloadUnderLoadWithoutOtherWork() {
+    startEndlessWork(WorkClass.OFFLOAD);
+    assertThat(measureRate(WorkClass.OFFLOAD))
+        .isBetween(APPEND_BYTES_PER_SECOND * 19 / 10, APPEND_BYTES_PER_SECOND * 22 / 10);
   }
 
   @Test
