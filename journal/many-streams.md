@@ -50,6 +50,10 @@ The machine was too busy to separate causes, so I ran one group with 10,000 stre
 | Lists kept by events, paced retries, no such shortcut | The 3,334 takeovers completed within 1 s, with iterations of at most 32 ms. |
 
 The second version still showed iterations of 370 ms afterwards. Those were the simulated object store's listings, which scanned all keys and were charged to the broker.
+Without that error, one run rejected no write, stalled for at most 1.02 s, and took each stream over once. After the heal, the rolls took 10 s, with a p99 of 30 to 106 ms. Ticks were about 40% of a broker's time under this load.
+
+A model that attacked the change found two faults by reading. Retries reserved their permits, so requests that timed out left a debt that grew without bound; a retry without a permit now waits a fixed 500 ms.
+And a stream that an update made unneeded could keep an older pending change. The run above had the reservations.
 
 Rolls are still charged 1 MiB each. Their backlog ends within 10 s anyway, and a stream commits meanwhile, so a lower charge would only take time from the takeovers.
 

@@ -2,11 +2,13 @@ package io.orderbus.broker;
 
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.EventLoop;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.SequencedMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /**
  * Passes changed metadata to the streams, to a few in each iteration. At a zone's loss, one update
@@ -31,16 +33,22 @@ final class PendingMetadata {
     this.onEmpty = onEmpty;
   }
 
-  /** Adds {@code streams} in the order of their changes: the controllers assign busy ones first. */
-  void addStreams(List<StreamMetadata> streams) {
-    streams.stream()
-        .sorted(Comparator.comparingLong(StreamMetadata::version))
-        .forEach(stream -> streamsById.put(stream.streamId(), stream));
+  /**
+   * Adds {@code streams} in the order of their changes: the controllers assign busy ones first. A
+   * stream that {@code isNeeded} rejects is dropped, with any earlier change of it.
+   */
+  void addStreams(List<StreamMetadata> streams, Predicate<StreamMetadata> isNeeded) {
+    List<StreamMetadata> neededStreams = new ArrayList<>();
+    for (StreamMetadata stream : streams) {
+      if (isNeeded.test(stream)) {
+        neededStreams.add(stream);
+      } else {
+        streamsById.remove(stream.streamId());
+      }
+    }
+    neededStreams.sort(Comparator.comparingLong(StreamMetadata::version));
+    neededStreams.forEach(stream -> streamsById.put(stream.streamId(), stream));
     passStreams();
-  }
-
-  void removeStream(int streamId) {
-    streamsById.remove(streamId);
   }
 
   private void passStreams() {

@@ -259,9 +259,8 @@ final class StreamRegistry {
       requestOwnerTicks();
     }
     pendingMetadata.addStreams(
-        Stream.concat(update.streams().stream(), reassignedStreams.stream())
-            .filter(this::needsUpdate)
-            .toList());
+        Stream.concat(update.streams().stream(), reassignedStreams.stream()).toList(),
+        this::needsUpdate);
   }
 
   void handleTick() {
@@ -380,9 +379,7 @@ final class StreamRegistry {
 
   /** Removes a stream that is deleted, or whose log may differ from this broker's after a loss. */
   private void discardIfEnded(StreamMetadata metadata) {
-    if (!needsUpdate(metadata)) {
-      pendingMetadata.removeStream(metadata.streamId());
-    }
+
     BrokerStream stream = streamsById.get(metadata.streamId());
     if (stream != null && hasEnded(stream, metadata)) {
       discardStream(stream);

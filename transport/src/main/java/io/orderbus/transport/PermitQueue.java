@@ -13,6 +13,11 @@ public final class PermitQueue {
     this.lastPermitNanos = nowNanos - burstNanos;
   }
 
+  /** Takes a permit if one is valid now. Unlike a reservation, a refusal delays no later call. */
+  public boolean tryAcquirePermit(long nowNanos) {
+    return lastPermitNanos + intervalNanos - nowNanos <= 0 && reservePermit(nowNanos) == 0;
+  }
+
   /** Reserves the next permit, and returns the delay until it is valid, which can be 0. */
   public long reservePermit(long nowNanos) {
     long delayNanos = Math.max(lastPermitNanos - nowNanos, -burstNanos) + intervalNanos;

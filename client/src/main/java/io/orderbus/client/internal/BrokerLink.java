@@ -44,6 +44,11 @@ final class BrokerLink {
 
   private static final int RETRY_BURST_COUNT = 500;
 
+  /**
+   * The delay of a retry beyond that rate. It is fixed, so each request still reaches all brokers.
+   */
+  private static final long THROTTLED_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
   private final EventLoop eventLoop;
   private final PermitQueue retries;
   private final Network network;
@@ -108,7 +113,7 @@ final class BrokerLink {
 
   /** Returns the least delay before a request is repeated that has failed on this link. */
   long reserveRetry() {
-    return retries.reservePermit(eventLoop.getTimeNanos());
+    return retries.tryAcquirePermit(eventLoop.getTimeNanos()) ? 0 : THROTTLED_RETRY_DELAY_NANOS;
   }
 
   TrafficClass getTrafficClass() {

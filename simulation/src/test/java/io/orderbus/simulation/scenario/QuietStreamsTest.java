@@ -9,6 +9,7 @@ import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.Command.FenceSegment;
+import io.orderbus.protocol.message.Command.GetEndOffset;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -22,6 +23,9 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** Streams with few records or none cost little, however many there are. */
@@ -94,6 +98,30 @@ final class QuietStreamsTest {
     assertThat(maxFenceCount).isLessThanOrEqualTo(2 * 3 * 32);
     assertThat(producers).allMatch(producer -> producer.hasAckSince(cutNanos + 100_000_000));
     assertThat(cluster.getMetadata().getStreams()).allMatch(stream -> stream.epoch() <= 2);
+  }
+
+  @Test
+  void clientPacesRetriesOfManyUnavailableRequests() {
+    cluster = new SimulatedCluster(1, ClusterConfig.DEFAULT);
+    ClientHost client = openProducers(1).getFirst().getHost();
+    List.of("target-a1", "target-b1").forEach(name -> cluster.getServer(name).kill());
+    cluster.runFor(ofSeconds(1));
+    List<CompletableFuture<Long>> results =
+        Stream.generate(() -> client.getClient().getEndOffsetAsync("stream-0"))
+            .limit(1000)
+            .toList();
+    cluster.runFor(ofSeconds(2));
+    AtomicInteger requestCount =
+        new MessageMonitor(cluster)
+            .countMessages(
+                client::equals, message -> message instanceof Message.Request(_, GetEndOffset _));
+
+    cluster.runFor(ofSeconds(1));
+    assertThat(requestCount).hasValueBetween(1000, 3000);
+    List.of("target-a1", "target-b1").forEach(name -> cluster.getServer(name).start());
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(results).allMatch(result -> result.isDone() && !result.isCompletedExceptionally());
   }
 
   private List<RecordingProducer> openProducers(int streamCount) {
