@@ -99,7 +99,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Where venue peak's tail comes from](hop-trace.md)
 - [Where the time goes at venue peak](where-the-time-goes.md)
 - [Performance before the scorecard](performance-before-the-scorecard.md)
-- [A second thread for a broker's sockets](socket-thread.md)
+- [Socket threads](socket-thread.md)
 - [A reader's window](reader-window.md)
 - [Background threads and the tail](background-threads.md)
 - [The warm-up](warm-up.md)

@@ -69,3 +69,48 @@ Steal time was 0 to 0.6 cores. Cells are ack p50 and p99 in ms, of one phase eac
 | One in each broker, pinned to a shared core | 6.2, 13.1 | 128,056 rejected | 567,231 rejected |
 
 **So three cores get no socket thread.** There it takes the cores of the uploads. Readers were then up to 10 s late, probably because offload fell behind the tail cache.
+
+### With forwarding
+
+Once targets forwarded entries, a second run had these results at step 4, at 0.1 to 0.8 cores of steal time. Its host may have been slower than the first run's. No phase rejected an order, and step 6 had 11.8 and 37 ms.
+
+| Socket threads of a broker, a target | Variant | Ack p50, p99, ms |
+|---|---|---|
+| 2, 2 | The default then, in two phases | 8.5, 25.1; 7.4, 17.6 |
+| 2, 0 | | 6.8, 18.7 |
+| 1, 2 | | 7.9, 20.4 |
+| 3, 3 | | 7.9, 17.6 |
+| 1, 2 | Each thread pinned to a core of its own | **5.9, 12.1** |
+| 2, 2 | Pinned, so that two threads share one core | 6.3, 28.6 |
+| 2, 2 | A loop's period is at least 200 µs | 6.9, 15.8 |
+| 2, 2 | The loops do not poll | 9.2, 27.2 |
+| 2, 2 | Read limits are 8 times as high | 7.7, 21.5 |
+| 2, 2 | A client's period is at least 400 µs | 7.4, 18.7 |
+| 2, 2 | The balancer also counts calls, and moves more sockets | 7.2, 28.1 |
+
+**The zone's 5 server cores are now the limit.** The owner used 2.5 of them with its uploads, and its target 1.0. Their busy threads waited 1.8 cores for a CPU. Pinning helps only if no two threads get the same core,
+and two processes with overlapping cores cannot know that, so it is not a default.
+
+Two changes followed. Their effect together is not measured here.
+
+- **Read-ahead.** The slowest hop was a follower's appends to the owner, with a p99 of 23 and 40 ms, where the owner's iterations had 4 and 2 ms. A socket thread read one limit of 256 KiB in each of its
+  own iterations, which include its large writes. I take that for the cause. It now reads up to 2 MiB ahead, and the loop still takes one limit in each iteration.
+- **A period of 200 µs** while socket threads are in use. It had the second-best p99 in this run, and the best at step 4 in the first.
+
+The trace also showed entries or probes from the owner to the remote targets, with a p99 of 9 to 14 ms. So the owner may have left forwarding in bursts, which adds load where it is short.
+
+### Saturation
+
+`LoopMonitor` measured only how late a timer runs. Socket threads keep a saturated broker's iterations short, and so does the read limit when one stream has few connections. The monitor
+now also counts a probe's wait for each socket thread, and the time for which every iteration has left appends unread. The simulation models neither.
+
+Whether the read limit [cost one stream 15%](collapse.md) of its rate beyond saturation was not isolated: the run for it did not fit. With socket threads, step 6 rejected nothing in a phase of 4 s, where 0.3.0 rejected 991,632 orders in 5 s.
+
+### What is left
+
+| Step | Reason |
+|---|---|
+| Pass an entry's bytes to the socket thread without a copy | Encoding is 12 to 21% of the owner's loop. The codec would have to know which buffers are immutable. A third of it was the growth of buffers, which is fixed. |
+| No forwarding while the owner has socket threads | The zone's cores then do the same sends, plus one more receive. The two runs above cannot be compared, so this is a guess. |
+| Return the sockets when their threads wait for cores | A process trusts its core count at startup. Servers that share 4 or more saturated cores pay for hand-offs that gain nothing. |
+| Paced socket threads on 3 cores | A socket thread that batches takes a whole core at any load, which may be why it starved the uploads. |
