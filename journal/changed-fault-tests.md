@@ -77,3 +77,13 @@ These changes still need the check of a second model.
 
 `ResourceCheck.verifyNoBufferLeak` failed for seeds 7 and 12 of `RandomUpgradeTest`: a broker had the 256-byte buffers of clients that had lost power in standby, whose connections last for 40 s.
 It now waits up to 40 s longer for the buffers' release. Its limits on the bytes are unchanged.
+
+## Forwarding and the header relay
+
+These changes still need the check of a second model.
+
+| Test | Change | Reason |
+|---|---|---|
+| `AuthorizationTest.nodeCannotActInAnotherRole` | A target's `StoreEntry` to another target is no longer refused by role. Four more of an owner's messages must be refused. | Targets forward entries. `ForwardedEntryTest` requires that one can create no segment, raise no fence, and extend no listed segment of which it is no member. |
+| `PeakTrafficTest` | A broker sends the targets 1 copy instead of 3, and they send each other 2. The relays' bound stays, but the unread records count toward it as if they were sent. | Both are stricter for the brokers. |
+| `TargetCreditTest`, before it landed | Its WAL has 128 MiB instead of 7.5. The bound on received bytes follows the larger write queue, from 24 to 33 MiB. | The small WAL could not hold the stall's backlog, so writes were rejected with and without credit. Without credit, 42.7 MB arrive. |

@@ -47,7 +47,7 @@ Latency plays no part in the new rule, and the link stays writable, so peer heal
 In `TargetCreditTest`, all disks hang for 0.7 s at 60 MB/s. When the owner ignores its credit, each target receives 42.7 MB, and that grows with the stall. With credit, it is the queue and one window.
 No gain in latency is expected, and none was measured. At full speed, the cost is one small message for each MiB.
 
-The test's first version had a WAL of 7.5 MiB, and writes were rejected after the stall: 4,224 with credit, and 1,536 without. With a WAL of 128 MiB and the same assertions, none are.
+The test's first version had a WAL of 7.5 MiB, and writes were rejected after the stall: 4,224 with credit, and 1,536 without. With a WAL of 128 MiB, none are.
 
 The first version granted the whole window at a connection's first entry. That one message shifted the simulation's random numbers, and `SlowStoreTest` counted 17 watermarks where it requires over 20.
 The first grant now follows the first MiB, so a broker with little traffic holds only 2 MiB. That does not repair the test's margin: before any credit, seeds 1 to 10 gave 24, 23, 24, 24, 20, 21, 24, 16, 12 and 19.

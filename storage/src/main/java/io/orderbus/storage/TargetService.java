@@ -82,7 +82,7 @@ final class TargetService implements ConnectionHandler {
       case StoreEntry request -> {
         checkEntry(request);
         if (connection.getPeer().role() == Role.STORAGE) {
-          storeForwardedEntry(request);
+          storeForwardedEntry(connection.getPeer().nodeId(), request);
         } else {
           // The other members need not wait for this one's disk, or share its lack of space.
           forwarder.forwardEntry(connection, request);
@@ -188,7 +188,7 @@ final class TargetService implements ConnectionHandler {
    * sends its own copy, and learns the reason. So a target can neither raise a fence nor create a
    * segment on another.
    */
-  private void storeForwardedEntry(StoreEntry request) {
+  private void storeForwardedEntry(String senderId, StoreEntry request) {
     StoredStream stream = store.getIndex().getOrCreateStream(request.streamId());
     StoredSegment segment = stream.findSegment(request.segmentId());
     if (segment == null
@@ -197,6 +197,10 @@ final class TargetService implements ConnectionHandler {
         || Segment.getEpoch(request.segmentId()) < stream.getFenceEpoch()
         || findDefect(segment) != null) {
       return;
+    }
+    if (stream.isNonMember(request.segmentId(), senderId)) {
+      throw new MalformedDataException(
+          "permission denied: target %s is no member of %s".formatted(senderId, segment));
     }
     long index = request.entry().getIndex();
     if (index != segment.getAcceptedIndex() + 1 || credits.isBlocked()) {

@@ -93,6 +93,20 @@ final class ForwardedEntryTest {
     target.storeEntries(segment, 13, 13);
   }
 
+  @Test
+  void acceptsEntriesOfChainSegmentOnlyFromItsMembers() {
+    target.publishStream(segment.getEpoch(), 0, segment);
+    target.waitForMetadata();
+    Link stranger = target.connectTarget("stranger");
+    stranger.send(segment.createMessage(target.getBootId(), segment.createEntry(13)));
+    target.waitUntil(() -> !stranger.isConnected());
+
+    assertThat(stranger.getDisconnectReason()).contains("permission denied");
+    assertThat(target.getStatus(segment).lastIndex()).isEqualTo(12);
+    forwardEntry(segment, 13);
+    assertThat(target.getSyncedIndex(segment)).isEqualTo(13);
+  }
+
   private void forwardEntry(TestSegment source, long index) {
     forwarder.send(source.createMessage(target.getBootId(), source.createEntry(index)));
     target.runForMillis(20);

@@ -183,8 +183,12 @@ final class TargetFixture {
 
   /** Returns a connected link from another target, which expects no message. */
   Link connectOtherTarget() {
+    return connectTarget("other");
+  }
+
+  Link connectTarget(String targetId) {
     SimulatedEventLoop loop = createEventLoop();
-    Link other = new Link(loop, createNetwork("other", Role.STORAGE, loop), TARGET_ADDRESS);
+    Link other = new Link(loop, createNetwork(targetId, Role.STORAGE, loop), TARGET_ADDRESS);
     waitUntil(other::isConnected);
     return other;
   }

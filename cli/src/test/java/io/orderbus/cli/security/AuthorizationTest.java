@@ -152,8 +152,13 @@ class AuthorizationTest {
       assertRefused(sender, "storage-a", Command.ReadEntries.class);
       assertRefused(sender, "storage-a", TargetMessage.WatchStream.class);
       assertRefused(sender, "controller-a", ControllerMessage.ProposeChange.class);
-      assertRefused(sender, "storage-a", TargetMessage.StoreEntry.class);
+      assertRefused(sender, "storage-a", TargetMessage.SetForwarding.class);
+      assertRefused(sender, "storage-a", TargetMessage.ResumeSegment.class);
+      assertRefused(sender, "storage-a", TargetMessage.DiscardSegment.class);
+      assertRefused(sender, "storage-a", TargetMessage.ReserveSessions.class);
     }
+    // A target may forward entries; ForwardedEntryTest shows the limits of that.
+    assertRefused("controller-b", "storage-a", TargetMessage.StoreEntry.class);
     assertRefused("storage-b", "controller-a", Command.DeleteStream.class);
     assertRefused("controller-b", "controller-a", ControllerMessage.Heartbeat.class);
   }

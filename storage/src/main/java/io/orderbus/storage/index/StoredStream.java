@@ -6,6 +6,7 @@ import io.orderbus.protocol.log.BatchHeaders;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
+import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
@@ -78,6 +79,22 @@ public final class StoredStream {
   /** Returns whether the metadata, however stale, proves that {@code segmentId} is not needed. */
   public boolean isObsolete(long segmentId) {
     return metadata != null && metadata.isObsolete(segmentId);
+  }
+
+  /** Returns whether the metadata lists {@code segmentId} with an ensemble without that target. */
+  public boolean isNonMember(long segmentId, String targetId) {
+    List<Segment> chain = getChain();
+    for (int index = chain.size() - 1; index >= 0; index--) {
+      if (chain.get(index).segmentId() == segmentId) {
+        for (Member member : chain.get(index).ensemble()) {
+          if (member.targetId().equals(targetId)) {
+            return false;
+          }
+        }
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Returns the chain of the last metadata. */
