@@ -98,6 +98,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [What a follower needs from the targets](header-relay.md)
 - [Where venue peak's tail comes from](hop-trace.md)
 - [Where the time goes at venue peak](where-the-time-goes.md)
+- [Development runs of the scorecard](scorecard-runs.md)
 - [Performance before the scorecard](performance-before-the-scorecard.md)
 - [Socket threads](socket-thread.md)
 - [A reader's window](reader-window.md)

@@ -71,3 +71,28 @@ None of this is a gain of the product. The first two rows' numbers come from pro
 
 At venue peak with TLS, 6385c03d had a p99 of 30 and 31 ms in quiet runs on the earlier rig, and has 15 ms on this one. The two rigs did not run in alternation on a quiet host, so the host may explain that.
 A prototype whose delay line slept between reads freed 1.4 cores, but added up to 0.1 ms to each hop, so it was left out. The rig's routing is still 16 to 19% of a broker's loop.
+
+## 20,000 streams and 5,000 clients
+
+**Problem.** `instruments.yaml` has 240,000 producers. The rig's costs followed that number, and not the traffic.
+
+| Cost | Change |
+|---|---|
+| Two mapped files for each producer, where Linux allows a process 65,530 mappings | The first 128 cells of each log are in one file for the stream. |
+| Each pass of a sender scanned all its producers. | A heap by send time. Only producers with a request or an unresolved order are polled. |
+| A schedule advanced in steps of 10 ms, even at one order a minute. | A constant rate is one step. |
+| 20 histograms and a time series for each stream | A distribution is a list up to 256 samples. |
+| All opens, final reads and repeated queries began at once. | 256 at a time. With 1,024 for each sender, brokers on a contended host answered no handshake for 1.5 s. |
+
+With 512 busy streams, the first version's send delay had a p99 of 54 and 114 ms, on 8.3 of the clients' 9 cores. I suspected the poll of 2,000 producers in each millisecond,
+spread it over 64 ms, and gave such a load two senders. That workload did not run again, so the gain is not measured.
+
+The rig now opens all 240,000 producers and writes a report, but the product collapses; see [the development runs](scorecard-runs.md).
+`idle-clients.yaml` never finished connecting, on a quiet host either: clients saw no handshake for 400 ms. I did not find out whether the brokers or the clients' three processes were short of CPU time.
+
+## More cores for the clients: not decided
+
+At venue peak the clients use 7.3 of their 9 cores and wait for 5.4, while the object store uses 0.4 of its 2. I switched between layouts every 4 s of one run: clients also on the store's cores,
+all zones' clients in one pool, and the brokers' packets routed on the delay line's cores by receive packet steering. Both attempts met a host with 7 and 13 cores of steal time, and show nothing. The layout is unchanged.
+
+A profile of the brokers' kernel time, also on a contended host, gives routing less than its 19% suggests. Wake-ups of receivers were 17% of the samples, copies 23%, and netfilter's rules 1.5%.
