@@ -45,7 +45,10 @@ Cases are those of `OverloadTest` (29, seed 1). *Step* is `PeakCluster` from 2.2
 | A surge triggers at 0.6 s; the queues omit retransmitted duplicates | 2 of 12, both in the step. After a drop, the smaller send window cut the rate to a third. |
 | A drop triggers in a surge (chosen) | 0 of 4 in the step, with a longest latency of 1,388 ms. |
 
-The margin of the step is thin, and a sudden tenfold loss of capacity still fails writes, as it [must](bugs/overload-fails-accepted-writes.md).
+With all later changes, the step failed no write in 12 seeds, against 3 of 12 at b8e272fe. Its goodput was 3.3 to 3.4 times the peak, and 2 s afterwards no write took over 9 ms and no reader was over 18 records behind.
+`OverloadTest` passed with the seeds 1 to 6, and the slowdown at 1.4 times the peak refused nothing, against 341 appends just before this change.
+
+One seed of the step reached 1,446 ms, so its margin is thin, and a sudden tenfold loss of capacity still fails writes, as it [must](bugs/overload-fails-accepted-writes.md).
 
 ## Readers in an overload
 
@@ -73,7 +76,23 @@ After a change of session, a producer's window began at 32 KiB, so a matcher of 
 | | Before | After |
 |---|---|---|
 | Rules that start an overload limit | 5: growth in two intervals, severe growth, small backlogs, a missed deadline, a drop | 3: the backlog, the delay, a drop in a surge |
-| Mutable fields of `AdmissionControl` | 25 | 13 |
+| Mutable fields of `AdmissionControl` | 25 | 14 |
 | Estimators of the share | 2, in the broker and in the client | 1 |
 | Rules that drop a batch | 2 | 1 |
 | Timers | The throttle | The same |
+| Lines of `AdmissionControl` | 378 | 182 |
+| Lines of the queues | 0 | 169 |
+
+The main commit adds 389 lines to the product and removes 383, so **the lines did not fall.** The throttle and the send window's decrease remain for a full queue, and `FairShareMeter` for the share.
+
+## Real processes
+
+One run of `peak-overload` with an early prototype met 6.6 cores of steal time, and its generators were up to 1 s late. It left 49,777 orders unknown, and no owner changed. That prototype had no rule for a surge.
+A run at 0.4 of that load on a starved development machine collapsed, with nine changes of owner. So "accepted writes commit on a contended host" is **not shown.**
+
+## What is left
+
+- A producer that joins a running overload is limited only once its own delay reaches 750 ms, so it can take more than its share.
+- A producer with fewer than five acknowledgements a second sees every wait as a stall, and its rate is overestimated.
+- Clients of 0.3.0 took the early drop as their sign of an overload. They now get it later, and that is not measured.
+- Quotas need a token bucket, because a limit on the backlog does not cap the rate of a fast stream.
