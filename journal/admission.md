@@ -52,8 +52,8 @@ One seed of the step reached 1,446 ms, so its margin is thin, and a sudden tenfo
 
 ## Readers in an overload
 
-After `peak-overload`, tail readers were 12 s behind. `PeakCluster` showed it too: at four times the peak, the readers of the saturated brokers were up to 11,669 records behind, which is 7 s of the hot stream's peak.
-I had suspected the matchers' share, but read latency does not depend on their outputs. The cause is that an iteration sends a connection at most the watermark of 4 MiB, while a saturated one commits more.
+After `peak-overload`, tail readers were 12 s behind, and they [still are](#real-processes). `PeakCluster` showed it too: at four times the peak, the readers of the saturated brokers were up to 11,669 records behind, which is 7 s of the hot stream's peak.
+I had suspected the matchers' share, but read latency does not depend on their outputs. In the simulation, the cause is that an iteration sends a connection at most the watermark of 4 MiB, while a saturated one commits more.
 Once a reader has left the tail cache, only background work serves it.
 
 | Change | Largest lag at the end of the overload, records |
@@ -87,8 +87,21 @@ The main commit adds 389 lines to the product and removes 383, so **the lines di
 
 ## Real processes
 
-One run of `peak-overload` with an early prototype met 6.6 cores of steal time, and its generators were up to 1 s late. It left 49,777 orders unknown, and no owner changed. That prototype had no rule for a surge.
-A run at 0.4 of that load on a starved development machine collapsed, with nine changes of owner. So "accepted writes commit on a contended host" is **not shown.**
+One run of `peak-overload` at daa43412, with all changes, TLS, emulated syncs and 2.2 cores of steal time:
+
+| Figure | Before (one earlier run, at 0.07 cores) | Now |
+|---|---|---|
+| Unknown orders | 11,188 | **0** |
+| Refused orders | 6.8 million | 5.7 million, all within the overload |
+| Committed in the overload | | 1.98 million orders a second, or 2.6 times the peak. The capacity was not measured. |
+| Ack p99 from 2 s afterwards | 60 ms | 72 ms |
+| Read p99 from 2 s afterwards | 12.4 s | **10.9 s** |
+
+**The readers' lag is not fixed.** It arises in the overload's first two seconds, and then falls by only 0.7 s in each second. The clients' cores were saturated, with a send delay of 1.1 s at p99,
+so the readers themselves may be too slow, or lack credit. That is not traced. The simulation's clients cost no CPU time, so it cannot show this.
+
+A run with an early prototype met 6.6 cores of steal time, and its generators were up to 1 s late. It left 49,777 orders unknown, and no owner changed. That prototype had no rule for a surge.
+A run at 0.4 of that load on a starved development machine collapsed, with nine changes of owner. So "accepted writes commit on a contended host" is not shown beyond that first run.
 
 ## What is left
 
