@@ -71,3 +71,19 @@ A target that skips a watermark holds an earlier committed state of that stream,
 ## The limit
 
 Release 0.3.0 refuses a creation at 4,096 streams while it replays the log. So the limit rises only with the feature level. A refused creation must stay refused when a delayed copy arrives, so the state records the version of the finalization.
+
+## What remains
+
+- **`instruments.yaml` fails.** One run on a quiet host, with TLS, opened all 240,000 producers, and collapsed before the cut: 657 orders committed, and 19.2 million were rejected.
+  The six brokers spent 4.1 cores in the collector, and the clients' loops were saturated. I suspect that the live heap exceeds `SoftMaxHeapSize` of 512 MiB, and did not measure it.
+  That run had the slices, but not the clients' idle ticks and pushed routes. No real run has repeated the zone's loss with the final code.
+- **The controllers still miss 1 s and 20 ms** with 300 emulated nodes. The snapshot and a starting node's check have left the loop, but were not the cause. The profile is flat, and heartbeats alone take half a core.
+
+  | One run each, at a load average of about 80 | Time, s | Longest iteration, ms |
+  |---|---|---|
+  | A follower's zone | 1.63 | 50 |
+  | The same with the C2 compiler | 1.25 | 42 |
+  | The leader's zone | 1.92 | 41 |
+
+- A cluster still has 32,768 deletions in its life.
+- An iteration reads 256 KiB from each client, which can be thousands of requests. Nothing bounds their number.
