@@ -102,7 +102,9 @@ final class FeedConnection {
               .formatted(request.feedId(), request.streamId()));
     }
     StreamContext stream = servedStreams.apply(request.streamId()).orElse(null);
-    if (stream == null || stream.getMetadata().epoch() != request.epoch()) {
+    if (stream == null
+        || stream.getMetadata().epoch() != request.epoch()
+        || !stream.isEpochCurrent()) {
       connection.send(
           new FeedEnded(
               request.feedId(),

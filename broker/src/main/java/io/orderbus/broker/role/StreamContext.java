@@ -41,6 +41,15 @@ public record StreamContext(
         "%s: %s".formatted(consequence, range.describe(getMetadata().name())));
   }
 
+  /** Returns false if the broker's metadata has a later epoch, which the stream has yet to get. */
+  public boolean isEpochCurrent() {
+    return broker
+        .metadata()
+        .findStream(getStreamId())
+        .filter(latest -> latest.epoch() == getMetadata().epoch())
+        .isPresent();
+  }
+
   public int getStreamId() {
     return log.getStreamId();
   }

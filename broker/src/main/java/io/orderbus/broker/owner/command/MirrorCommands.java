@@ -95,7 +95,7 @@ public final class MirrorCommands {
               unconfirmedCount--;
               if (result instanceof Failure) {
                 onFailure.accept(result);
-              } else if (closed) {
+              } else if (closed || !stream.isEpochCurrent()) {
                 onFailure.accept(Failure.createUnavailable("the stream has a new owner"));
               } else {
                 waiters.add(new Waiter(log.getLastIndex(), onCurrent));
