@@ -87,3 +87,7 @@ These changes still need the check of a second model.
 | `AuthorizationTest.nodeCannotActInAnotherRole` | A target's `StoreEntry` to another target is no longer refused by role. Four more of an owner's messages must be refused. | Targets forward entries. `ForwardedEntryTest` requires that one can create no segment, raise no fence, and extend no listed segment of which it is no member. |
 | `PeakTrafficTest` | A broker sends the targets 1 copy instead of 3, and they send each other 2. The relays' bound stays, but the unread records count toward it as if they were sent. | Both are stricter for the brokers. |
 | `TargetCreditTest`, before it landed | Its WAL has 128 MiB instead of 7.5. The bound on received bytes follows the larger write queue, from 24 to 33 MiB. | The small WAL could not hold the stall's backlog, so writes were rejected with and without credit. Without credit, 42.7 MB arrive. |
+## The standby's random run
+
+No second model has checked these two changes yet. `PromotionCheck` allows `EXPIRED` only once the stream has a retained start, but read that from metadata of before the query, so seed 45 failed.
+It now reads it after the answer. `FaultSchedule` and `FaultInjector` threw for a stream without an owner, which a promotion causes (seed 127), and now fault any broker then.

@@ -29,7 +29,7 @@ preferred zones did not carry over. A venue's regulator asks for a loss close to
 Findings on the way:
 
 - **The link slowed the primary's failover.** `AdaptiveTimeout` extends all timeouts up to fourfold when two nodes are late, and the standby's brokers counted as nodes.
-  `Connection.markRemote` excludes them, and `jitterOfLinkDoesNotSlowFailoverOfPrimary` checks that.
+  `Connection.markRemote` excludes them, and `jitterOfLinkDoesNotSlowFailoverOfPrimary` checks that: without it, ten cuts of 250 ms raise the factor to 3.9.
 - **A lag from the last status is too low.** On a slow link, each status is true when it is sent, and says that the standby has everything. So `FeedClock` travels through the same queue, and dates it.
 - **Expiry must wait for page copies.** The primary expires a page of evicted producers once its copy is offloaded there. The mirror follows only once it has offloaded as much.
 - **A wrong guess:** I added a marker for deletions that keep their objects. No command sends such a deletion, and the sweep deletes them anyway, so I removed it.
@@ -76,5 +76,7 @@ because an origin ignores an object that passes it, and proposes the peer's orig
 So they must be deleted, and the deletion confirmed, before the feed starts, or the new origin must skip a multiple of 2^40 that depends on the term.
 
 **Renewal.** A mirror has no retention marks, so `SnapshotRenewal` would copy all its objects. It needs the primary's marks before a standby's bucket can have an expiry rule.
+
+**Measured only in the simulation,** at 400 records/s and a round trip of 60 ms: a lag of 30 to 100 ms, and a promotion of 48 idle streams within 30 s.
 
 **Not measured:** lag and the primary's latency at half the venue's peak. That needs a second region in the rig. I expect a feed to cost its owner as much as one more unfiltered reader.

@@ -45,6 +45,17 @@ final class FaultInjector {
     this.clockFaults = new ClockFaults(cluster, sampler);
   }
 
+  /**
+   * Returns the owner of a random stream, or any broker while a promotion has left that without
+   * one.
+   */
+  ServerHost drawOwner() {
+    String ownerId = cluster.getMetadata(sampler.drawElement(cluster.getStreams())).ownerId();
+    return ownerId.isEmpty()
+        ? sampler.drawElement(cluster.getServers(Role.BROKER))
+        : cluster.getServer(ownerId);
+  }
+
   ClockFaults getClockFaults() {
     return clockFaults;
   }
@@ -257,7 +268,7 @@ final class FaultInjector {
       faults.add(slowDisk(target.getDisk(), maxLatencyNanos));
     }
     faults.add(network.cutOneWay(host -> host.getRole() == Role.CONTROLLER, staleBroker::equals));
-    ServerHost owner = cluster.getOwner(sampler.drawElement(cluster.getStreams()));
+    ServerHost owner = drawOwner();
     faults.add(
         cluster.schedule(
             sampler.drawNanos(10, 200), () -> faults.add(injectFault(FaultKind.KILL, owner))));

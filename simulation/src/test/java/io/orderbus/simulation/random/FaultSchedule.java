@@ -93,9 +93,7 @@ final class FaultSchedule {
         () -> {
           if (!stopped) {
             startFault(
-                sampler.drawBoolean(0.3)
-                    ? cluster.getOwner(sampler.drawElement(cluster.getStreams()))
-                    : sampler.drawElement(hosts));
+                sampler.drawBoolean(0.3) ? injector.drawOwner() : sampler.drawElement(hosts));
             scheduleFault();
           }
         });

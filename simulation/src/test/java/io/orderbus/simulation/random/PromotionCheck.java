@@ -57,7 +57,7 @@ final class PromotionCheck {
       assertThat(waitForResult(client.getClient().getEndOffsetAsync(stream.getStreamName())).join())
           .isEqualTo(cutOffset);
       selectWrites(stream, cutOffset)
-          .forEach(write -> verifyOutcome(client, write, cutOffset, metadata));
+          .forEach(write -> verifyOutcome(client, stream, write, cutOffset));
     }
   }
 
@@ -90,15 +90,15 @@ final class PromotionCheck {
         .toList();
   }
 
-  private void verifyOutcome(
-      ClientHost client, Write write, long cutOffset, StreamMetadata metadata) {
+  private void verifyOutcome(ClientHost client, StreamHistory stream, Write write, long cutOffset) {
     CompletableFuture<AppendResult.Outcome> query =
         waitForResult(client.getClient().getAppendOutcomeAsync(write.getWriteId()));
     Object answer =
         query.isCompletedExceptionally()
             ? ((OrderbusException) query.exceptionNow()).getCode()
             : query.resultNow();
-    if (answer == Code.EXPIRED && !metadata.getRetainedStart().equals(LogPosition.FIRST)) {
+    if (answer == Code.EXPIRED
+        && !regions.standby.getMetadata(stream).getRetainedStart().equals(LogPosition.FIRST)) {
       return;
     }
     boolean isCopied = write.isCommitted() && write.getOffset() < cutOffset;
