@@ -82,3 +82,9 @@ as fast, with a lower ack latency, so it is removed. It was not compared at the 
 0.1 to 1.1 million records/s with either version. My guess is the yield after each 64 KiB of a download, which gives a saturated core away.
 Those runs did show the compilers of the broker, the reader's process and the object store using half a core together during a
 first replay, and compilers are [known to raise p99](background-threads.md). So the workload has a second replay.
+
+## Refusals in a convoy
+
+`ReplayPriorityTest` failed after a change of the client had shifted its timing: one of 300 replays got nothing for 10 s. The last replays were served at a rate of one a second.
+A full target refused reads at an age of exactly 1 s, so reads that were refused together reached the next target together, and again only the first was served.
+The limit is now random, from 0.5 to 1 s.

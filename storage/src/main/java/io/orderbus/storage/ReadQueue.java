@@ -16,6 +16,7 @@ import io.orderbus.storage.index.DataFile;
 import io.orderbus.storage.index.EntrySource;
 import io.orderbus.storage.index.Extent;
 import io.orderbus.storage.index.SegmentIndex;
+import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;
@@ -116,7 +117,10 @@ final class ReadQueue implements AutoCloseable {
 
   private void startReadUnlessLate(Read read, Extent extent) {
     long delayNanos = eventLoop.getTimeNanos() - read.arrivalNanos();
-    if (delayNanos > MAX_QUEUE_DELAY_NANOS) {
+    // With a fixed limit, reads that are refused together are repeated together, and again only the
+    // first of them is served.
+    if (delayNanos > MAX_QUEUE_DELAY_NANOS / 2
+        && delayNanos > Backoff.applyJitter(MAX_QUEUE_DELAY_NANOS, eventLoop.getRandom())) {
       read.respond(
           Failure.createUnavailable(
               "the read was queued for %d ms"
