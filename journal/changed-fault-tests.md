@@ -91,3 +91,8 @@ These changes still need the check of a second model.
 
 No second model has checked these two changes yet. `PromotionCheck` allows `EXPIRED` only once the stream has a retained start, but read that from metadata of before the query, so seed 45 failed.
 It now reads it after the answer. `FaultSchedule` and `FaultInjector` threw for a stream without an owner, which a promotion causes (seed 127), and now fault any broker then.
+## `FullTargetTest.offloadsEntriesThatFillTheTargetsBeforeACheckpointIsDue`
+
+The case of 500 µs failed after an unrelated change had shifted its random latencies. With seeds 1 to 12, it failed for 9 on b8e272fe, and for 7 after the change. So it had passed by chance.
+Its targets fill within 0.3 s, and a new cluster's first offload sets up the bucket with about ten sequential requests, which took 1.3 s. That is the known issue of a WAL that holds only about a second.
+The fast load now starts after the first offload. It then passed for all 12 seeds, and the test runs six instead of one. Its assertions are unchanged.

@@ -22,7 +22,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Writes must resume by themselves after the targets have run out of space. */
 final class FullTargetTest {
@@ -153,21 +153,30 @@ final class FullTargetTest {
     cluster.verifyHistories();
   }
 
-  /** At the shorter interval, the writes between two probes exceed the reserve. */
+  /**
+   * At the shorter interval, the writes between two probes exceed the reserve. That load starts
+   * after the first offload, whose setup of the bucket can outlast the write timeout.
+   */
   @ParameterizedTest
-  @ValueSource(ints = {20_000, 500})
-  void offloadsEntriesThatFillTheTargetsBeforeACheckpointIsDue(int intervalMicros) {
-    SimulatedCluster cluster = new SimulatedCluster(1, CONFIG.withTuning(RARE_CHECKPOINTS));
+  @CsvSource({"20000,1", "500,1", "500,2", "500,3", "500,4", "500,5", "500,6"})
+  void offloadsEntriesThatFillTheTargetsBeforeACheckpointIsDue(int intervalMicros, long seed) {
+    SimulatedCluster cluster = new SimulatedCluster(seed, CONFIG.withTuning(RARE_CHECKPOINTS));
     StreamHistory stream = cluster.createStream("orders");
     RecordingProducer producer =
         cluster
             .startClient("a")
             .openProducer(stream, "gateway")
-            .startLoad(Duration.ofNanos(1000L * intervalMicros), 1, 20);
+            .startLoad(Duration.ofMillis(20), 1, 20);
+    cluster.waitUntil(
+        "the first offload",
+        Duration.ofSeconds(60),
+        () -> cluster.getMetadata(stream).offloadedIndex() > 0);
+    long endOffset = stream.getKnownEndOffset() + 2000;
+    producer.startLoad(Duration.ofNanos(1000L * intervalMicros), 1, 20);
 
     // Each sync takes a block, so these are several times the capacity of a target.
     cluster.waitUntil(
-        "2000 records", Duration.ofSeconds(60), () -> stream.getKnownEndOffset() > 2000);
+        "2000 records", Duration.ofSeconds(60), () -> stream.getKnownEndOffset() > endOffset);
 
     cluster.verifyHistories();
     assertThat(producer.getWrites()).allMatch(Write::isCommitted);
