@@ -9,6 +9,7 @@ import com.sun.net.httpserver.HttpServer;
 import io.orderbus.cli.local.LocalNode;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
+import io.orderbus.client.ReaderOptions;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -78,13 +79,16 @@ final class MonitoringIT {
     Set<String> documentedNames = findMetricNames(docs);
     // This one needs TLS, and MonitoringServerTest checks it.
     assertThat(documentedNames.remove("orderbus_certificate_expiry_timestamp_seconds")).isTrue();
+    // These need a standby, and StandbyIT checks them.
+    assertThat(documentedNames.remove("orderbus_standby_lag_records")).isTrue();
+    assertThat(documentedNames.remove("orderbus_standby_lag_seconds")).isTrue();
     String rules = Files.readString(HOME.resolve("monitoring/alerts.yml"));
     assertThat(findMetricNames(docs)).containsAll(findMetricNames(rules));
     assertThat(findMatches("Orderbus[A-Z]\\w+", docs))
         .isEqualTo(findMatches("Orderbus[A-Z]\\w+", rules));
 
     try (Producer producer = client.openProducer("orders", "gateway");
-        var _ = client.openReader("orders", 0)) {
+        var _ = client.openReader("orders", ReaderOptions.fromOffset(0).withName("drop-copy"))) {
       await()
           .atMost(TIMEOUT)
           .untilAsserted(
@@ -100,6 +104,7 @@ final class MonitoringIT {
                     .filteredOn(name -> name.startsWith("orderbus_"))
                     .isSubsetOf(documentedNames);
               });
+      client.getNamedReaders().deleteReader("orders", "drop-copy");
     }
     for (String node : getServerNames()) {
       Path metrics = Files.writeString(directory.resolve(node), sendGet(node, "/metrics").body());
