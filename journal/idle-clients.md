@@ -36,6 +36,8 @@ A dead connection in standby counted as a client that waits for events, which le
 Deadlines for each rule would have touched every timer of the producer. Instead, an idle producer or reader gets one tick a second, and any message, write or link change resumes its ticks.
 A rule that I forgot is then late by a second, and not lost. A silent link has no event, so the client's tick checks the links, and resumes all ticks when one turns silent.
 
+The client's own tick still woke its thread 100 times a second, which is 500,000 wake-ups for the 5,001 clients of `idle-clients.yaml`. A client without an active link or session now skips the ticks that would find no work.
+
 ## Routes
 
 The broker that serves a session reports a new owner, generation or deletion, and any change of a broker. The report carries only a metadata version, and the client looks up the route until it has that version.

@@ -60,6 +60,7 @@ final class SessionTable {
   private final TickSchedule participants = new TickSchedule();
 
   private final RouteChanges routeChanges = new RouteChanges();
+  private Runnable activityListener = () -> {};
   private int readerCount;
   private int lastId;
 
@@ -87,6 +88,7 @@ final class SessionTable {
   }
 
   void addParticipant(Participant participant) {
+    reportActivity();
     if (participants.add(participant)) {
       readerCount += participant instanceof ReaderMachine ? 1 : 0;
     }
@@ -98,12 +100,27 @@ final class SessionTable {
     }
   }
 
+  /** Sets what runs when a participant or a link needs every tick again. */
+  void setActivityListener(Runnable listener) {
+    activityListener = listener;
+  }
+
+  void reportActivity() {
+    activityListener.run();
+  }
+
+  /** Returns the time until a participant needs a tick. */
+  long getIdleNanos(long nowNanos) {
+    return participants.getIdleNanos(nowNanos);
+  }
+
   int countActiveParticipants() {
     return participants.getActiveCount();
   }
 
   /** See {@link Participant#isIdle}. */
   void resumeTicks(Participant participant) {
+    reportActivity();
     participants.resumeTicks(participant);
   }
 
