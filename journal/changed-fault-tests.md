@@ -96,3 +96,8 @@ It now reads it after the answer. `FaultSchedule` and `FaultInjector` threw for 
 The case of 500 µs failed after an unrelated change had shifted its random latencies. With seeds 1 to 12, it failed for 9 on b8e272fe, and for 7 after the change. So it had passed by chance.
 Its targets fill within 0.3 s, and a new cluster's first offload sets up the bucket with about ten sequential requests, which took 1.3 s. That is the known issue of a WAL that holds only about a second.
 The fast load now starts after the first offload. It then passed for all 12 seeds, and the test runs six instead of one. Its assertions are unchanged.
+
+## `PeakFailureTest.commitsEveryAcceptedWriteWhileAllServersAreSlow`
+
+Its last assertion required a refusal, to show that a threefold slowdown is an overload. After forwarding and the new admission, no write is refused there.
+That case now requires no refusal, and a new one with a fourfold slowdown has the former assertions.

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** No reaction to a failure or an overload adds load to the brokers' loops, which are the limit. */
@@ -164,16 +165,17 @@ final class PeakFailureTest {
         .isZero();
   }
 
-  @Test
-  void commitsEveryAcceptedWriteWhileAllServersAreSlow() {
+  @ParameterizedTest
+  @CsvSource({"3,false", "4,true"})
+  void commitsEveryAcceptedWriteWhileAllServersAreSlow(int slowdownFactor, boolean isOverload) {
     peak.setRateFactor(1);
     peak.runFor(ofSeconds(2));
-    setSlowdownFactor(3);
+    setSlowdownFactor(slowdownFactor);
     peak.runFor(ofSeconds(5));
     setSlowdownFactor(1);
 
     verifyRecovery();
-    assertThat(WriteStatistics.of(peak.producers).backpressureCount()).isPositive();
+    assertThat(WriteStatistics.of(peak.producers).backpressureCount() > 0).isEqualTo(isOverload);
   }
 
   /** Requires normal latency 2 s from now, and that no accepted write has failed at any time. */
