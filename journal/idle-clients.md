@@ -36,7 +36,9 @@ A dead connection in standby counted as a client that waits for events, which le
 Deadlines for each rule would have touched every timer of the producer. Instead, an idle producer or reader gets one tick a second, and any message, write or link change resumes its ticks.
 A rule that I forgot is then late by a second, and not lost. A silent link has no event, so the client's tick checks the links, and resumes all ticks when one turns silent.
 
-The client's own tick still woke its thread 100 times a second, which is 500,000 wake-ups for the 5,001 clients of `idle-clients.yaml`. A client without an active link or session now skips the ticks that would find no work.
+**Open:** the client's own tick still wakes its thread 100 times a second, which is 500,000 wake-ups for the 5,001 clients of `idle-clients.yaml`. That workload never finished connecting, and this is my
+unchecked suspect. The commit "Let an idle client's thread sleep" (45e28f91) skipped the idle ticks, and a later one reverts it. It was not measured on real processes, and with it two simulation tests failed, probably
+from shifted random latencies: `BacklogReadTest.watermarkLagFallsBelow900MillisUnderLoad`, and `LoadIsolationTest.rejectsOverloadFairlyWithoutChangeOfOwner` with 17.3 MB against 16.8. Both need a look before it returns.
 
 ## Routes
 

@@ -133,12 +133,10 @@ final class ClientContext {
     return memoryBudget;
   }
 
-  /** Returns the time until a tick has work again, unless a session or a link becomes active. */
-  long handleTick() {
+  void handleTick() {
     long nowNanos = eventLoop.getTimeNanos();
     brokers.handleTick(nowNanos);
     routes.handleTick(nowNanos);
     sessions.handleTick(nowNanos);
-    return brokers.hasActiveLink() ? 0 : sessions.getIdleNanos(nowNanos);
   }
 }

@@ -22,6 +22,7 @@ import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.EventLoopFuture;
 import io.orderbus.transport.Identity;
@@ -59,7 +60,7 @@ public final class DefaultClient implements OrderbusClient {
   private final OperationRunner operations;
   private final Admin admin;
   private final Runnable stopEventLoop;
-  private final TickTimer tickTimer;
+  private final Cancellable tickTimer;
   private final CompletableFuture<Void> termination = new EventLoopFuture<>(Thread.currentThread());
   private boolean closing;
 
@@ -78,8 +79,7 @@ public final class DefaultClient implements OrderbusClient {
     this.operations = context.getOperations();
     this.admin = new DefaultAdmin(context);
     this.stopEventLoop = stopEventLoop;
-    this.tickTimer = new TickTimer(eventLoop, this::handleTick);
-    context.getSessions().setActivityListener(tickTimer::resume);
+    this.tickTimer = eventLoop.scheduleRepeating(ClientContext.TICK_NANOS, this::handleTick);
     termination.thenRun(context::releaseMemory);
   }
 
@@ -319,16 +319,14 @@ public final class DefaultClient implements OrderbusClient {
         });
   }
 
-  private long handleTick() {
-    long idleNanos = context.handleTick();
+  private void handleTick() {
+    context.handleTick();
     stopIfDrained();
-    return closing ? 0 : idleNanos;
   }
 
   private void beginClose() {
     if (!closing) {
       closing = true;
-      tickTimer.resume();
       operations.close("the client is closed");
       context.getSnapshots().close();
       context.getSessions().closeAll();
@@ -338,7 +336,7 @@ public final class DefaultClient implements OrderbusClient {
 
   private void stopIfDrained() {
     if (closing && context.getSessions().isEmpty()) {
-      tickTimer.stop();
+      tickTimer.cancel();
       context.getRoutes().close();
       context.getBrokers().close();
       stopEventLoop.run();

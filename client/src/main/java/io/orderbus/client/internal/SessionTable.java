@@ -60,7 +60,6 @@ final class SessionTable {
   private final TickSchedule participants = new TickSchedule();
 
   private final RouteChanges routeChanges = new RouteChanges();
-  private Runnable activityListener = () -> {};
   private int readerCount;
   private int lastId;
 
@@ -88,7 +87,6 @@ final class SessionTable {
   }
 
   void addParticipant(Participant participant) {
-    reportActivity();
     if (participants.add(participant)) {
       readerCount += participant instanceof ReaderMachine ? 1 : 0;
     }
@@ -100,27 +98,12 @@ final class SessionTable {
     }
   }
 
-  /** Sets what runs when a participant or a link needs every tick again. */
-  void setActivityListener(Runnable listener) {
-    activityListener = listener;
-  }
-
-  void reportActivity() {
-    activityListener.run();
-  }
-
-  /** Returns the time until a participant needs a tick. */
-  long getIdleNanos(long nowNanos) {
-    return participants.getIdleNanos(nowNanos);
-  }
-
   int countActiveParticipants() {
     return participants.getActiveCount();
   }
 
   /** See {@link Participant#isIdle}. */
   void resumeTicks(Participant participant) {
-    reportActivity();
     participants.resumeTicks(participant);
   }
 

@@ -93,7 +93,7 @@ public final class SimulatedEventLoop implements EventLoop {
     return cpuCost;
   }
 
-  public long getIterationCount() {
+  long getIterationCount() {
     return iterationCount;
   }
 
