@@ -23,6 +23,7 @@ import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writes must resume by themselves after the targets have run out of space. */
 final class FullTargetTest {
@@ -180,6 +181,26 @@ final class FullTargetTest {
 
     cluster.verifyHistories();
     assertThat(producer.getWrites()).allMatch(Write::isCommitted);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value =
+          "A new cluster's first offload sets up the bucket, which can outlast the write timeout",
+      withExceptions = AssertionError.class)
+  void commitsEveryWriteThatFillsTheTargetsOfANewCluster() {
+    for (long seed = 1; seed <= 10; seed++) {
+      var cluster = new SimulatedCluster(seed, CONFIG.withTuning(RARE_CHECKPOINTS));
+      StreamHistory stream = cluster.createStream("orders");
+      RecordingProducer producer = cluster.startClient("a").openProducer(stream, "gateway");
+      producer.startLoad(Duration.ofNanos(500_000), 1, 20);
+
+      cluster.waitUntil(
+          "2000 records", Duration.ofSeconds(60), () -> stream.getKnownEndOffset() > 2000);
+
+      cluster.verifyHistories();
+      assertThat(producer.getWrites()).allMatch(Write::isCommitted);
+    }
   }
 
   /** Stops offload, and uses up the reserves. Returns the producer, which keeps writing. */
