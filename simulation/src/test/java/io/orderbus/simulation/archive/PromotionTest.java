@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A standby that becomes a primary, after it has copied 10 records of its primary. */
 final class PromotionTest {
@@ -61,6 +63,39 @@ final class PromotionTest {
     assertThat(standby.verifyBucket())
         .allSatisfy(report -> assertThat(report.problems()).isEmpty());
     standby.expireAllRecords();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"a", "b", "c"})
+  void keepsEveryCopiedRecordWhileAZoneOfTheStandbyIsDown(String zone) {
+    regions.cutLink();
+    regions.standby.getServers().stream()
+        .filter(server -> server.getZone().equals(zone))
+        .forEach(Host::powerOff);
+
+    regions.promoteStandby();
+
+    assertThat(standby.getMetadata().getResumedOffsets()).containsExactly(10L);
+    standby.appendRecords(standby.openProducer("gateway"), 5);
+    assertThat(standby.readRecords(0)).isEqualTo(listRecords("old", 0, 15));
+  }
+
+  @Test
+  void namedReaderFailsUntilItsPositionIsSet() {
+    primary.waitForResult(primary.client.getNamedReaders().setPositionAsync(STREAM, "audit", 5));
+    primary.cluster.runFor(Duration.ofSeconds(1));
+    regions.cutLink();
+    ReaderOptions options = ReaderOptions.fromOffset(0).withName("audit");
+
+    regions.promoteStandby();
+
+    verifyFailure(
+        standby.client.openReaderAsync(STREAM, options), Code.DATA_LOST, "resumed_offsets=[10]");
+    standby.waitForResult(standby.client.getNamedReaders().setPositionAsync(STREAM, "audit", 5));
+    assertThat(
+            standby.readRecords(
+                standby.waitForResult(standby.client.openReaderAsync(STREAM, options))))
+        .isEqualTo(listRecords("old", 5, 10));
   }
 
   @Test

@@ -6,7 +6,9 @@ import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamAttribute.FormerMirror;
 import io.orderbus.protocol.metadata.StreamAttribute.MetadataLoss;
+import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Link;
 import java.util.Comparator;
@@ -150,7 +152,33 @@ final class ChainSurvey {
                 segment.ensemble().stream().map(member -> new Replica(segment.segmentId(), member)))
         .filter(replica -> !lastIndexes.containsKey(replica))
         .filter(replica -> !stream.broker().metadata().isLost(replica.member.targetId()))
+        .filter(replica -> !(isMirrorLog() && hasCompleteReplica(replica.segmentId)))
         .toList();
+  }
+
+  /** A mirror ends its generation without a loss, so a target that is down must not block it. */
+  private boolean isMirrorLog() {
+    StreamMetadata metadata = stream.getMetadata();
+    return metadata.findAttribute(MetadataLoss.class).isEmpty()
+        && (metadata.isMirror()
+            || metadata
+                .findAttribute(FormerMirror.class)
+                .filter(former -> former.originIndex() == metadata.getOrigins().size())
+                .isPresent());
+  }
+
+  /**
+   * Returns whether the segment is closed, and a replica has reported its last entry and returned
+   * each requested one. Further replies then cannot change the result.
+   */
+  private boolean hasCompleteReplica(long segmentId) {
+    long endIndex = getEndIndex(segmentId);
+    return lastIndexes.entrySet().stream()
+        .anyMatch(
+            reply ->
+                reply.getKey().segmentId == segmentId
+                    && reply.getValue() == endIndex
+                    && !missingIndexes.containsKey(reply.getKey()));
   }
 
   /** A target can hold entries beyond the end of a closed segment, which are not in the log. */
