@@ -46,7 +46,7 @@ Findings on the way:
 | Positions below the cut | They fail too, because a position names its incarnation. The lineage below would let them continue. |
 | A running primary | A broker that it has answered within 2 s refuses. That catches the wrong address and the forgotten step, and proves nothing in a partition. |
 
-One case is open. An owner stores the descriptor of a restart that passes an origin of the primary, and fails before its proposal. If the cluster is promoted before the next owner has repeated that restart, the descriptor can stay the last in key order. The cluster is correct, but `verify` and `restore` would use that descriptor.
+A second model's review found that [a promotion waited for a target that was down](bugs/promotion-waits-for-target.md), and reproduced that [an abandoned restart misled `restore`](bugs/abandoned-restart-misleads-restore.md).
 
 ## The model
 

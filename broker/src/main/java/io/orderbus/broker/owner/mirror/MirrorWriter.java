@@ -46,6 +46,8 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   /** Once it exists, this owner appends nothing more. */
   private @Nullable MirrorRestart restart;
 
+  private @Nullable MirrorPromotion promotion;
+
   /** The feed's history continues this log only up to here. */
   private long feedEndIndex;
 
@@ -127,6 +129,9 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     stopFeed("");
     if (restart != null) {
       restart.cancel();
+    }
+    if (promotion != null) {
+      promotion.cancel();
     }
     monitor.removeMember(stream.getStreamId());
   }
@@ -215,7 +220,7 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     offload.followRetention(source);
     snapshots.update(source);
     if (history.isAtOriginEnd()) {
-      endGeneration("it repeats a restore or an accepted loss of the primary");
+      repeatOrigin();
     } else if (!canStore) {
       // Its entries would hold the credit that other streams need.
       stopFeed("this cluster cannot store its entries");
@@ -235,16 +240,20 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     snapshots.cancel();
     if (restart != null && restart.hasCheckpoint()) {
       restart.proposeIfStored();
-    } else {
-      endGeneration("the cluster was promoted");
+      return;
     }
-  }
-
-  private void endGeneration(String cause) {
-    stopFeed(cause);
+    stopFeed("the cluster was promoted");
     if (restart != null) {
       restart.cancel();
     }
+    if (promotion == null) {
+      promotion = new MirrorPromotion(stream, proposer);
+    }
+    promotion.update();
+  }
+
+  private void repeatOrigin() {
+    stopFeed("it repeats a restore or an accepted loss of the primary");
     if (log.getCommitIndex() == log.getLastIndex()) {
       proposer.propose(new EndGeneration());
     }
