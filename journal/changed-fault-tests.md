@@ -63,8 +63,6 @@ and moved 11 times in 1.6 GB. No message was lost or late. The committed test pa
 
 ## The new [admission](admission.md)
 
-These changes still need the check of a second model.
-
 | Test | Change | Reason |
 |---|---|---|
 | `LoadIsolationTest.rejectsOverloadFairlyWithoutChangeOfOwner` | The owner's limit of 16 MiB now omits its running uploads, **which is looser.** New and stricter: at most 7 MiB are uncommitted, and 80 MiB must commit. | It failed at 17.4 MB, against 13.9 before. The former client let the goodput collapse: 51 MB committed, against 96 MB now, and offload's buffers grow with the goodput. A first replacement of 12 MiB without uploads failed at 15.8 MB, probably because offload reads ahead from the targets, as the test's cache has only 1 MiB. |
@@ -80,8 +78,6 @@ It now waits up to 40 s longer for the buffers' release. Its limits on the bytes
 
 ## Forwarding and the header relay
 
-These changes still need the check of a second model.
-
 | Test | Change | Reason |
 |---|---|---|
 | `AuthorizationTest.nodeCannotActInAnotherRole` | A target's `StoreEntry` to another target is no longer refused by role. Four more of an owner's messages must be refused. | Targets forward entries. `ForwardedEntryTest` requires that one can create no segment, raise no fence, and extend no listed segment of which it is no member. |
@@ -89,7 +85,7 @@ These changes still need the check of a second model.
 | `TargetCreditTest`, before it landed | Its WAL has 128 MiB instead of 7.5. The bound on received bytes follows the larger write queue, from 24 to 33 MiB. | The small WAL could not hold the stall's backlog, so writes were rejected with and without credit. Without credit, 42.7 MB arrive. |
 ## The standby's random run
 
-No second model has checked these two changes yet. `PromotionCheck` allows `EXPIRED` only once the stream has a retained start, but read that from metadata of before the query, so seed 45 failed.
+`PromotionCheck` allows `EXPIRED` only once the stream has a retained start, but read that from metadata of before the query, so seed 45 failed.
 It now reads it after the answer. `FaultSchedule` and `FaultInjector` threw for a stream without an owner, which a promotion causes (seed 127), and now fault any broker then.
 ## `FullTargetTest.offloadsEntriesThatFillTheTargetsBeforeACheckpointIsDue`
 
@@ -101,3 +97,25 @@ The fast load now starts after the first offload. It then passed for all 12 seed
 
 Its last assertion required a refusal, to show that a threefold slowdown is an overload. After forwarding and the new admission, no write is refused there.
 That case now requires no refusal, and a new one with a fourfold slowdown has the former assertions.
+## A second model's check of the changes since b8e272fe
+
+A model that wrote none of them read the changes of the existing tests' assertions, limits, seeds and workloads.
+
+| Test | Verdict |
+|---|---|
+| `LoadIsolationTest` | **Looser.** The owner peaks at 17.6 MB with its uploads, so the product does not meet the former 16 MiB. Nothing bounded the uploads any more, so the total must now stay under 18 MiB. |
+| `ResourceCheck` | Was looser for all servers. Now only brokers get the further 40 s, since no client connects to the others. For brokers, it stays looser in time, and equal in bytes. |
+| `PromotionCheck` (seed 45) | Reading the metadata after the answer is right. But any retained start excused `EXPIRED` for every write. A copied write that is retained must now be `committed`. |
+| `FullTargetTest` | Its workload is **easier**, since the fast load no longer meets the bucket's setup. The assertions are equal, with six seeds for one. `SpaceOverloadTest` has the expected failure for so small a WAL. |
+| `TargetCreditTest` | The bound of 33 MiB follows from the window and the queue, and is below the 42.7 MB that its author measured without credit. It does not cover a stall with a WAL that is too small for the backlog. |
+| `TlsRenewalTest` | The existing cases are equal. The new one is weaker than its first version. `SocketMoveTest` covers moves with a backlog, but without TLS, so no test has moves, a backlog and renewals together. |
+| `AuthorizationTest` | Looser by design for one message, and stricter for four. See below. |
+| `AdmissionControlTest`, `LoadBalanceTest`, `ProducerMoveTest`, `IdleTimeoutTest` | They require new policies, with bounds as exact as before. `LoadBalanceTest` no longer requires that a moderate imbalance moves nothing, but that the moves end. |
+| `EvictionOrderTest`, `InputLimitsTest` | As strict. An expected failure became a refusal that must occur. The other eviction tests and the random runs set the idle timeout to 0, so they keep their former cases, and no random run meets that refusal. |
+| `ThrottledBurstTest` | As strict. Its body is unchanged, and still requires the drop. |
+| `FaultSchedule`, `FaultInjector` (seed 127) | As strict. They draw the same owner whenever there is one. |
+| `OverloadTest`, `PeakFailureTest`, `PeakTrafficTest`, `ClusterStateTest` | Stricter. |
+| The planted bugs | `buffer-leak` and `follower-quorum-of-one` plant the same bugs. `retention-wall-clock` lost the two hunks of a deadline, and keeps those that add wall-clock intervals. |
+
+**Forwarded entries of a segment that the receiver's metadata does not list.** Any target can send them. Within the fault model, a target forwards only an owner's entry, unchanged, to the members that this owner has named for that segment.
+The receiver still checks its boot id, its fence and the next index, and a segment id has one writer. So it stores only what the owner would have sent. Only a malicious target can do harm, which the fault model excludes, and `docs/security.md` now says so.

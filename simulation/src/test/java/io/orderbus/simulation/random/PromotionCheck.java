@@ -97,11 +97,12 @@ final class PromotionCheck {
         query.isCompletedExceptionally()
             ? ((OrderbusException) query.exceptionNow()).getCode()
             : query.resultNow();
-    if (answer == Code.EXPIRED
-        && !regions.standby.getMetadata(stream).getRetainedStart().equals(LogPosition.FIRST)) {
+    LogPosition start = regions.standby.getMetadata(stream).getRetainedStart();
+    boolean isCopied = write.isCommitted() && write.getOffset() < cutOffset;
+    boolean isRetained = isCopied && write.getOffset() >= start.offset();
+    if (answer == Code.EXPIRED && !start.equals(LogPosition.FIRST) && !isRetained) {
       return;
     }
-    boolean isCopied = write.isCommitted() && write.getOffset() < cutOffset;
     assertThat(answer)
         .as("the outcome of %s with the cut at offset=%d", write, cutOffset)
         .isEqualTo(isCopied ? new AppendResult.Committed(write.getOffset()) : Code.DATA_LOST);

@@ -79,7 +79,7 @@ final class ResourceCheck {
                   () ->
                       allocatedBytes.getAsLong() <= maxLinkBytes
                           && allocatedBytes.getAsLong() % LINK_BUFFER_BYTES == 0,
-                  STANDBY_IDLE_TIMEOUT.plus(timeout)),
+                  server.getRole() == Role.BROKER ? STANDBY_IDLE_TIMEOUT.plus(timeout) : timeout),
               () ->
                   "%s holds %d bytes of buffers without a stream"
                       .formatted(server, allocatedBytes.getAsLong()));

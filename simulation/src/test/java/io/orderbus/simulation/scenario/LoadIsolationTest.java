@@ -72,13 +72,14 @@ final class LoadIsolationTest {
     // Each offers 16 MiB/s.
     producers.forEach(producer -> producer.startLoad(ofMillis(2), 4, 8 << 10));
     long maxAllocatedBytes = 0;
+    long maxTotalBytes = 0;
     long maxUncommittedBytes = 0;
     for (int count = 0; count < 40; count++) {
       venue.runFor(ofMillis(100));
+      long totalBytes = venue.getOwner().getEventLoop().getAllocatedBytes();
+      maxTotalBytes = Math.max(maxTotalBytes, totalBytes);
       // The running uploads hold the goodput of one request's latency, whatever the offered load.
-      long allocatedBytes =
-          venue.getOwner().getEventLoop().getAllocatedBytes()
-              - cluster.getObjectStore().getUploadingBytes();
+      long allocatedBytes = totalBytes - cluster.getObjectStore().getUploadingBytes();
       maxAllocatedBytes = Math.max(maxAllocatedBytes, allocatedBytes);
       BrokerNode owner = (BrokerNode) venue.getOwner().getNode();
       maxUncommittedBytes =
@@ -100,6 +101,7 @@ final class LoadIsolationTest {
     }
     assertThat(getWritesSince(venue.getProducers(), startNanos)).allMatch(Write::isCommitted);
     assertThat(maxAllocatedBytes).isLessThan(16 << 20);
+    assertThat(maxTotalBytes).as("with the running uploads").isLessThan(18 << 20);
     assertThat(maxUncommittedBytes).as("three send windows").isLessThan(7 << 20);
     assertThat(commitCounts.getSum() * (32 << 10)).as("committed bytes").isGreaterThan(80 << 20);
     assertThat(venue.getMetadata().epoch()).isEqualTo(1);
