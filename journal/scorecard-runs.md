@@ -45,3 +45,54 @@ In the last pair, the generator's own delay had a p99 of 114 and 54 ms, so it ti
 
 Five runs met 7 to 14 cores of steal time, and show only that: three of venue peak, which rejected 0.7 to 13 million orders, `peak-maintenance` and `peak-overload`. They include old and new builds, so neither tolerates such a host.
 Three seconds of full load before a run detect some of these hosts, but contention also begins during a run.
+
+## The scorecard before these changes
+
+These tables compare 0.3.0 with earlier builds of 0.4.0, on an earlier rig.
+
+### Venue peak
+
+`venue-peak.yaml` sends 1.5 million records/s to 48 streams for 60 s. The releases ran in alternation, and 0.4.0 is commit `b174aef8`.
+
+| Release | Steal, cores | Rejected | Ack p50 | Ack p99 | Read p99 | Longest stall | Server cores |
+|---|---|---|---|---|---|---|---|
+| 0.4.0 | 0.24 | 0 | 5.5 | 17.9 | 17.6 | 68 | 12.3 |
+| 0.4.0 | 4.1 | 0 | 9.3 | 32.4 | 32.0 | 122 | 11.9 |
+| 0.4.0 | 9.4 | 1,422,523 | 33.9 | Infinite | Infinite | 1,928 | 10.9 |
+| 0.3.0 | 0.01 | 0 | 5.3 | 15.3 | 13.9 | 68 | 13.2 |
+| 0.3.0 | 0.55 | 0 | 6.0 | 16.3 | 15.8 | 48 | 13.3 |
+| 0.3.0 | 4.6 | 0 | 11.5 | 37.3 | 34.6 | 99 | 13.0 |
+| Limit | | 0 | | 10 | 10 | 500 | |
+
+The slowest orders wait for the brokers' event loops, which are computing at the time. [Where the time goes](where-the-time-goes.md) has each phase of an order, and the hardware's limit.
+
+### The loss of a broker at the peak
+
+`peak-broker-loss.yaml` kills the hottest stream's owner, and restarts it 12 s later. The releases ran in alternation, and 0.4.0 is commit `4e7be141`. Each run sends 41 million orders.
+
+| Release | Steal, cores | Rejected | Unknown | Ack p50 | Ack p99 | Read p99 | Longest stall | Server cores |
+|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | 0.20 | 0 | 0 | 8.1 | 82 | 87 | 178 | 12.7 |
+| 0.4.0 | 0.02 | 21,276 | 0 | 6.8 | 121 | 121 | 794 | 12.1 |
+| 0.4.0 | 0.13 | 12,725 | 0 | 7.7 | 122 | 120 | 458 | 12.1 |
+| 0.3.0 | 0.09 | 1,122,137 | 247,502 | 15.8 | Infinite | Infinite | Infinite | 14.2 |
+| 0.3.0 | 0.12 | 651,182 | 218,761 | 10.9 | Infinite | Infinite | 2,096 | 14.0 |
+| 0.3.0 | 0.13 | 839,181 | 252,428 | 22.8 | Infinite | Infinite | 2,187 | 14.3 |
+
+In 0.4.0, the kill itself stalls orders for at most 265 ms, and rejects none. The rejections come 5 to 14 s after the broker's restart.
+
+### Twice the peak, and one hot stream
+
+These are single runs, in which 0.4.0 is a development build shortly before `b174aef8`. `double-peak.yaml` sends 3 million records/s.
+
+| Release | Steal, cores | Rejected | Unknown | Ack p50 | Ack p99 | Read p99 | Longest stall | Server cores |
+|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | 0.05 | 90,588 | 0 | 19.8 | 178 | 481 | 1,316 | 13.5 |
+| 0.3.0, whose final read timed out | 0.03 | 17,634,706 | 3,922,270 | 366 | Infinite | Infinite | Infinite | 15.5 |
+
+`hot-steps.yaml` sends a multiple of 200,000 orders/s to one stream, and one output for each. Both releases stay under 10 ms only at step 1. Above step 4, release 0.4.0 rejects more orders.
+
+| Release | Steal, cores | Ack p50, p99 at step 1 | At 2 | At 3 | At 4 | Rejected at 5 | At 6 | At 8 |
+|---|---|---|---|---|---|---|---|---|
+| 0.4.0 | 0.11 | 2.8, 5.1 | 4.6, 11.5 | 8.0, 16.3 | 15.0, 67.1 | 800,092 | 1,884,210 | 3,426,090 |
+| 0.3.0 | 0.02 | 2.8, 5.0 | 3.5, 10.5 | 13.3, 30.8 | 24.7, 55.4 | 67,142 | 991,632 | 2,404,940 |
