@@ -11,3 +11,25 @@ A window of 2 MiB carries 85 MB/s only while a round trip takes under 20 ms. Onc
 A limiting window grows as long as a round trip takes under 100 ms, like TCP's receive window.
 
 **Result.** After an owner's kill without TLS, readers were at most 0.66 s behind. That is one run with other settings, so the gain by itself is not measured.
+
+## Tail readers at twice the peak
+
+**Problem.** At twice the peak, read p99 was 8 to 11 s while acknowledgements took 100 ms. A trace of each subscription and reader, four times a second, showed three causes in the hot stream:
+
+1. **Credit.** Up to all commits of an interval found no credit, while the client's queue was almost empty. The window stayed at 2 to 9 MB, because a limiting window shrinks once a round trip exceeds 100 ms.
+2. **A full connection.** With a larger window, the commits found the connection full instead. A client read 1 MiB from it in an iteration, for all its readers together.
+3. **Background steps.** Behind the tail cache, the reader had credit, but waited for the scheduler most of the time. It got about 4 MB/s of a stream of over 100 MB/s while appends were unread.
+
+The window now covers 400 ms, up to 64 MiB, and a client reads up to 16 MiB from a readers' connection in an iteration. `ReaderCreditTest` has a case for each.
+These are single traced runs of `double-peak.yaml` for 15 s, with TLS and emulated syncs, on a shared machine with 40 to 68 cores of run-queue wait. The p99 is that of the worst 250 ms.
+
+| Version | Read p99, ms | In the last second | Ack p99, ms | Rejected orders | Owner changes |
+|---|---|---|---|---|---|
+| Before | 12,124 | 9,765 | 1,393 | 1,800,801 | 0 |
+| The window alone | 7,486 | 4,542 | 451 | 7,137 | 0 |
+| Both (chosen) | 1,688 | 164 | 1,524 | 704,420 | 7 |
+
+These runs cannot separate the effect on appends from the machine's noise. `peak-overload` was not run again, and why forwarding made the lag appear is not traced.
+
+**The third cause is left.** In `PeakCluster` at twice the peak, all readers needed 4.5 s to recover from a pause of 3 s. With twice the commit rate also behind the tail cache, they needed 1.5 s,
+but 1,139 appends were refused, and the longest latency rose from 72 to 818 ms. That was not kept.

@@ -278,6 +278,10 @@ final class BrokerLink {
         reconnectNanos = nowNanos;
       }
       everConnected = true;
+      if (trafficClass != TrafficClass.WRITES) {
+        // One connection carries many readers, whose credit already bounds its input.
+        link.prioritizeInput();
+      }
       activity.handleConnect();
       uploads = new UploadMonitor();
       peerCheck.restart();

@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
 /** Chooses the {@link TrafficClass} of one reader's subscriptions from its lag. */
 final class ReaderLinks {
   /**
-   * A reader is behind once it lacks this many prefetch windows. A window holds 100 ms, so a reader
+   * A reader is behind once it lacks this many prefetch windows. A window holds 400 ms, so a reader
    * that has just reached the last reported end is below that.
    */
   private static final int MAX_TAIL_LAG_WINDOWS = 2;
