@@ -39,6 +39,7 @@ In the last pair, the generator's own delay had a p99 of 114 and 54 ms, so it ti
 | `peak-broker-loss` | b8e272fe | 0.45 | No rejection. Ack p99 81, and a stall of 195. |
 | `peak-zone-loss` | b8e272fe with counters | 0.07 | Only the isolated zone's orders were rejected. The windows' p99 was 28, 14 and 23. |
 | `peak-overload` | daa43412 | 2.2 | 1.98 million orders/s committed in the overload, and none unknown. Afterwards ack p99 72, and read p99 10,887. |
+| `double-peak` | b445daae | 0.21 | No rejection. Ack p50 11.5 and p99 51, but read p99 11,395. With "Keep a busy client's readers at the tail", read p99 was 323. |
 | `instruments` | A build shortly before e45384bf | 0.35 | **Collapse before the fault:** 657 of 19 million orders committed. The brokers' collectors used 4.1 cores, and the clients' loops waited for 18. |
 
 ## Lost runs
