@@ -5,8 +5,14 @@ A restore from its bucket succeeded, but its stream started at offset 20.
 
 **Cause.** Descriptors sort by their number of origins, and then by their start. The abandoned one had as many origins as the promoted stream, and a later start.
 
-**Fix.** Before a promoted mirror ends its generation, `MirrorPromotion` reads the last descriptor. If that has more origins than the metadata, it proposes that restart first. The restart's checkpoint was confirmed before its descriptor was stored.
+The restart's checkpoint was a second instance: its index was in the range that the promoted stream used. These two are the only puts that do not follow from committed metadata or a committed entry.
+A deposed mirror's other puts are objects of committed entries, continuations that every owner derives alike, and snapshots that the primary has committed and whose ids a promotion never reuses.
 
-**Cost.** One listing for each stream of a promotion. A put of the failed owner that takes effect after that listing is still missed.
+**First fix, removed.** The promotion listed the descriptors, and completed an abandoned restart. That missed a put that took effect after the listing.
 
-**Test.** `EarlyPromotionTest.restoresEveryNewRecordAfterAnAbandonedRestart`.
+**Fix.** The metadata records the primary's generation (`Mirror.primarySkipCount`) before a restart stores anything of it. The promotion's origin skips the index ranges of all recorded generations and 64 more,
+and a descriptor's key has the sum of the skips instead of the number of origins. So both late keys sort before every key of the promoted stream, whenever they arrive.
+
+**Other options.** To store the descriptor after the proposal leaves the checkpoint's put, and the checkpoint is too large for the metadata. A fixed skip fails for the standby of a promoted cluster, whose restart passes a skip of the same size.
+
+**Tests.** `EarlyPromotionTest.restoresEveryNewRecordAfterAnAbandonedRestart` and `ignoresPutsOfAnAbandonedRestartThatFollowThePromotion`.

@@ -19,9 +19,9 @@ import java.util.regex.Pattern;
 
 /**
  * What a reader of the bucket needs beside a stream's entries. Its key is {@code
- * CLUSTER/streams/STREAM-ORIGINCOUNT-STARTINDEX}. Both numbers only grow, so the stream's last key
- * is current however late an earlier one was stored. The key {@code CLUSTER/streams/STREAM-deleted}
- * sorts after all of them.
+ * CLUSTER/streams/STREAM-SKIPCOUNT-STARTINDEX}, with the origins' {@link Origin#countSkips}. Both
+ * numbers only grow, so the stream's last key is current however late an earlier one was stored.
+ * The key {@code CLUSTER/streams/STREAM-deleted} sorts after all of them.
  *
  * @param start the first retained entry
  */
@@ -88,7 +88,7 @@ public record StreamDescriptor(
 
   public String formatKey() {
     return formatPrefix(clusterId, streamId)
-        + String.format(Locale.ROOT, "%010d-%019d", origins.size(), start.index());
+        + String.format(Locale.ROOT, "%010d-%019d", Origin.countSkips(origins), start.index());
   }
 
   public ByteBuf encode() {

@@ -8,6 +8,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.DeferredTask;
@@ -130,13 +131,15 @@ public final class SettingsSync {
                     primary.getIncarnation(),
                     source.version(),
                     source.getRetention().maxAgeMillis(),
-                    source.getPreferredZone()));
+                    source.getPreferredZone(),
+                    Origin.countSkips(source.getOrigins())));
   }
 
   private static boolean hasNewerSettings(StreamMetadata source, StreamMetadata local) {
     Mirror mirror = local.findAttribute(Mirror.class).orElseThrow();
     return source.version() > mirror.settingsVersion()
         && (source.getRetention().maxAgeMillis() != local.getRetention().maxAgeMillis()
-            || !source.getPreferredZone().equals(mirror.primaryZone()));
+            || !source.getPreferredZone().equals(mirror.primaryZone())
+            || Origin.countSkips(source.getOrigins()) > mirror.primarySkipCount());
   }
 }

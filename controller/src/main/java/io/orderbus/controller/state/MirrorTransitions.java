@@ -14,6 +14,7 @@ import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.StreamAttribute;
+import io.orderbus.protocol.metadata.StreamAttribute.GenerationEnd;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror.Phase;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;
@@ -28,6 +29,9 @@ import java.util.Optional;
 /** Decides the changes of the streams of a standby cluster. See journal/standby.md. */
 final class MirrorTransitions {
   private static final int FEATURE_LEVEL = 4;
+
+  /** A promotion passes the old primary's known generations, and this many further ones. */
+  private static final int PROMOTION_SKIP_COUNT = 64;
 
   private MirrorTransitions() {}
 
@@ -64,6 +68,7 @@ final class MirrorTransitions {
             command.primaryIncarnation(),
             /* settingsVersion= */ 0,
             /* primaryZone= */ "",
+            /* primarySkipCount= */ 0,
             Phase.COPYING),
         command,
         version);
@@ -128,11 +133,29 @@ final class MirrorTransitions {
               .map(snapshots -> SnapshotTransitions.withSnapshots(stream, snapshots, version));
       case CommitCopiedSnapshot(Snapshot snapshot) -> commitSnapshot(stream, snapshot, version);
       // Without a promotion, the uploads stay: an id that has left them is never copied.
-      case EndGeneration() ->
+      case EndGeneration(LogPosition end, int skipCount) ->
           Optional.of(
-              OperatorTransitions.startLoss(
-                  metadata.isPromoted() ? endMirror(stream, version) : stream, version));
+              metadata.isPromoted()
+                  ? endGeneration(
+                      endMirror(stream, version), end, computePromotionSkipCount(stream), version)
+                  : endGeneration(stream, end, skipCount, version));
     };
+  }
+
+  private static StreamMetadata endGeneration(
+      StreamMetadata stream, LogPosition end, int skipCount, long version) {
+    return OperatorTransitions.startLoss(stream, version)
+        .withAttribute(new GenerationEnd(end, skipCount), version);
+  }
+
+  /**
+   * A deposed owner's restart can still store a checkpoint and a descriptor of any known generation
+   * of the primary. The keys of the promoted stream must sort after them.
+   */
+  private static int computePromotionSkipCount(StreamMetadata stream) {
+    int missingCount =
+        getMirror(stream).primarySkipCount() - Origin.countSkips(stream.getOrigins());
+    return Math.max(missingCount, 0) + PROMOTION_SKIP_COUNT;
   }
 
   private static StreamMetadata endMirror(StreamMetadata stream, long version) {
@@ -179,7 +202,12 @@ final class MirrorTransitions {
     StreamMetadata changed =
         stream
             .withAttribute(
-                new Mirror(old.primaryIncarnation(), command.settingsVersion(), zone, old.phase()),
+                new Mirror(
+                    old.primaryIncarnation(),
+                    command.settingsVersion(),
+                    zone,
+                    Math.max(old.primarySkipCount(), command.primarySkipCount()),
+                    old.phase()),
                 version)
             .withAttribute(
                 new Retention(

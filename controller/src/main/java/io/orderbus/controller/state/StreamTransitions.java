@@ -24,6 +24,7 @@ import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
+import io.orderbus.protocol.metadata.StreamAttribute.GenerationEnd;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -137,12 +138,15 @@ final class StreamTransitions {
       return Optional.empty();
     }
     List<Origin> origins = new ArrayList<>(stream.getOrigins());
-    origins.add(change.origin());
+    int skipCount =
+        stream.findAttribute(GenerationEnd.class).map(GenerationEnd::skipCount).orElse(1);
+    origins.add(new Origin(change.origin().clusterId(), end, skipCount));
     return Optional.of(
         stream
             .withLog(List.of(), end.index() - 1, end.offset(), version)
             .withNextEpoch(stream.ownerId(), stream.ownerBootId(), version)
             .withoutAttribute(Gap.class, version)
+            .withoutAttribute(GenerationEnd.class, version)
             .withAttribute(new Origins(List.copyOf(origins)), version));
   }
 

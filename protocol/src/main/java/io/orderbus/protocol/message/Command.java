@@ -665,7 +665,8 @@ public sealed interface Command {
       long primaryIncarnation,
       long settingsVersion,
       long maxAgeMillis,
-      String primaryZone)
+      String primaryZone,
+      int primarySkipCount)
       implements OperatorCommand {}
 
   /** From a broker of a standby cluster: a {@link DeleteStream} that the primary has completed. */

@@ -171,10 +171,13 @@ public sealed interface StreamChange {
    * Accepts a loss, whose assessment then finds that nothing is lost, and adds an origin at the end
    * of the log. That repeats an origin of the primary. In a promoted cluster, the stream is no
    * mirror afterwards.
+   *
+   * @param end all entries before it are committed, and the owner appends no other
+   * @param skipCount that of the repeated origin. For a promotion, the controllers choose it.
    */
   @Since(4)
   @TypeId(244)
-  record EndGeneration() implements MirrorChange {}
+  record EndGeneration(LogPosition end, int skipCount) implements MirrorChange {}
 
   /** Adds the primary's new snapshots as uploads, and removes what it has removed. */
   @Since(4)

@@ -1,17 +1,23 @@
 package io.orderbus.protocol.metadata;
 
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.log.LogPosition;
+import java.util.List;
 
 /**
  * A part of a stream that a restore or an accepted loss has ended: the entries before {@code end},
  * which are in the objects of {@code clusterId}. Entries that were stored from {@code end} on are
  * not in the stream.
+ *
+ * @param skipCount the stream skips {@link #SKIPPED_INDEX_COUNT} indexes this many times after
+ *     {@code end}. Only a promotion skips more than once, to pass the old primary's generations.
  */
-public record Origin(String clusterId, LogPosition end) {
+public record Origin(
+    String clusterId, LogPosition end, @Since(value = 4, fallback = "1") int skipCount) {
   /**
-   * The indexes that the stream skips after an origin. A producer epoch is a shifted index, so none
-   * that was granted after {@code end} is ever granted again.
+   * The indexes that the stream skips at least after an origin. A producer epoch is a shifted
+   * index, so none that was granted after {@code end} is ever granted again.
    */
   public static final long SKIPPED_INDEX_COUNT = 1L << 40;
 
@@ -19,8 +25,17 @@ public record Origin(String clusterId, LogPosition end) {
     Limits.checkName("cluster_id", clusterId);
   }
 
+  public Origin(String clusterId, LogPosition end) {
+    this(clusterId, end, /* skipCount= */ 1);
+  }
+
+  /** Returns the sum of the skip counts, which orders the generations of a stream. */
+  public static int countSkips(List<Origin> origins) {
+    return origins.stream().mapToInt(Origin::skipCount).sum();
+  }
+
   /** Returns the position of the entry that follows this origin's last. */
   public LogPosition getNextStart() {
-    return new LogPosition(end.index() + SKIPPED_INDEX_COUNT, end.offset());
+    return new LogPosition(end.index() + skipCount * SKIPPED_INDEX_COUNT, end.offset());
   }
 }

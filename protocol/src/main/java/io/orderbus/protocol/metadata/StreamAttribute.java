@@ -219,10 +219,17 @@ public sealed interface StreamAttribute {
    * @param primaryIncarnation identifies that cluster
    * @param settingsVersion the primary's metadata version of the settings that were applied last
    * @param primaryZone the stream's preferred zone in the primary at that version, or empty
+   * @param primarySkipCount the highest {@link Origin#countSkips} that the stream is known to have
+   *     had in the primary. No owner has stored a key of a later generation.
    */
   @Since(4)
   @TypeId(241)
-  record Mirror(long primaryIncarnation, long settingsVersion, String primaryZone, Phase phase)
+  record Mirror(
+      long primaryIncarnation,
+      long settingsVersion,
+      String primaryZone,
+      int primarySkipCount,
+      Phase phase)
       implements StreamAttribute {
     /** Decides what happens when the next entry has expired in the primary. */
     public enum Phase {
@@ -235,7 +242,8 @@ public sealed interface StreamAttribute {
     }
 
     public Mirror withPhase(Phase newPhase) {
-      return new Mirror(primaryIncarnation, settingsVersion, primaryZone, newPhase);
+      return new Mirror(
+          primaryIncarnation, settingsVersion, primaryZone, primarySkipCount, newPhase);
     }
   }
 
@@ -254,4 +262,14 @@ public sealed interface StreamAttribute {
   @Since(4)
   @TypeId(243)
   record FormerMirror(int originIndex) implements StreamAttribute {}
+
+  /**
+   * The {@link AcceptedLoss} ends a mirror's generation, and loses nothing: the log's entries are
+   * all committed, and end at {@code end}.
+   *
+   * @param skipCount that of the resulting origin
+   */
+  @Since(4)
+  @TypeId(248)
+  record GenerationEnd(LogPosition end, int skipCount) implements StreamAttribute {}
 }

@@ -13,6 +13,7 @@ import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.StreamDescription;
 import io.orderbus.client.WriteId;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.scenario.Operator;
@@ -75,6 +76,23 @@ final class PromotionTest {
 
     regions.promoteStandby();
 
+    assertThat(standby.getMetadata().getResumedOffsets()).containsExactly(10L);
+    standby.appendRecords(standby.openProducer("gateway"), 5);
+    assertThat(standby.readRecords(0)).isEqualTo(listRecords("old", 0, 15));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2})
+  void keepsEveryCopiedRecordIfATargetFailsDuringThePromotion(int targetIndex) {
+    regions.cutLink();
+    primary.cluster.runFor(Duration.ofSeconds(3));
+    standby.waitForResult(standby.client.getAdmin().promoteStandbyAsync());
+    primary.cluster.waitUntil(
+        "the end of the generation", Regions.TIMEOUT, () -> !standby.getMetadata().isMirror());
+
+    regions.standby.getServers(Role.STORAGE).get(targetIndex).powerOff();
+
+    regions.waitForPromotedStreams();
     assertThat(standby.getMetadata().getResumedOffsets()).containsExactly(10L);
     standby.appendRecords(standby.openProducer("gateway"), 5);
     assertThat(standby.readRecords(0)).isEqualTo(listRecords("old", 0, 15));

@@ -19,7 +19,8 @@ record HistoryComparison(StreamMetadata mirror, StreamMetadata source, LogPositi
     List<Origin> sourceOrigins = source.getOrigins();
     for (int index = 0; index < origins.size(); index++) {
       if (index == sourceOrigins.size()
-          || !origins.get(index).end().equals(sourceOrigins.get(index).end())) {
+          || !origins.get(index).end().equals(sourceOrigins.get(index).end())
+          || origins.get(index).skipCount() != sourceOrigins.get(index).skipCount()) {
         return true;
       }
     }
@@ -36,11 +37,12 @@ record HistoryComparison(StreamMetadata mirror, StreamMetadata source, LogPositi
     return next.index() < source.getRetainedStart().index();
   }
 
-  /** Returns where the mirror's generation has ended in the primary, if it has. */
-  Optional<LogPosition> findOriginEnd() {
-    return source.getOrigins().stream()
-        .skip(mirror.getOrigins().size())
-        .findFirst()
-        .map(Origin::end);
+  /** Returns the origin that has ended the mirror's generation in the primary, if one has. */
+  Optional<Origin> findNextOrigin() {
+    return source.getOrigins().stream().skip(mirror.getOrigins().size()).findFirst();
+  }
+
+  private Optional<LogPosition> findOriginEnd() {
+    return findNextOrigin().map(Origin::end);
   }
 }

@@ -12,6 +12,7 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.RestartMirror;
 import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import java.util.List;
@@ -51,20 +52,14 @@ final class MirrorRestart implements Feed.Listener, Cancellable {
     if (feed != null && feed.getRequest().epoch() != source.epoch()) {
       retryLater();
     }
-    if (change == null && source.isTakeoverComplete() && stream.timer().hasReached(retryNanos)) {
+    if (change == null
+        && source.isTakeoverComplete()
+        && isGenerationRecorded(source)
+        && stream.timer().hasReached(retryNanos)) {
       LogPosition start = source.getRetainedStart();
       feed = primary.startFeed(source, start, this).orElse(null);
       change = feed == null ? null : new RestartMirror(listEarlierOrigins(source), start);
     }
-    proposeIfStored();
-  }
-
-  /** Returns whether the primary has sent the checkpoint of the running attempt. */
-  boolean hasCheckpoint() {
-    return change != null && feed == null && !cancelled;
-  }
-
-  void proposeIfStored() {
     if (change != null && stored) {
       proposer.propose(change);
     }
@@ -108,11 +103,19 @@ final class MirrorRestart implements Feed.Listener, Cancellable {
     retryLater();
   }
 
+  /** The puts precede the proposal, so a promotion must know which generations they can name. */
+  private boolean isGenerationRecorded(StreamMetadata source) {
+    return Origin.countSkips(source.getOrigins())
+        <= stream.getMetadata().findAttribute(Mirror.class).orElseThrow().primarySkipCount();
+  }
+
   /** All of a mirror's objects are under its own cluster's prefix. */
   private List<Origin> listEarlierOrigins(StreamMetadata source) {
     return source.getOrigins().stream()
         .filter(origin -> origin.end().index() < source.getRetainedStart().index())
-        .map(origin -> new Origin(stream.broker().config().clusterId(), origin.end()))
+        .map(
+            origin ->
+                new Origin(stream.broker().config().clusterId(), origin.end(), origin.skipCount()))
         .toList();
   }
 

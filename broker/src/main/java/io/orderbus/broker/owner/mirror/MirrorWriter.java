@@ -46,8 +46,6 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   /** Once it exists, this owner appends nothing more. */
   private @Nullable MirrorRestart restart;
 
-  private @Nullable MirrorPromotion promotion;
-
   /** The feed's history continues this log only up to here. */
   private long feedEndIndex;
 
@@ -129,9 +127,6 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     stopFeed("");
     if (restart != null) {
       restart.cancel();
-    }
-    if (promotion != null) {
-      promotion.cancel();
     }
     monitor.removeMember(stream.getStreamId());
   }
@@ -220,7 +215,8 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     offload.followRetention(source);
     snapshots.update(source);
     if (history.isAtOriginEnd()) {
-      repeatOrigin();
+      stopFeed("it repeats a restore or an accepted loss of the primary");
+      endGeneration(history.findNextOrigin().orElseThrow().skipCount());
     } else if (!canStore) {
       // Its entries would hold the credit that other streams need.
       stopFeed("this cluster cannot store its entries");
@@ -235,27 +231,18 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     }
   }
 
-  /** A restart that has begun to change the bucket needs no primary, and ends first. */
   private void completePromotion() {
     snapshots.cancel();
-    if (restart != null && restart.hasCheckpoint()) {
-      restart.proposeIfStored();
-      return;
-    }
     stopFeed("the cluster was promoted");
     if (restart != null) {
       restart.cancel();
     }
-    if (promotion == null) {
-      promotion = new MirrorPromotion(stream, proposer);
-    }
-    promotion.update();
+    endGeneration(/* skipCount= */ 0);
   }
 
-  private void repeatOrigin() {
-    stopFeed("it repeats a restore or an accepted loss of the primary");
+  private void endGeneration(int skipCount) {
     if (log.getCommitIndex() == log.getLastIndex()) {
-      proposer.propose(new EndGeneration());
+      proposer.propose(new EndGeneration(getNextPosition(), skipCount));
     }
   }
 
@@ -266,7 +253,8 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     if (source.isTakeoverComplete()
         && log.getCommitIndex() == log.getLastIndex()
         && stream.timer().hasReached(retryNanos)) {
-      feedEndIndex = history.findOriginEnd().map(LogPosition::index).orElse(Long.MAX_VALUE);
+      feedEndIndex =
+          history.findNextOrigin().map(origin -> origin.end().index()).orElse(Long.MAX_VALUE);
       feed = primary.startFeed(source, getNextPosition(), this).orElse(null);
     }
   }

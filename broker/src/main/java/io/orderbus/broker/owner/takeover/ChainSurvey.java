@@ -2,11 +2,12 @@ package io.orderbus.broker.owner.takeover;
 
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.FenceSegment;
 import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
-import io.orderbus.protocol.metadata.StreamAttribute.FormerMirror;
+import io.orderbus.protocol.metadata.StreamAttribute.GenerationEnd;
 import io.orderbus.protocol.metadata.StreamAttribute.MetadataLoss;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
@@ -27,6 +28,9 @@ final class ChainSurvey {
   private final StreamContext stream;
   private final List<Segment> chain;
   private final CopySurvey copies;
+
+  /** A mirror states where its generation ends, so a target that is down need not block it. */
+  private final Optional<LogPosition> knownEnd;
 
   /** The last index of each replica that has replied; -1 if it is empty or on another disk. */
   private final Map<Replica, Long> lastIndexes = new LinkedHashMap<>();
@@ -50,6 +54,12 @@ final class ChainSurvey {
     this.stream = stream;
     this.chain = stream.getMetadata().chain();
     this.copies = new CopySurvey(stream);
+    StreamMetadata metadata = stream.getMetadata();
+    this.knownEnd =
+        metadata
+            .findAttribute(GenerationEnd.class)
+            .filter(_ -> metadata.findAttribute(MetadataLoss.class).isEmpty())
+            .map(GenerationEnd::end);
   }
 
   /** Repeats the requests that have failed, and returns whether all replies have arrived. */
@@ -152,24 +162,13 @@ final class ChainSurvey {
                 segment.ensemble().stream().map(member -> new Replica(segment.segmentId(), member)))
         .filter(replica -> !lastIndexes.containsKey(replica))
         .filter(replica -> !stream.broker().metadata().isLost(replica.member.targetId()))
-        .filter(replica -> !(isMirrorLog() && hasCompleteReplica(replica.segmentId)))
+        .filter(replica -> !(knownEnd.isPresent() && hasCompleteReplica(replica.segmentId)))
         .toList();
   }
 
-  /** A mirror ends its generation without a loss, so a target that is down must not block it. */
-  private boolean isMirrorLog() {
-    StreamMetadata metadata = stream.getMetadata();
-    return metadata.findAttribute(MetadataLoss.class).isEmpty()
-        && (metadata.isMirror()
-            || metadata
-                .findAttribute(FormerMirror.class)
-                .filter(former -> former.originIndex() == metadata.getOrigins().size())
-                .isPresent());
-  }
-
   /**
-   * Returns whether the segment is closed, and a replica has reported its last entry and returned
-   * each requested one. Further replies then cannot change the result.
+   * Returns whether a replica has reported the last entry of the segment, and returned each
+   * requested one. Further replies then cannot change the result.
    */
   private boolean hasCompleteReplica(long segmentId) {
     long endIndex = getEndIndex(segmentId);
@@ -188,7 +187,7 @@ final class ChainSurvey {
         return chain.get(index + 1).startIndex() - 1;
       }
     }
-    return Long.MAX_VALUE;
+    return knownEnd.map(end -> end.index() - 1).orElse(Long.MAX_VALUE);
   }
 
   private Cancellable sendFence(Replica replica) {
