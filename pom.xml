@@ -29,6 +29,7 @@
     <module>server</module>
     <module>local-s3</module>
     <module>cli</module>
+    <module>kafka</module>
     <module>examples</module>
     <module>rig</module>
     <module>benchmark</module>
@@ -43,6 +44,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <netty.version>4.2.21.Final</netty.version>
     <aws.version>2.59.7</aws.version>
+    <kafka.version>4.4.0</kafka.version>
     <!-- JVM flags of the test processes. -->
     <argLine>-Xmx4g --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -XX:+EnableDynamicAgentLoading</argLine>
     <!--
@@ -167,6 +169,11 @@
       <dependency>
         <groupId>io.orderbus</groupId>
         <artifactId>orderbus-cli</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.orderbus</groupId>
+        <artifactId>orderbus-kafka</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -72,6 +72,18 @@
       <directory>../local-s3/target/lib</directory>
       <outputDirectory>lib/local-s3</outputDirectory>
     </fileSet>
+    <!-- The Kafka endpoint's class path is lib and these, which no server loads. -->
+    <fileSet>
+      <directory>../kafka/target/lib</directory>
+      <outputDirectory>lib/kafka</outputDirectory>
+      <includes>
+        <include>orderbus-kafka-*</include>
+        <include>kafka-clients-*</include>
+        <include>lz4-java-*</include>
+        <include>snappy-java-*</include>
+        <include>zstd-jni-*</include>
+      </includes>
+    </fileSet>
   </fileSets>
 
   <files>
@@ -82,6 +94,10 @@
     <file>
       <source>../local-s3/target/notices/THIRD-PARTY.txt</source>
       <outputDirectory>lib/local-s3</outputDirectory>
+    </file>
+    <file>
+      <source>../kafka/target/notices/THIRD-PARTY.txt</source>
+      <outputDirectory>lib/kafka</outputDirectory>
     </file>
     <file>
       <source>systemd/server.service</source>

@@ -21,6 +21,10 @@
     </dependency>
     <dependency>
       <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-kafka</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
       <artifactId>orderbus-local-s3</artifactId>
     </dependency>
   </dependencies>
@@ -65,6 +69,7 @@
                 <include>io.orderbus:orderbus-broker</include>
                 <include>io.orderbus:orderbus-server</include>
                 <include>io.orderbus:orderbus-cli</include>
+                <include>io.orderbus:orderbus-kafka</include>
                 <include>io.orderbus:orderbus-local-s3</include>
               </includes>
             </bannedDependencies>

@@ -64,6 +64,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 
 - [Idle clients, producers and routes](idle-clients.md)
 - [Named readers, producer names and watermarks](named-readers.md)
+- [The Kafka endpoint](kafka-endpoint.md)
 - [Client](client.md)
 - [Overload](overload.md)
 - [Admission: refuse only what cannot commit](admission.md)

@@ -150,3 +150,9 @@ found each target slow in turn, and rolled five times in 3 s. Some connections o
 missing capacity, which the rolls make worse. That is not fixed. The heal in the same run stalled for 0.27 s; its 2.6 s in the earlier run remain unexplained.
 
 Still missing from the list above: several connections between two nodes, a way to leave a slow broker, and idle traffic that does not grow with the cluster.
+
+## With TLS and forwarding
+
+**The question.** On one machine, all servers share 32 threads and emulated disks, so more groups add no capacity, and a cut zone frees cores for the others.
+With separate disks and TLS, does the peak survive a zone's cut and heal on 12 server machines, and does throughput grow 1.8 times for each doubling from 2 to 8 groups?
+The smallest cluster for the first part has 12 server machines. The second needs 24, if each runs one broker and one target.

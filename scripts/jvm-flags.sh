@@ -39,6 +39,7 @@ case ${1:-} in
     jvm_flags+=(-Dio.netty.allocator.maxOrder=12)
     ;;
   controller) jvm_flags+=("${server_flags[@]}" -Xms128m -Xmx1g -XX:MaxDirectMemorySize=1g -XX:TieredStopAtLevel=1) ;;
+  kafka) jvm_flags+=(-XX:+UseZGC -Xms256m -Xmx4g -XX:MaxDirectMemorySize=8g) ;;
   workload) jvm_flags+=(-XX:+UseZGC -Xms256m -Xmx16g) ;;
   demo) jvm_flags+=(-XX:+UseZGC -Xms256m -Xmx4g -XX:TieredStopAtLevel=1) ;; # Leaves the cores to the cluster.
   produce | consume) jvm_flags+=(-XX:+UseSerialGC -Xms64m -Xmx1g) ;;

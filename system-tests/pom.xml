@@ -21,6 +21,11 @@
     </dependency>
     <dependency>
       <groupId>io.orderbus</groupId>
+      <artifactId>orderbus-kafka</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.orderbus</groupId>
       <artifactId>orderbus-rig</artifactId>
       <scope>test</scope>
     </dependency>
@@ -67,6 +72,7 @@
                 <include>io.orderbus:orderbus-server</include>
                 <include>io.orderbus:orderbus-local-s3</include>
                 <include>io.orderbus:orderbus-cli</include>
+                <include>io.orderbus:orderbus-kafka</include>
                 <include>io.orderbus:orderbus-examples</include>
                 <include>io.orderbus:orderbus-rig</include>
               </includes>

@@ -40,6 +40,7 @@ import picocli.CommandLine.ScopeType;
     description = "A strictly ordered, durable order bus.",
     versionProvider = Main.VersionProvider.class,
     footer = {
+      "  kafka       Serve the streams to Kafka clients.",
       "  demo        Run the main job through a failure (source checkout only).",
       "  workload    Run a workload file on the test rig (source checkout only).",
       "%nExample:",
@@ -85,8 +86,13 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] arguments) {
+    runAndExit(selectSubcommands(arguments), arguments);
+  }
+
+  /** Runs the one of {@code subcommands} that {@code arguments} name, and ends the process. */
+  public static void runAndExit(List<Class<?>> subcommands, String[] arguments) {
     Logging.configure();
-    CommandLine command = createCommandLine(selectSubcommands(arguments));
+    CommandLine command = createCommandLine(subcommands);
     int exitCode = command.execute(arguments);
     command.getOut().flush();
     if (System.out.checkError()) {

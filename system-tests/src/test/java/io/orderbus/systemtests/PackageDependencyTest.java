@@ -64,6 +64,12 @@ class PackageDependencyTest {
             "server.monitoring server.warmup",
             "server"),
         List.of(
+            "kafka.request",
+            "kafka.topic",
+            "kafka.fetch kafka.produce kafka.group",
+            "kafka.server",
+            "kafka"),
+        List.of(
             "cli.console",
             "cli.bucket cli.security",
             "cli.local",

@@ -1,6 +1,7 @@
 package io.orderbus.systemtests;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.awaitility.Awaitility.await;
 
 import io.orderbus.cli.local.Ports;
@@ -11,6 +12,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.TopicAuthorizationException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -43,15 +48,7 @@ class SecureClusterIT {
             "--append=orders/gateway",
             "--directory=" + venue)
         .assertSuccess();
-    servers.add(
-        Launcher.startCommand(
-            "workload",
-            "object-store",
-            "--listen=127.0.0.1:" + (basePort + 206),
-            "--directory=" + directory.resolve("objects")));
-    for (String role : List.of("controller", "storage", "broker")) {
-      List.of("a", "b", "c").forEach(zone -> servers.add(startNode(venue, role, zone)));
-    }
+    startServers(venue);
 
     runClient(venue, "admin", "", "stream", "create", "orders").assertSuccess();
     runClient(venue, "gateway", "1\n2\n", "produce", "orders", "--producer=gateway")
@@ -93,6 +90,84 @@ class SecureClusterIT {
                         Files.readString(refused.stderrFile())
                             + Files.readString(refused.stdoutFile()))
                     .contains("the bucket belongs to cluster_id=venue"));
+  }
+
+  @Test
+  void kafkaEndpointEnforcesTheRightsOfItsClients() throws Exception {
+    basePort = Ports.findFreeRange(208);
+    Path venue = initializeCluster("venue", basePort);
+    for (String arguments :
+        List.of(
+            "kafka --host=127.0.0.1 --read=* --append=*/* --monitor",
+            "gateway --append=orders/gateway*",
+            "copy --read=orders")) {
+      Launcher.runCommand(
+              Stream.concat(
+                      Stream.of(("cluster certificate issue " + arguments).split(" ")),
+                      Stream.of("--directory=" + venue))
+                  .toArray(String[]::new))
+          .assertSuccess();
+    }
+    startServers(venue);
+    runClient(venue, "admin", "", "stream", "create", "orders").assertSuccess();
+    runClient(venue, "admin", "", "stream", "create", "secret").assertSuccess();
+    String address = "127.0.0.1:" + (basePort + 207);
+    var order = new ProducerRecord<String, String>("orders", "BUY");
+    try (var _ =
+            new KafkaEndpoint(
+                basePort + 207,
+                "--bootstrap=127.0.0.1:" + (basePort + 100),
+                "--credentials=" + venue.resolve("credentials/kafka"),
+                "--rights=" + venue.resolve("rights.yaml"));
+        var gateway = KafkaEndpoint.createProducer(address, createKafkaSettings(venue, "gateway"));
+        var forger = KafkaEndpoint.createProducer(address, createKafkaSettings(venue, "copy"));
+        var copy = KafkaEndpoint.createConsumer(address, createKafkaSettings(venue, "copy"))) {
+      assertThatThrownBy(() -> forger.send(order).get())
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+      assertThat(gateway.send(order).get().offset()).isZero();
+      assertThat(copy.listTopics()).containsOnlyKeys("orders");
+      assertThatThrownBy(() -> copy.partitionsFor("secret"))
+          .isInstanceOf(TopicAuthorizationException.class);
+      copy.assign(List.of(new TopicPartition("orders", 0)));
+      copy.seekToBeginning(List.of());
+      assertThat(KafkaEndpoint.pollRecords(copy, 1).getFirst().value()).isEqualTo("BUY");
+
+      Path rights = venue.resolve("rights.yaml");
+      Files.writeString(
+          rights, Files.readString(rights).replace("read: [\"orders\"]", "monitor: true"));
+      assertThatThrownBy(() -> KafkaEndpoint.pollRecords(copy, 1))
+          .isInstanceOf(TopicAuthorizationException.class);
+    }
+  }
+
+  private static Map<String, Object> createKafkaSettings(Path deployment, String name)
+      throws IOException {
+    Path credentials = deployment.resolve("credentials/" + name);
+    return Map.of(
+        "security.protocol",
+        "SSL",
+        "ssl.truststore.type",
+        "PEM",
+        "ssl.truststore.location",
+        credentials.resolve("ca.crt").toString(),
+        "ssl.keystore.type",
+        "PEM",
+        "ssl.keystore.key",
+        Files.readString(credentials.resolve("tls.key")),
+        "ssl.keystore.certificate.chain",
+        Files.readString(credentials.resolve("tls.crt")));
+  }
+
+  private void startServers(Path deployment) {
+    servers.add(
+        Launcher.startCommand(
+            "workload",
+            "object-store",
+            "--listen=127.0.0.1:" + (basePort + 206),
+            "--directory=" + directory.resolve("objects")));
+    for (String role : List.of("controller", "storage", "broker")) {
+      List.of("a", "b", "c").forEach(zone -> servers.add(startNode(deployment, role, zone)));
+    }
   }
 
   private Path initializeCluster(String clusterId, int port) throws IOException {

@@ -65,7 +65,7 @@ public final class ClusterOptions {
   }
 
   /** The variable does not apply to a local cluster, which has no TLS. */
-  private Optional<Path> findCredentials() {
+  public Optional<Path> findCredentials() {
     return credentialsDirectory != null || localDirectory != null
         ? Optional.ofNullable(credentialsDirectory)
         : Optional.ofNullable(System.getenv(CREDENTIALS_VARIABLE))

@@ -82,9 +82,10 @@ final class CertificateAuthority {
   }
 
   /**
-   * Returns a new key and its certificate. Only a node's can authenticate a server.
+   * Returns a new key and its certificate. A client's can authenticate a server only if it has
+   * hosts.
    *
-   * @param hosts the names and addresses that HTTP clients compare with their URL
+   * @param hosts the names and addresses that HTTP and Kafka clients compare with their own setting
    * @param expiry is lowered to the authority's, after which no chain through it is valid
    */
   CertifiedKey issueCertificate(Identity identity, List<String> hosts, Instant expiry)
@@ -104,7 +105,7 @@ final class CertificateAuthority {
               IPAddress.isValid(host) ? GeneralName.iPAddress : GeneralName.dNSName, host));
     }
     KeyPurposeId[] purposes =
-        identity.role() == Role.CLIENT
+        identity.role() == Role.CLIENT && hosts.isEmpty()
             ? new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth}
             : new KeyPurposeId[] {KeyPurposeId.id_kp_clientAuth, KeyPurposeId.id_kp_serverAuth};
     String name = identity.nodeId();

@@ -66,7 +66,7 @@ final class IssueCommand implements Callable<Void> {
   @Option(
       names = "--host",
       paramLabel = "HOST",
-      description = "A name or address in the URL of a node's HTTP port. Repeatable.")
+      description = "A name or address of a node's HTTP port, or of a Kafka endpoint. Repeatable.")
   List<String> hosts = new ArrayList<>();
 
   @Option(
@@ -83,8 +83,8 @@ final class IssueCommand implements Callable<Void> {
     Role role = parseRole();
     ClientRights rights = parseRights();
     boolean hasRights = !rights.equals(ClientRights.NONE);
-    if (role == Role.CLIENT ? !hosts.isEmpty() : hasRights) {
-      throw createError("only a client has rights, and only a node has --host");
+    if (role != Role.CLIENT && hasRights) {
+      throw createError("only a client has rights");
     }
     List<String> certifiedHosts = hosts.stream().map(ClusterLayout::toCertifiedHost).toList();
     DeploymentDirectory deployment = options.openDirectory();

@@ -188,19 +188,22 @@ public final class NodeSecurity implements AutoCloseable {
                     IdentityUri.format(identity)));
       }
       LOG.info("The certificate expires at {}", credentials.getCredentials().getExpiry());
-      return new Tls(
-          credentials,
-          new FileWatcher<>(
-              "rights of " + files.rightsFile(),
-              List.of(files.rightsFile()),
-              () -> AccessPolicy.create(RightsFile.read(files.rightsFile()))));
+      return new Tls(credentials, watchRights(files.rightsFile()));
     } catch (IOException | RuntimeException e) {
       credentials.close();
       throw e;
     }
   }
 
-  private static boolean isLoopback(Address address) {
+  /** Loads {@code rightsFile}, and reloads it about a second after each change. */
+  public static FileWatcher<AccessPolicy> watchRights(Path rightsFile) throws IOException {
+    return new FileWatcher<>(
+        "rights of " + rightsFile,
+        List.of(rightsFile),
+        () -> AccessPolicy.create(RightsFile.read(rightsFile)));
+  }
+
+  public static boolean isLoopback(Address address) {
     InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
     return !resolved.isUnresolved() && resolved.getAddress().isLoopbackAddress();
   }

@@ -13,7 +13,7 @@ import javax.net.ssl.SSLSocketFactory;
 import javax.net.ssl.TrustManager;
 
 /** Creates each engine from a store's newest credentials, for a server that takes one context. */
-final class ReloadingSslContext extends SSLContextSpi {
+public final class ReloadingSslContext extends SSLContextSpi {
   private final CredentialStore store;
   private Credentials credentials;
   private SSLContext context;
@@ -24,7 +24,7 @@ final class ReloadingSslContext extends SSLContextSpi {
     context = credentials.createJdkContext();
   }
 
-  static SSLContext create(CredentialStore store) {
+  public static SSLContext create(CredentialStore store) {
     ReloadingSslContext reloading = new ReloadingSslContext(store);
     return new SSLContext(reloading, reloading.context.getProvider(), Credentials.PROTOCOL) {};
   }

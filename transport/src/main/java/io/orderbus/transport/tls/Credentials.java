@@ -84,7 +84,7 @@ public final class Credentials {
                 .sslProvider(provider)
                 .clientAuth(ClientAuth.REQUIRE));
     if (identity.role() != Role.CLIENT) {
-      HandshakeCheck.checkHandshake(clientContext, serverContext);
+      checkServerHandshake();
     }
   }
 
@@ -104,6 +104,11 @@ public final class Credentials {
       throw new IOException(
           "invalid credentials in %s: %s".formatted(directory, e.getMessage()), e);
     }
+  }
+
+  /** Throws unless the certificate can also authenticate a server. */
+  public void checkServerHandshake() throws CertificateException {
+    HandshakeCheck.checkHandshake(clientContext, serverContext);
   }
 
   public Identity getIdentity() {

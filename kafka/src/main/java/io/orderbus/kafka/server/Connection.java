@@ -1,0 +1,104 @@
+package io.orderbus.kafka.server;
+
+import io.orderbus.kafka.fetch.FetchHandler;
+import io.orderbus.kafka.request.Caller;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One Kafka client's connection. One thread starts its requests, and another responds in their
+ * order.
+ */
+final class Connection {
+  private static final Logger LOG = LoggerFactory.getLogger(Connection.class);
+  private static final Duration HANDSHAKE_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
+  private static final Duration IDENTITY_CHECK_INTERVAL = Duration.ofSeconds(1);
+  private static final int MAX_PENDING_RESPONSES = 16;
+
+  private final Socket plainSocket;
+  private final EndpointSecurity security;
+  private final RequestDispatcher dispatcher;
+  private final BlockingQueue<CompletableFuture<ByteBuffer>> responses =
+      new ArrayBlockingQueue<>(MAX_PENDING_RESPONSES);
+
+  Connection(Socket plainSocket, EndpointSecurity security, RequestDispatcher dispatcher) {
+    this.plainSocket = plainSocket;
+    this.security = security;
+    this.dispatcher = dispatcher;
+  }
+
+  /** Returns when the connection has ended, and {@code fetches} is closed. */
+  void serveRequests(FetchHandler fetches) {
+    try (plainSocket;
+        fetches) {
+      plainSocket.setTcpNoDelay(true);
+      plainSocket.setKeepAlive(true);
+      plainSocket.setSoTimeout((int) HANDSHAKE_TIMEOUT.toMillis());
+      Socket socket = security.secureSocket(plainSocket, /* outbound= */ false);
+      socket.setSoTimeout((int) IDLE_TIMEOUT.toMillis());
+      var frames = new FramedSocket(socket);
+      Thread writer = Thread.startVirtualThread(() -> writeResponses(frames));
+      try {
+        readRequests(socket, frames, fetches);
+      } finally {
+        writer.interrupt();
+      }
+    } catch (EOFException | InterruptedException _) {
+      // The client has closed the connection.
+    } catch (IOException | RuntimeException e) {
+      logFailure(e);
+    }
+  }
+
+  private void readRequests(Socket socket, FramedSocket frames, FetchHandler fetches)
+      throws IOException, InterruptedException {
+    Caller caller = security.identifyPeer(socket);
+    long checkNanos = System.nanoTime();
+    while (true) {
+      ByteBuffer frame = frames.readFrame();
+      if (System.nanoTime() - checkNanos > IDENTITY_CHECK_INTERVAL.toNanos()) {
+        caller = security.identifyPeer(socket);
+        checkNanos = System.nanoTime();
+      }
+      CompletableFuture<ByteBuffer> response = dispatcher.dispatchRequest(caller, fetches, frame);
+      if (!responses.offer(response, IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
+        throw new IOException("the client does not read its responses");
+      }
+    }
+  }
+
+  private void writeResponses(FramedSocket frames) {
+    try (plainSocket) {
+      while (true) {
+        ByteBuffer response = responses.take().get();
+        if (response.hasRemaining()) {
+          frames.writeFrame(response);
+        }
+      }
+    } catch (InterruptedException | IOException _) {
+      // The reading thread reports why the connection has ended.
+    } catch (ExecutionException e) {
+      logFailure(e);
+    } finally {
+      responses.clear();
+    }
+  }
+
+  private void logFailure(Exception failure) {
+    LOG.warn(
+        "Closed the connection of {}: {}",
+        plainSocket.getRemoteSocketAddress(),
+        failure.toString());
+  }
+}

@@ -1,0 +1,94 @@
+package io.orderbus.systemtests;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.awaitility.Awaitility.await;
+
+import io.orderbus.cli.local.Ports;
+import io.orderbus.client.OrderbusClient;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.apache.kafka.clients.consumer.LogTruncationException;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.TopicPartition;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A Kafka consumer must not silently skip the records that reuse the offsets of lost ones. */
+class KafkaLossIT {
+  private static final TopicPartition ORDERS = new TopicPartition("orders", 0);
+
+  @TempDir Path directory;
+
+  @Test
+  void consumerFindsWhereAnAcceptedLossTruncatedTheStream() throws Exception {
+    int port = Ports.findFreeRange(1);
+    Map<String, Object> settings =
+        Map.of("auto.offset.reset", "none", "group.id", "copy", "enable.auto.commit", false);
+    try (LocalCluster cluster = LocalCluster.start(directory);
+        OrderbusClient client =
+            cluster.createClientBuilder().requestTimeout(KafkaEndpoint.TIMEOUT).build();
+        var _ = new KafkaEndpoint(port, "--local=" + directory);
+        var consumer = KafkaEndpoint.createConsumer("127.0.0.1:" + port, settings)) {
+      client.getAdmin().createStream("orders");
+      appendRecords(cluster, 10);
+      consumer.assign(List.of(ORDERS));
+      consumer.seek(ORDERS, 0);
+      consumer.commitSync();
+      appendRecords(cluster, 1);
+      await()
+          .atMost(KafkaEndpoint.TIMEOUT)
+          .until(() -> client.getAdmin().describeStream("orders").offloadedOffset() == 11);
+      cluster.killNodes("s3");
+      appendRecords(cluster, 9);
+      assertThat(KafkaEndpoint.pollRecords(consumer, 20)).hasSize(20);
+
+      cluster.killNodes("broker-a", "broker-b", "broker-c", "storage-a", "storage-b", "storage-c");
+      for (String zone : List.of("a", "b", "c")) {
+        Files.move(
+            cluster.getNode("storage-" + zone).directory().resolve("data"),
+            directory.resolve("lost-" + zone));
+      }
+      for (String name :
+          List.of(
+              "s3", "broker-a", "broker-b", "broker-c", "storage-a", "storage-b", "storage-c")) {
+        cluster.launchNode(name);
+      }
+      await()
+          .atMost(KafkaEndpoint.TIMEOUT)
+          .untilAsserted(
+              () ->
+                  cluster
+                      .runCommand("stream", "accept-loss", "orders", "--force", "--timeout=1m")
+                      .assertSuccess());
+      appendRecords(cluster, 30);
+
+      assertThatThrownBy(() -> KafkaEndpoint.pollRecords(consumer, 1))
+          .isInstanceOfSatisfying(
+              LogTruncationException.class,
+              failure -> assertThat(failure.divergentOffsets().get(ORDERS).offset()).isEqualTo(11));
+      assertThatThrownBy(
+              () ->
+                  consumer.commitSync(
+                      Map.of(ORDERS, new OffsetAndMetadata(20, Optional.of(0), ""))))
+          .isInstanceOf(KafkaException.class);
+      assertThatThrownBy(() -> consumer.committed(Set.of(ORDERS)))
+          .isInstanceOf(KafkaException.class);
+      client.getNamedReaders().setPosition("orders", "copy", 11);
+      assertThat(consumer.committed(Set.of(ORDERS)).get(ORDERS).offset()).isEqualTo(11);
+    }
+  }
+
+  private static void appendRecords(LocalCluster cluster, int recordCount) throws IOException {
+    Launcher.Execution producer =
+        cluster.startCommand("produce", "orders", "--producer=gateway", "--timeout=1m");
+    producer.writeInput("order\n".repeat(recordCount));
+    producer.waitForResult().assertSuccess();
+  }
+}
