@@ -48,6 +48,9 @@ final class Offloader {
 
   private static final int CHUNK_BYTES = 128 << 10;
 
+  /** The size of a large object, in full ones. It fits in a chunk of the download pool. */
+  private static final int LARGE_OBJECT_FACTOR = 3;
+
   private final StreamContext stream;
   private final ChangeProposer proposer;
   private final ArchiveMaintenance maintenance;
@@ -302,12 +305,19 @@ final class Offloader {
    * Returns the size from which any checkpoint ends an object. During a takeover, objects start
    * small and double: an owner that cannot commit is replaced within seconds, and its successor
    * reads an unfinished object again.
+   *
+   * <p>The limit on a stream's uploads also limits its objects per second. So a stream that uses
+   * most of them makes large objects, instead of falling behind the tail cache.
    */
   private long getMinObjectBytes() {
     int fullBytes = stream.broker().tuning().checkpointBytes();
-    return stream.getMetadata().isTakeoverComplete()
-        ? fullBytes
-        : Math.min(uploadedBytes, fullBytes);
+    if (!stream.getMetadata().isTakeoverComplete()) {
+      return Math.min(uploadedBytes, fullBytes);
+    }
+    boolean needsLargeObject =
+        uploads.size() > UploadBufferPolicy.MAX_UPLOAD_COUNT / 2
+            && objectStart.index() >= stream.log().getFirstCachedIndex();
+    return needsLargeObject ? (long) LARGE_OBJECT_FACTOR * fullBytes : fullBytes;
   }
 
   /** Gives up an object that no committed checkpoint ends yet, so that it holds no buffer. */
