@@ -18,6 +18,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [TLS keys change before their limits](tls-key-limits.md)
 - [What the fixes cost on the append path](cost-of-fixes.md)
 - [20,000 streams](many-streams.md)
+- [Millions of deletions](stream-lifetime.md)
 
 ## Storage targets
 

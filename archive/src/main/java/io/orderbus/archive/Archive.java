@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.ConfirmedPut.Stage;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.metadata.DroppedTombstones;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
@@ -175,6 +176,11 @@ public final class Archive {
   /** Repeats a {@link #deleteStream} that has finished, for the uploads that arrived later. */
   public Cancellable sweepDeletedStream(int streamId, Runnable onFinished) {
     return cleaner.sweepStream(streamId, cleaner.createTombstonePut(streamId), onFinished);
+  }
+
+  /** The same for all streams of {@code dropped}, which must not be empty. */
+  public Cancellable sweepDeletedStreams(DroppedTombstones dropped, Runnable onFinished) {
+    return new LateUploadScan(clusterId, loop, store, retries, cleaner, dropped, onFinished);
   }
 
   /**

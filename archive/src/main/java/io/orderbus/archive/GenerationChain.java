@@ -166,7 +166,7 @@ final class GenerationChain {
                 metadata
                     .findStream(request.streamId)
                     .filter(stream -> !stream.ownerId().isEmpty())
-                    .or(() -> metadata.findDeletedStream(request.streamId))
+                    .or(() -> metadata.getTombstones().findTombstone(request.streamId))
                     .stream())
         .findFirst();
   }

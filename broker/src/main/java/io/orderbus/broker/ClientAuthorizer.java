@@ -52,6 +52,12 @@ final class ClientAuthorizer {
     if (permission instanceof Permission.Sender || policy.isUnrestricted()) {
       return true;
     }
+    if (permission instanceof RightById byId
+        && metadata.getDroppedTombstones().containsId(byId.streamId())) {
+      refuseMessage(
+          connection, message, new Failure(ErrorCode.STREAM_NOT_FOUND, "the stream was deleted"));
+      return false;
+    }
     Optional<Right> right = resolveRight(permission, connection.getPeer().nodeId());
     if (right.isEmpty() && (message instanceof AttachProducer || message instanceof Subscribe)) {
       return true;

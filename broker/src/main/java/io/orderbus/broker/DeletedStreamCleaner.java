@@ -3,11 +3,11 @@ package io.orderbus.broker;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.DroppedTombstones;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
-import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
@@ -28,7 +28,7 @@ import java.util.concurrent.TimeUnit;
  *
  * <p>An upload can arrive at any later time: it was queued, timed out, or came from an owner that
  * is cut off from the controllers. So the bucket is compared with each tombstone again and again,
- * at doubling intervals.
+ * at doubling intervals. All dropped tombstones share one such sweep.
  */
 final class DeletedStreamCleaner {
   private record Sweep(int streamId, long dueNanos, Backoff backoff) {}
@@ -48,6 +48,11 @@ final class DeletedStreamCleaner {
       new PriorityQueue<>((first, second) -> Long.signum(first.dueNanos - second.dueNanos));
   private boolean sweeping;
 
+  // The sweep of all dropped tombstones.
+  private Backoff scanBackoff = createBackoff();
+  private long scanDueNanos;
+  private boolean scanning;
+
   /** When the first pending deletion appeared, or one last ended. */
   private long progressNanos;
 
@@ -55,26 +60,37 @@ final class DeletedStreamCleaner {
     this.broker = broker;
     this.tombstones = new TombstoneWriter(broker.archive());
     broker.eventLoop().scheduleRepeating(MIN_SWEEP_INTERVAL_NANOS, this::startDueSweep);
-    broker.eventLoop().scheduleRepeating(MIN_SWEEP_INTERVAL_NANOS, this::startDueDeletions);
+    broker
+        .eventLoop()
+        .scheduleRepeating(
+            MIN_SWEEP_INTERVAL_NANOS,
+            () -> {
+              startDueDeletions();
+              startDueScan();
+            });
   }
 
   void handleMetadataUpdate(MetadataUpdate update) {
     for (StreamMetadata stream : update.streams()) {
-      if (stream
-              .findAttribute(Deleted.class)
-              .filter(deleted -> !deleted.objectDeletionPending())
-              .isPresent()
+      if (stream.isDeleted()
+          && !stream.isObjectDeletionPending()
           && sweptStreamIds.add(stream.streamId())) {
-        scheduleSweep(
-            stream.streamId(), new Backoff(MIN_SWEEP_INTERVAL_NANOS, MAX_SWEEP_INTERVAL_NANOS));
+        scheduleSweep(stream.streamId(), createBackoff());
       }
-      if (stream.findAttribute(Deleted.class).filter(Deleted::objectDeletionPending).isPresent()) {
+      if (stream.isObjectDeletionPending()) {
         addPendingStream(stream.streamId());
       } else if (pendingStreamIds.remove(stream.streamId())) {
         progressNanos = broker.eventLoop().getTimeNanos();
         runningDeletions.getOrDefault(stream.streamId(), Cancellable.NONE).cancel();
         runningDeletions.remove(stream.streamId());
       }
+    }
+    DroppedTombstones dropped = update.droppedTombstones();
+    if (!dropped.isEmpty()) {
+      sweptStreamIds.removeIf(dropped::containsId);
+      sweeps.removeIf(sweep -> !sweptStreamIds.contains(sweep.streamId));
+      scanBackoff = createBackoff();
+      scanDueNanos = broker.eventLoop().getTimeNanos();
     }
     startDueDeletions();
   }
@@ -121,9 +137,34 @@ final class DeletedStreamCleaner {
             sweep.streamId,
             () -> {
               sweeping = false;
-              scheduleSweep(sweep.streamId, sweep.backoff);
+              if (sweptStreamIds.contains(sweep.streamId)) {
+                scheduleSweep(sweep.streamId, sweep.backoff);
+              }
               startDueSweep();
             });
+  }
+
+  private void startDueScan() {
+    DroppedTombstones dropped = broker.metadata().getDroppedTombstones();
+    if (scanning
+        || dropped.isEmpty()
+        || broker.eventLoop().getTimeNanos() - scanDueNanos < 0
+        || !isFirstLiveBroker(broker.metadata())) {
+      return;
+    }
+    scanning = true;
+    broker
+        .archive()
+        .sweepDeletedStreams(
+            dropped,
+            () -> {
+              scanning = false;
+              scanDueNanos = broker.eventLoop().getTimeNanos() + scanBackoff.increaseDelay();
+            });
+  }
+
+  private static Backoff createBackoff() {
+    return new Backoff(MIN_SWEEP_INTERVAL_NANOS, MAX_SWEEP_INTERVAL_NANOS);
   }
 
   private boolean isFirstLiveBroker(ClusterMetadata metadata) {

@@ -174,7 +174,7 @@ public final class ControllerNode implements Node {
         new ConsensusMonitor(
             consensus, state.getMetadata(), rollbackDetector, dataDirectory, eventLoop);
     problems.addSource(monitor);
-    problems.addSource(state.getChainBudget()::reportProblems);
+    problems.addSource(state.getBudget()::reportProblems);
     problems.addSource(peerRuns);
     problems.addSource(duplicates);
     problems.addSource(new DiskProbe(disk, dataDirectory, eventLoop));

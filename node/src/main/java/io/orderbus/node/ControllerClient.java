@@ -251,8 +251,9 @@ public final class ControllerClient {
 
   private void applyUpdate(MetadataUpdate update) {
     SchemaVersions.checkFeatureLevel(update.featureLevel());
-    if (metadata.apply(update)) {
-      listener.handleMetadataUpdate(update);
+    MetadataUpdate completeUpdate = metadata.addMissedTombstones(update);
+    if (metadata.apply(completeUpdate)) {
+      listener.handleMetadataUpdate(completeUpdate);
     }
   }
 

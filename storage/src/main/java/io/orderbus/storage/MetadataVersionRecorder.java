@@ -49,6 +49,9 @@ final class MetadataVersionRecorder {
       hasAdvanced |= previous != null && previous.offloadedIndex() < stream.offloadedIndex();
     }
     recordWatermarks(update);
+    if (!update.droppedTombstones().isEmpty()) {
+      streamsById.keySet().removeIf(update.droppedTombstones()::containsId);
+    }
     if (!hasOnlyWatermarks) {
       catalog.requestWrite();
     } else if (hasAdvanced && eventLoop.getTimeNanos() - nextImmediateWriteNanos >= 0) {

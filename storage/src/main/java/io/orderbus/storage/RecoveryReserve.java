@@ -5,6 +5,7 @@ import io.netty.util.collection.IntObjectMap;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.metadata.DroppedTombstones;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 
@@ -113,6 +114,14 @@ final class RecoveryReserve {
     reservedBytes -= tail.getReservedBytes();
     tail.releaseEntries(isClosed ? Long.MAX_VALUE : stream.offloadedIndex());
     reservedBytes += tail.getReservedBytes();
+  }
+
+  /** Releases the space of deleted streams, whose tombstones this run may never have had. */
+  void removeStreams(DroppedTombstones dropped) {
+    for (int streamId : tailsByStreamId.keySet().stream().filter(dropped::containsId).toList()) {
+      applyMetadata(dropped.createTombstone(streamId));
+      tailsByStreamId.remove(streamId);
+    }
   }
 
   private Tail getTail(int streamId) {

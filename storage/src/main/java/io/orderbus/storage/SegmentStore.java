@@ -9,6 +9,7 @@ import io.orderbus.protocol.message.SpaceLevel;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.ReserveSessions;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
+import io.orderbus.protocol.metadata.DroppedTombstones;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.NodeStatistics.TargetStatistics;
@@ -307,6 +308,12 @@ final class SegmentStore implements Closeable {
     streams.forEach(reserve::applyMetadata);
     streams.forEach(stream -> sessionReserve.applyMetadata(stream, targetId));
     streams.forEach(stream -> index.applyMetadata(stream, targetId));
+    DroppedTombstones dropped = update.droppedTombstones();
+    if (!dropped.isEmpty()) {
+      reserve.removeStreams(dropped);
+      sessionReserve.removeStreams(dropped, targetId);
+      index.removeStreams(dropped);
+    }
     index.deleteLostStreams();
     reclaimFiles();
   }

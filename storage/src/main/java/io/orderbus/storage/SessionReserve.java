@@ -2,6 +2,7 @@ package io.orderbus.storage;
 
 import io.orderbus.node.disk.Disk;
 import io.orderbus.protocol.message.TargetMessage.ReserveSessions;
+import io.orderbus.protocol.metadata.DroppedTombstones;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.HashMap;
@@ -44,6 +45,12 @@ final class SessionReserve {
     if (stream.isDeleted() || (hasNewOwner && !stream.isStoredOn(targetId))) {
       requestsByStreamId.remove(stream.streamId());
       sessionCount -= request.sessionCount();
+    }
+  }
+
+  void removeStreams(DroppedTombstones dropped, String targetId) {
+    for (int streamId : requestsByStreamId.keySet().stream().filter(dropped::containsId).toList()) {
+      applyMetadata(dropped.createTombstone(streamId), targetId);
     }
   }
 }

@@ -271,6 +271,12 @@ public final class PrimaryCluster {
       return;
     }
     update.nodes().forEach(this::closeOutdatedLink);
+    if (!update.droppedTombstones().isEmpty()) {
+      localMetadata.getStreams().stream()
+          .map(StreamMetadata::streamId)
+          .filter(update.droppedTombstones()::containsId)
+          .forEach(streamId -> streamListeners.forEach(listener -> listener.accept(streamId)));
+    }
 
     for (StreamMetadata stream : update.streams()) {
       streamListeners.forEach(listener -> listener.accept(stream.streamId()));

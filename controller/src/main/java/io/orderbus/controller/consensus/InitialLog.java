@@ -4,13 +4,13 @@ import io.orderbus.controller.consensus.LogRecord.Snapshot;
 import io.orderbus.controller.consensus.LogRecord.Vote;
 import io.orderbus.controller.state.CommandHistory;
 import io.orderbus.controller.state.StateSnapshot;
+import io.orderbus.controller.state.StreamCreations;
 import io.orderbus.node.disk.Disk;
 import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.Collections;
 import java.util.List;
 
 /**
@@ -42,7 +42,8 @@ public final class InitialLog {
         new StateSnapshot(
             incarnation,
             new MetadataUpdate(0, 1, List.of(), streams, SchemaVersions.CURRENT),
-            Collections.nCopies(lastStreamId, 0L),
+            List.of(),
+            new StreamCreations.Snapshot(lastStreamId, List.of()),
             List.of(),
             List.of(),
             CommandHistory.Snapshot.createEmpty(1));

@@ -3,6 +3,7 @@ package io.orderbus.controller.consensus;
 import io.orderbus.controller.state.Change;
 import io.orderbus.controller.state.CommandHistory;
 import io.orderbus.controller.state.StateSnapshot;
+import io.orderbus.controller.state.StreamCreations;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import java.util.List;
@@ -44,6 +45,7 @@ public sealed interface LogRecord {
               state.incarnation,
               state.metadata,
               state.creationNonces,
+              StreamCreations.Snapshot.NONE,
               List.of(),
               List.of(),
               CommandHistory.Snapshot.createEmpty(state.metadata.version())));

@@ -1,6 +1,7 @@
 package io.orderbus.controller.ownership;
 
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamAttribute.PinnedOwner;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.HashMap;
@@ -68,7 +69,14 @@ final class StreamIndex {
       return false;
     }
     boolean hasOwnerChanged = false;
-    for (StreamMetadata stream : metadata.createUpdate(indexedVersion).streams()) {
+    MetadataUpdate update = metadata.createUpdate(indexedVersion);
+    if (update.droppedTombstones().maxTombstoneVersion() > indexedVersion) {
+      entriesById.values().stream()
+          .filter(entry -> update.droppedTombstones().containsId(entry.stream.streamId()))
+          .toList()
+          .forEach(this::removeEntry);
+    }
+    for (StreamMetadata stream : update.streams()) {
       Entry previous = entriesById.get(stream.streamId());
       if (previous != null && previous.stream.epoch() == stream.epoch()) {
         updateEntry(previous, stream);

@@ -21,8 +21,6 @@ import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.StreamMetadata;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -31,16 +29,20 @@ import java.util.stream.Stream;
 public final class ClusterState {
 
   private final ClusterMetadata metadata = new ClusterMetadata();
-  private final List<Long> creationNonces = new ArrayList<>();
+  private final StreamCreations creations = new StreamCreations();
   private final VersionHistory history = new VersionHistory();
   private final DiskHistory diskHistory = new DiskHistory();
   private final CommandHistory commandHistory = new CommandHistory();
   private final WatermarkHistory watermarkHistory = new WatermarkHistory();
-  private final ChainBudget chainBudget = new ChainBudget();
+  private final MetadataBudget budget = new MetadataBudget();
   private final NodeTransitions nodeTransitions = new NodeTransitions(metadata);
   private final OperatorTransitions operatorTransitions =
       new OperatorTransitions(
-          metadata, this::decideCreation, this::getStreamLimit, () -> creationNonces.size() + 1);
+          metadata,
+          this::decideCreation,
+          this::getStreamLimit,
+          this::isBudgetExhaustedSince,
+          () -> creations.getLastStreamId() + 1);
 
   private long incarnation = Incarnation.UNKNOWN;
   private long lastCommandVersion;
@@ -57,10 +59,10 @@ public final class ClusterState {
 
   /**
    * Returns whether {@link #applyChange} would modify the metadata now, within the {@link
-   * ChainBudget}.
+   * MetadataBudget}.
    */
   public boolean isEffective(Change change) {
-    return chainBudget.admitsChange(change) && computeUpdate(change).isPresent();
+    return budget.admitsChange(change) && computeUpdate(change).isPresent();
   }
 
   /** Returns whether {@link #applyChange} would modify a stream now. */
@@ -68,8 +70,8 @@ public final class ClusterState {
     return computeUpdate(change).filter(update -> !update.streams().isEmpty()).isPresent();
   }
 
-  public ChainBudget getChainBudget() {
-    return chainBudget;
+  public MetadataBudget getBudget() {
+    return budget;
   }
 
   public VersionHistory getHistory() {
@@ -102,32 +104,51 @@ public final class ClusterState {
         metadata.raiseFeatureLevel(initialize.featureLevel());
       }
     }
-    computeUpdate(change)
+    computeUpdate(change).ifPresent(update -> applyUpdate(change, update));
+  }
+
+  private void applyUpdate(Change change, MetadataUpdate update) {
+    update.nodes().forEach(this::recordNodeChange);
+    watermarkHistory.recordChange(change, update, metadata);
+    if (budget.isExhausted() && metadata.getFeatureLevel() >= 4) {
+      commandHistory.setExhaustedVersion(metadata.getVersion());
+    }
+    metadata.apply(update);
+    update.streams().forEach(stream -> budget.putStream(stream, change));
+    recordSkip(change, update);
+    switch (change) {
+      case ApplyCommandInOrder(OperatorCommand command) -> {
+        lastCommandVersion = update.version();
+        recordCreation(command);
+        recordCommand(command);
+        dropTombstones();
+      }
+      case Change.ApplyCommand(OperatorCommand command) -> recordCommand(command);
+      case AddStream add -> creations.addCreation(add.command().nonce());
+      case Change.RaiseFeatureLevel(int level) when level == 4 -> {
+        commandHistory.setLevel4Version(update.version());
+        dropTombstones();
+      }
+      default -> {}
+    }
+  }
+
+  private void recordCreation(OperatorCommand command) {
+    switch (command) {
+      case CreateStreamInOrder create -> creations.addCreation(create.creation().nonce());
+      case PutMirror put -> creations.raiseLastStreamId(put.streamId());
+      case PromoteStandby _ -> creations.addCreation(/* nonce= */ 0);
+      default -> {}
+    }
+  }
+
+  private void dropTombstones() {
+    TombstoneTransitions.dropTombstones(metadata)
         .ifPresent(
             update -> {
-              update.nodes().forEach(this::recordNodeChange);
-              watermarkHistory.recordChange(change, update, metadata);
               metadata.apply(update);
-              update.streams().forEach(chainBudget::putStream);
-              recordSkip(change, update);
-              if (change instanceof ApplyCommandInOrder(OperatorCommand command)) {
-                lastCommandVersion = update.version();
-                recordCommand(command);
-              } else if (change instanceof Change.ApplyCommand(OperatorCommand command)) {
-                recordCommand(command);
-              } else if (change instanceof Change.RaiseFeatureLevel(int level) && level == 4) {
-                commandHistory.setLevel4Version(update.version());
-              }
-              if (change instanceof AddStream add) {
-                creationNonces.add(add.command().nonce());
-              } else if (change instanceof ApplyCommandInOrder(CreateStreamInOrder command)) {
-                creationNonces.add(command.creation().nonce());
-              } else if (change instanceof ApplyCommandInOrder(PutMirror command)) {
-                int skippedIdCount = Math.max(0, command.streamId() - creationNonces.size());
-                creationNonces.addAll(Collections.nCopies(skippedIdCount, 0L));
-              } else if (change instanceof ApplyCommandInOrder(PromoteStandby _)) {
-                creationNonces.add(0L);
-              }
+              creations.removeCreations(update.droppedTombstones());
+              budget.removeStreams(update.droppedTombstones());
             });
   }
 
@@ -156,8 +177,8 @@ public final class ClusterState {
     Optional<Result> created =
         Stream.concat(
                 existing.stream().map(StreamMetadata::streamId),
-                metadata.getDeletedStreamIds(command.name()).stream())
-            .filter(streamId -> creationNonces.get(streamId - 1) == command.nonce())
+                metadata.getTombstones().getStreamIds(command.name()).stream())
+            .filter(streamId -> creations.getNonce(streamId) == command.nonce())
             .findFirst()
             .map(StreamCreated::new);
     if (created.isPresent()) {
@@ -176,10 +197,12 @@ public final class ClusterState {
   }
 
   public StateSnapshot createSnapshot() {
+    boolean isLevel3 = metadata.getFeatureLevel() < 4;
     return new StateSnapshot(
         incarnation,
         metadata.createUpdate(0),
-        List.copyOf(creationNonces),
+        isLevel3 ? creations.listAllNonces() : List.of(),
+        isLevel3 ? StreamCreations.Snapshot.NONE : creations.createSnapshot(),
         history.listSkips(),
         diskHistory.listDisks(),
         commandHistory.createSnapshot());
@@ -193,9 +216,8 @@ public final class ClusterState {
     metadata.raiseFeatureLevel(snapshot.metadata().featureLevel());
     lastCommandVersion = metadata.getVersion();
     watermarkHistory.recordSnapshot(metadata.getVersion());
-    snapshot.metadata().streams().forEach(chainBudget::putStream);
-    creationNonces.clear();
-    creationNonces.addAll(snapshot.creationNonces());
+    budget.setStreams(snapshot.metadata().streams());
+    creations.installSnapshot(snapshot);
     snapshot.skips().forEach(history::addSkip);
     diskHistory.setDisks(snapshot.replacedDisks());
     commandHistory.installSnapshot(snapshot.commands());
@@ -233,6 +255,16 @@ public final class ClusterState {
         .orElseGet(() -> operatorTransitions.decideCommandInOrder(command, version));
   }
 
+  /**
+   * Returns whether the {@link MetadataBudget} has been exhausted at or after {@code baseVersion},
+   * so that a refused command stays refused.
+   */
+  private boolean isBudgetExhaustedSince(long baseVersion) {
+    long exhaustedVersion = commandHistory.getExhaustedVersion();
+    return metadata.getFeatureLevel() >= 4
+        && (budget.isExhausted() || (exhaustedVersion > 0 && baseVersion <= exhaustedVersion));
+  }
+
   private void recordSkip(Change change, MetadataUpdate update) {
     boolean isLoss = change instanceof Change.AcceptMetadataLoss;
     if (isLoss || update.version() > update.baseVersion() + 1) {
@@ -240,8 +272,7 @@ public final class ClusterState {
     }
     if (isLoss) {
       commandHistory.raiseForgottenVersion(update.version());
-      int skippedIdCount = update.streams().getLast().streamId() - creationNonces.size();
-      creationNonces.addAll(Collections.nCopies(skippedIdCount, 0L));
+      creations.raiseLastStreamId(update.streams().getLast().streamId());
     }
   }
 
@@ -257,7 +288,8 @@ public final class ClusterState {
           Optional.of(new MetadataUpdate(version - 1, version - 1 + count, List.of(), List.of()));
       case Change.AcceptMetadataLoss(long nextVersion) ->
           Optional.of(
-              MetadataLossTransitions.acceptLoss(metadata, creationNonces.size(), nextVersion));
+              MetadataLossTransitions.acceptLoss(
+                  metadata, creations.getLastStreamId(), nextVersion));
       case UpdateNode update -> nodeTransitions.updateNode(update, version).map(this::toUpdate);
       case Change.ApplyCommand(OperatorCommand command) ->
           toUpdate(operatorTransitions.decideCommand(command, version));
@@ -284,7 +316,7 @@ public final class ClusterState {
     if (result.isPresent()) {
       return new Decision.Answer(result.get());
     }
-    int streamId = creationNonces.size() + 1;
+    int streamId = creations.getLastStreamId() + 1;
     long creationVersion = MetadataLossTransitions.getCreationVersion(streamId, version);
     return new Decision.PutStream(
         new StreamMetadata(streamId, command.name(), 0, "", 0, List.of(), 0, 0, creationVersion));

@@ -29,15 +29,18 @@ public final class CommandHistory {
    * @param appliedCommands oldest first
    * @param forgottenVersion an applied command with a lower base version may be missing
    * @param level4Version the version that raised the feature level to 4, or 0 if none did
+   * @param exhaustedVersion the last earlier version whose {@link MetadataBudget} was exhausted, or
+   *     0
    */
   public record Snapshot(
       List<OperatorCommand> appliedCommands,
       long forgottenVersion,
       List<Registration> registrations,
-      @Since(4) long level4Version) {
+      @Since(4) long level4Version,
+      @Since(4) long exhaustedVersion) {
     /** Returns a history that knows nothing of the changes up to {@code version}. */
     public static Snapshot createEmpty(long version) {
-      return new Snapshot(List.of(), version, List.of(), 0);
+      return new Snapshot(List.of(), version, List.of(), 0, 0);
     }
   }
 
@@ -50,6 +53,7 @@ public final class CommandHistory {
   private final Map<String, Registration> registrationsByNodeId = new TreeMap<>();
   private long forgottenVersion;
   private long level4Version;
+  private long exhaustedVersion;
 
   /** Streams and tombstones show every creation and deletion, and snapshots have their own ids. */
   static boolean isTracked(OperatorCommand command) {
@@ -105,12 +109,21 @@ public final class CommandHistory {
     level4Version = version;
   }
 
+  long getExhaustedVersion() {
+    return exhaustedVersion;
+  }
+
+  void setExhaustedVersion(long version) {
+    exhaustedVersion = version;
+  }
+
   Snapshot createSnapshot() {
     return new Snapshot(
         List.copyOf(appliedCommands),
         forgottenVersion,
         List.copyOf(registrationsByNodeId.values()),
-        level4Version);
+        level4Version,
+        exhaustedVersion);
   }
 
   void installSnapshot(Snapshot snapshot) {
@@ -118,6 +131,7 @@ public final class CommandHistory {
     appliedCommands.addAll(snapshot.appliedCommands);
     forgottenVersion = snapshot.forgottenVersion;
     level4Version = snapshot.level4Version;
+    exhaustedVersion = snapshot.exhaustedVersion;
     snapshot.registrations.forEach(this::addRegistration);
   }
 

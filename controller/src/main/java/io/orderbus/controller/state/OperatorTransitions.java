@@ -2,6 +2,7 @@ package io.orderbus.controller.state;
 
 import io.orderbus.controller.state.Decision.PutStream;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.AcceptLoss;
 import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
@@ -43,6 +44,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.IntSupplier;
+import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 
 /**
@@ -50,7 +52,7 @@ import java.util.function.LongToIntFunction;
  * Decision#DONE}, so a retry is harmless.
  */
 final class OperatorTransitions {
-  /** Keeps the tombstones, together with the streams, within one wire frame. */
+  /** Only tombstones that cannot be dropped yet reach this limit. */
   static final int MAX_DELETED_STREAMS = 32_768;
 
   private final ClusterMetadata metadata;
@@ -59,13 +61,18 @@ final class OperatorTransitions {
   /** Returns the stream limit at a metadata version. */
   private final LongToIntFunction streamLimits;
 
+  /** Returns whether the metadata has had its maximum size at or after a version. */
+  private final LongPredicate isBudgetExhaustedSince;
+
   private final IntSupplier nextStreamId;
 
   OperatorTransitions(
       ClusterMetadata metadata,
       BiFunction<CreateStream, Long, Decision> creationDecider,
       LongToIntFunction streamLimits,
+      LongPredicate isBudgetExhaustedSince,
       IntSupplier nextStreamId) {
+    this.isBudgetExhaustedSince = isBudgetExhaustedSince;
     this.nextStreamId = nextStreamId;
     this.streamLimits = streamLimits;
     this.metadata = metadata;
@@ -136,10 +143,23 @@ final class OperatorTransitions {
   private Decision createStream(CreateStreamInOrder command, long version) {
     String name = command.creation().name();
     Decision decision = creationDecider.apply(command.creation(), version);
+    if (decision instanceof Decision.Answer(Result.StreamCreated _)) {
+      return decision;
+    }
+    if (command.baseVersion() < metadata.getDroppedTombstones().maxTombstoneVersion()) {
+      return Decision.createFailure(
+          ErrorCode.UNAVAILABLE,
+          "over %d streams were deleted during this command, and one of them may be stream \"%s\""
+              .formatted(TombstoneTransitions.RETAINED_COUNT, name));
+    }
     if (decision instanceof Decision.Answer) {
       return decision;
     }
-    List<String> deletedNames = metadata.listNamesDeletedSince(command.baseVersion());
+    if (isBudgetExhaustedSince.test(command.baseVersion())) {
+      return MetadataBudget.createRefusal(name);
+    }
+    List<String> deletedNames =
+        metadata.getTombstones().listNamesDeletedSince(command.baseVersion());
     if (deletedNames.contains(name)) {
       return Decision.createFailure(
           ErrorCode.STREAM_EXISTS,
@@ -157,6 +177,12 @@ final class OperatorTransitions {
       return changeDeletingStream(stream, command, version);
     }
     Decision decision = changeStream(stream, command, version);
+    if (decision instanceof PutStream(StreamMetadata changed)
+        && (command instanceof SetRetention || command instanceof Command.RecordSnapshotUpload)
+        && isBudgetExhaustedSince.test(command.baseVersion())
+        && MetadataBudget.isLarger(changed, stream)) {
+      return MetadataBudget.createRefusal(stream.name());
+    }
     // Snapshot changes have an order of their own, and must not conflict with an operator's
     // command.
     if (command instanceof SnapshotChange
@@ -211,8 +237,7 @@ final class OperatorTransitions {
       return Decision.createFailure(
           ErrorCode.STREAM_NOT_FOUND, "streamId=%d does not exist".formatted(command.streamId()));
     }
-    boolean pending = tombstone.findAttribute(Deleted.class).orElseThrow().objectDeletionPending();
-    return pending && command instanceof ConfirmObjectDeletion
+    return tombstone.isObjectDeletionPending() && command instanceof ConfirmObjectDeletion
         ? new PutStream(
             tombstone.withAttribute(new Deleted(/* objectDeletionPending= */ false), version))
         : Decision.DONE;
@@ -264,11 +289,16 @@ final class OperatorTransitions {
         stream.withNextEpoch("", 0, version).withAttribute(new Deleting(deleteObjects), version));
   }
 
-  private static Decision refuseDeletion(StreamMetadata stream) {
+  private Decision refuseDeletion(StreamMetadata stream) {
     return Decision.createFailure(
         ErrorCode.LIMIT_EXCEEDED,
-        "cannot delete stream \"%s\": the cluster has its limit of %d deleted streams"
-            .formatted(stream.name(), MAX_DELETED_STREAMS));
+        "cannot delete stream \"%s\": the cluster has its limit of %d deleted streams %s"
+            .formatted(
+                stream.name(),
+                MAX_DELETED_STREAMS,
+                metadata.getFeatureLevel() < 4
+                    ? "until its upgrade is finalized"
+                    : "until the brokers have deleted their objects"));
   }
 
   /** With the empty chain, the next epoch makes every segment obsolete. */

@@ -18,7 +18,7 @@ import java.util.Optional;
  */
 final class RetentionTransitions {
   /** Only an increased {@code maxAgeMillis} reaches this. Dropping a mark only delays an expiry. */
-  private static final int MAX_MARK_COUNT = 2 * Retention.STEP_COUNT;
+  static final int MAX_MARK_COUNT = 2 * Retention.STEP_COUNT;
 
   private RetentionTransitions() {}
 

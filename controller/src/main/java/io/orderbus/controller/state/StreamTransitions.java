@@ -99,7 +99,8 @@ final class StreamTransitions {
       ClusterMetadata metadata, ProposeChange proposal, long version) {
     return proposal.change() instanceof AdvanceBucketGeneration advance
         ? metadata
-            .findDeletedStream(proposal.streamId())
+            .getTombstones()
+            .findTombstone(proposal.streamId())
             .flatMap(tombstone -> advanceGeneration(metadata, tombstone, advance, version))
         : Optional.empty();
   }

@@ -82,7 +82,8 @@ final class SnapshotTransitionsTest {
 
     stream =
         ((Decision.PutStream)
-                new OperatorTransitions(metadata, (_, _) -> Decision.DONE, _ -> 0, () -> 1)
+                new OperatorTransitions(
+                        metadata, (_, _) -> Decision.DONE, _ -> 0, _ -> false, () -> 1)
                     .decideCommand(new AcceptLoss(10, 1, stream.getOpenSegmentId()), 11))
             .stream();
 

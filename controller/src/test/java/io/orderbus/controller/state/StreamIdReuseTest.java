@@ -86,6 +86,7 @@ class StreamIdReuseTest {
             snapshot.incarnation(),
             new MetadataUpdate(0, snapshot.metadata().version(), List.of(), List.of()),
             snapshot.creationNonces(),
+            snapshot.creations(),
             snapshot.skips(),
             snapshot.replacedDisks(),
             snapshot.commands()));

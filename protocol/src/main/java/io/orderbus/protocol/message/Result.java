@@ -69,12 +69,7 @@ public sealed interface Result {
       MetadataUpdate update = committed.update();
       return new ClusterDescribed(
           committed.leaderControllerId(),
-          new MetadataUpdate(
-              update.baseVersion(),
-              update.version(),
-              update.nodes().stream().map(this::applyFailure).toList(),
-              update.streams(),
-              update.featureLevel()));
+          update.withNodes(update.nodes().stream().map(this::applyFailure).toList()));
     }
 
     private NodeMetadata applyFailure(NodeMetadata node) {

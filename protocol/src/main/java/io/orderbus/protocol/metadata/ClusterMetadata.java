@@ -28,15 +28,6 @@ import java.util.stream.Stream;
 public final class ClusterMetadata {
   private static final int SCANS_PER_SORTED_STREAM = 8;
 
-  private record StreamVersion(long version, int streamId) implements Comparable<StreamVersion> {
-    @Override
-    public int compareTo(StreamVersion other) {
-      return version == other.version
-          ? Integer.compare(streamId, other.streamId)
-          : Long.compare(version, other.version);
-    }
-  }
-
   private final Map<String, NodeMetadata> nodesById = new TreeMap<>();
   private final NavigableMap<Integer, StreamMetadata> streamsById = new TreeMap<>();
 
@@ -46,7 +37,7 @@ public final class ClusterMetadata {
 
   private final Map<String, StreamMetadata> streamsByName = new HashMap<>();
   private final Map<String, NodeMetadata> removedNodesById = new TreeMap<>();
-  private final Map<Integer, StreamMetadata> deletedStreamsById = new TreeMap<>();
+  private final Tombstones tombstones = new Tombstones();
   private final Map<Role, Map<String, List<NodeMetadata>>> nodesByRoleAndZone =
       new EnumMap<>(Role.class);
   private final Map<String, TargetAssignment> targetAssignmentsByZone = new HashMap<>();
@@ -57,11 +48,10 @@ public final class ClusterMetadata {
   /** The streams and their tombstones, so that an update costs only as much as it holds. */
   private final NavigableMap<StreamVersion, StreamMetadata> streamsByVersion = new TreeMap<>();
 
-  private final NavigableMap<StreamVersion, String> namesByDeletionVersion = new TreeMap<>();
-  private final Map<String, Set<Integer>> deletedStreamIdsByName = new HashMap<>();
   private final Set<Integer> deletingStreamIds = new HashSet<>();
 
   private final BucketIndex bucketIndex = new BucketIndex(streamsById.values());
+  private DroppedTombstones droppedTombstones = DroppedTombstones.NONE;
   private long version;
   private int featureLevel = SchemaVersions.OLDEST;
   private BucketGeneration bucketGeneration = BucketGeneration.NONE;
@@ -74,7 +64,10 @@ public final class ClusterMetadata {
       return false;
     }
     update.nodes().forEach(this::putNode);
-    update.streams().forEach(this::putStream);
+    addMissedTombstones(update).streams().forEach(this::putStream);
+    if (update.droppedTombstones().version() > droppedTombstones.version()) {
+      dropTombstones(update.droppedTombstones());
+    }
     if (!update.nodes().isEmpty()) {
       nodesByRoleAndZone.clear();
       targetAssignmentsByZone.clear();
@@ -82,6 +75,29 @@ public final class ClusterMetadata {
     version = update.version();
     raiseFeatureLevel(update.featureLevel());
     return true;
+  }
+
+  /**
+   * Returns {@code update} with a substitute for each tombstone that was dropped before this copy
+   * got it. So a listener sees the end of each stream that it has seen.
+   */
+  public MetadataUpdate addMissedTombstones(MetadataUpdate update) {
+    DroppedTombstones dropped = update.droppedTombstones();
+    if (dropped.maxTombstoneVersion() <= version) {
+      return update;
+    }
+    Set<Integer> changedIds =
+        update.streams().stream().map(StreamMetadata::streamId).collect(Collectors.toSet());
+    Stream<StreamMetadata> substitutes =
+        Stream.concat(
+                getStreams().stream(),
+                getDeletedStreams().stream().filter(StreamMetadata::isObjectDeletionPending))
+            .filter(
+                stream ->
+                    dropped.containsId(stream.streamId())
+                        && !changedIds.contains(stream.streamId()))
+            .map(stream -> dropped.createTombstone(stream.streamId(), stream.name()));
+    return update.withStreams(Stream.concat(substitutes, update.streams().stream()).toList());
   }
 
   /** Returns the changes after {@code baseVersion}, with tombstones. */
@@ -99,7 +115,8 @@ public final class ClusterMetadata {
             .filter(node -> node.version() > baseVersion)
             .toList(),
         streams,
-        featureLevel);
+        featureLevel,
+        droppedTombstones.version() > baseVersion ? droppedTombstones : DroppedTombstones.NONE);
   }
 
   /** Returns whether over {@code count} streams have changed after {@code baseVersion}. */
@@ -263,28 +280,26 @@ public final class ClusterMetadata {
 
   /** Returns a live view of the tombstones, ordered by stream id. */
   public Collection<StreamMetadata> getDeletedStreams() {
-    return Collections.unmodifiableCollection(deletedStreamsById.values());
+    return tombstones.getAll();
   }
 
-  /** Returns the name of each stream whose deletion has completed after {@code baseVersion}. */
-  public List<String> listNamesDeletedSince(long baseVersion) {
-    return List.copyOf(
-        namesByDeletionVersion
-            .tailMap(new StreamVersion(baseVersion, Integer.MAX_VALUE), /* inclusive= */ false)
-            .values());
+  public Tombstones getTombstones() {
+    return tombstones;
   }
 
-  /** Returns the ids of the deleted streams that had {@code name}. */
-  public Set<Integer> getDeletedStreamIds(String name) {
-    return Collections.unmodifiableSet(deletedStreamIdsByName.getOrDefault(name, Set.of()));
+  public DroppedTombstones getDroppedTombstones() {
+    return droppedTombstones;
   }
 
   public Optional<NodeMetadata> findRemovedNode(String nodeId) {
     return Optional.ofNullable(removedNodesById.get(nodeId));
   }
 
+  /** Returns the tombstone of a deleted stream, or a substitute if that was dropped. */
   public Optional<StreamMetadata> findDeletedStream(int streamId) {
-    return Optional.ofNullable(deletedStreamsById.get(streamId));
+    return droppedTombstones.containsId(streamId)
+        ? Optional.of(droppedTombstones.createTombstone(streamId))
+        : tombstones.findTombstone(streamId);
   }
 
   /** Returns the streams that a broker owns, or whose chain names a target. */
@@ -328,13 +343,13 @@ public final class ClusterMetadata {
           .filter(stream -> stream.version() > baseVersion)
           .toList();
     }
-    List<StreamMetadata> tombstones = new ArrayList<>();
+    List<StreamMetadata> deleted = new ArrayList<>();
     List<StreamMetadata> streams = new ArrayList<>();
     getChangedStreams(baseVersion)
-        .forEach(stream -> (stream.isDeleted() ? tombstones : streams).add(stream));
-    tombstones.sort(Comparator.comparingInt(StreamMetadata::streamId));
+        .forEach(stream -> (stream.isDeleted() ? deleted : streams).add(stream));
+    deleted.sort(Comparator.comparingInt(StreamMetadata::streamId));
     streams.sort(Comparator.comparingInt(StreamMetadata::streamId));
-    return Stream.concat(tombstones.stream(), streams.stream()).toList();
+    return Stream.concat(deleted.stream(), streams.stream()).toList();
   }
 
   private Collection<StreamMetadata> getChangedStreams(long baseVersion) {
@@ -360,22 +375,20 @@ public final class ClusterMetadata {
     hashedNodesById.compute(node.info().nodeId(), (nodeId, old) -> removed ? null : node);
   }
 
-  /** A tombstone keeps the name and the version of its deletion. */
-  private void putTombstone(StreamMetadata tombstone) {
-    int streamId = tombstone.streamId();
-    promoted |= tombstone.findAttribute(StreamAttribute.Promotion.class).isPresent();
-    deletedStreamsById.put(streamId, tombstone);
-    deletedStreamIdsByName.computeIfAbsent(tombstone.name(), name -> new TreeSet<>()).add(streamId);
-    tombstone
-        .findAttribute(StreamAttribute.OperatorVersion.class)
-        .map(deletion -> new StreamVersion(deletion.version(), streamId))
-        .ifPresent(key -> namesByDeletionVersion.put(key, tombstone.name()));
+  private void dropTombstones(DroppedTombstones dropped) {
+    droppedTombstones = dropped;
+    for (StreamMetadata tombstone : List.copyOf(getDeletedStreams())) {
+      if (dropped.containsId(tombstone.streamId())) {
+        tombstones.removeTombstone(tombstone);
+        streamsByVersion.remove(new StreamVersion(tombstone.version(), tombstone.streamId()));
+      }
+    }
   }
 
   private void putStream(StreamMetadata stream) {
     bucketIndex.putStream(hashedStreamsById.get(stream.streamId()), stream);
     findStream(stream.streamId())
-        .or(() -> findDeletedStream(stream.streamId()))
+        .or(() -> tombstones.findTombstone(stream.streamId()))
         .ifPresent(
             old -> streamsByVersion.remove(new StreamVersion(old.version(), old.streamId())));
     streamsByVersion.put(new StreamVersion(stream.version(), stream.streamId()), stream);
@@ -392,7 +405,8 @@ public final class ClusterMetadata {
       deletingStreamIds.remove(stream.streamId());
     }
     if (stream.isDeleted()) {
-      putTombstone(stream);
+      promoted |= stream.findAttribute(StreamAttribute.Promotion.class).isPresent();
+      tombstones.putTombstone(stream);
       hashedStreamsById.remove(stream.streamId());
       // The name may belong to a newer stream already.
       streamsByName.remove(stream.name(), streamsById.remove(stream.streamId()));

@@ -11,13 +11,26 @@ import java.util.List;
  *
  * @param featureLevel at most the cluster's feature level, and equal to it in an update that a node
  *     publishes
+ * @param droppedTombstones all of them if one was dropped after {@code baseVersion}, or else none
  */
 public record MetadataUpdate(
     long baseVersion,
     long version,
     List<NodeMetadata> nodes,
     List<StreamMetadata> streams,
-    @Since(value = 4, fallback = "3") int featureLevel) {
+    @Since(value = 4, fallback = "3") int featureLevel,
+    @Since(value = 4, fallback = "NONE") DroppedTombstones droppedTombstones) {
+
+  /** Creates an update that drops no tombstone. */
+  public MetadataUpdate(
+      long baseVersion,
+      long version,
+      List<NodeMetadata> nodes,
+      List<StreamMetadata> streams,
+      int featureLevel) {
+    this(baseVersion, version, nodes, streams, featureLevel, DroppedTombstones.NONE);
+  }
+
   /** Creates an update that does not change the feature level. */
   public MetadataUpdate(
       long baseVersion, long version, List<NodeMetadata> nodes, List<StreamMetadata> streams) {
@@ -25,6 +38,12 @@ public record MetadataUpdate(
   }
 
   public MetadataUpdate withStreams(List<StreamMetadata> newStreams) {
-    return new MetadataUpdate(baseVersion, version, nodes, newStreams, featureLevel);
+    return new MetadataUpdate(
+        baseVersion, version, nodes, newStreams, featureLevel, droppedTombstones);
+  }
+
+  public MetadataUpdate withNodes(List<NodeMetadata> newNodes) {
+    return new MetadataUpdate(
+        baseVersion, version, newNodes, streams, featureLevel, droppedTombstones);
   }
 }

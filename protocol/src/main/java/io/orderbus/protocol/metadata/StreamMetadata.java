@@ -173,6 +173,13 @@ public record StreamMetadata(
     return findAttribute(StreamAttribute.Deleted.class).isPresent();
   }
 
+  /** Returns whether this is a tombstone whose objects a broker has yet to delete. */
+  public boolean isObjectDeletionPending() {
+    return findAttribute(StreamAttribute.Deleted.class)
+        .filter(StreamAttribute.Deleted::objectDeletionPending)
+        .isPresent();
+  }
+
   /**
    * Returns the number of restores and accepted losses. Each can reuse offsets, so a client's
    * offsets are valid only within one generation.

@@ -106,6 +106,11 @@ public final class DamageTable {
         });
   }
 
+  /** Starts no write of the manifest. */
+  public void removeStreams(Predicate<Integer> isDeleted) {
+    segmentIdsByStreamId.keySet().removeIf(isDeleted);
+  }
+
   Damage toDamage() {
     List<Damage.SegmentKey> segments = new ArrayList<>();
     segmentIdsByStreamId.forEach(

@@ -5,6 +5,7 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 
 /**
  * The highest offload watermark of each stream that this target has seen. The manifest holds it, so
@@ -33,6 +34,10 @@ public final class WatermarkTable {
       var end = new LogPosition(stream.offloadedIndex() + 1, stream.offloadedOffset());
       watermarksByStreamId.put(streamId, new Watermark(streamId, end));
     }
+  }
+
+  public void removeStreams(Predicate<Integer> isDeleted) {
+    watermarksByStreamId.keySet().removeIf(isDeleted);
   }
 
   public void removeStream(int streamId) {

@@ -5,6 +5,7 @@ import io.netty.util.collection.IntObjectMap;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Readability;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
+import io.orderbus.protocol.metadata.DroppedTombstones;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.storage.file.Catalog;
@@ -38,6 +39,7 @@ public final class SegmentIndex {
   private final IntObjectMap<StreamMetadata> metadataByStreamId = new IntObjectHashMap<>();
   private final Map<Connection, Set<StoredStream>> streamsByWatcher = new HashMap<>();
   private final BitSet knownStreamIds = new BitSet();
+  private DroppedTombstones droppedTombstones = DroppedTombstones.NONE;
   private int checkedStreamId;
   private boolean hasMetadata;
   private int corruptionCount;
@@ -52,7 +54,10 @@ public final class SegmentIndex {
     if (stream == null) {
       stream = new StoredStream(streamId);
       streams.put(streamId, stream);
-      StreamMetadata metadata = metadataByStreamId.get(streamId);
+      StreamMetadata metadata =
+          droppedTombstones.containsId(streamId)
+              ? droppedTombstones.createTombstone(streamId)
+              : metadataByStreamId.get(streamId);
       if (metadata != null) {
         stream.applyMetadata(metadata);
       }
@@ -70,18 +75,35 @@ public final class SegmentIndex {
     knownStreamIds.set(metadata.streamId());
   }
 
+  /** Deletes the segments and the state of the streams in {@code dropped}, which stay fenced. */
+  public void removeStreams(DroppedTombstones dropped) {
+    droppedTombstones = dropped;
+    for (int streamId : streams.keySet().stream().filter(dropped::containsId).toList()) {
+      getOrCreateStream(streamId).applyMetadata(dropped.createTombstone(streamId));
+      streams.remove(streamId);
+    }
+    metadataByStreamId.keySet().stream()
+        .filter(dropped::containsId)
+        .toList()
+        .forEach(metadataByStreamId::remove);
+    catalog.getDamageTable().removeStreams(dropped::containsId);
+    catalog.getWatermarkTable().removeStreams(dropped::containsId);
+    dropped.ranges().forEach(range -> knownStreamIds.set(range.firstId(), range.lastId() + 1));
+  }
+
   /** Deletes the segments of each stream whose id the metadata has skipped in an accepted loss. */
   public void deleteLostStreams() {
     hasMetadata = true;
-    for (; checkedStreamId < knownStreamIds.length(); checkedStreamId++) {
-      if (!knownStreamIds.get(checkedStreamId)) {
-        catalog.getWatermarkTable().removeStream(checkedStreamId);
-        StoredStream lost = streams.remove(checkedStreamId);
-        if (lost != null) {
-          lost.getSegments().forEach(StoredSegment::delete);
-        }
+    for (int streamId = knownStreamIds.nextClearBit(checkedStreamId);
+        streamId < knownStreamIds.length();
+        streamId = knownStreamIds.nextClearBit(streamId + 1)) {
+      catalog.getWatermarkTable().removeStream(streamId);
+      StoredStream lost = streams.remove(streamId);
+      if (lost != null) {
+        lost.getSegments().forEach(StoredSegment::delete);
       }
     }
+    checkedStreamId = knownStreamIds.length();
   }
 
   public @Nullable StoredSegment findSegment(int streamId, long segmentId) {
@@ -177,7 +199,10 @@ public final class SegmentIndex {
 
   /** Returns whether a failed read may be the reason that an entry is not in the index. */
   public boolean mayHaveUnindexedEntries(int streamId, long segmentId) {
-    boolean isKnown = streams.containsKey(streamId) || metadataByStreamId.containsKey(streamId);
+    boolean isKnown =
+        streams.containsKey(streamId)
+            || metadataByStreamId.containsKey(streamId)
+            || droppedTombstones.containsId(streamId);
     return mayHaveUnindexedEntries(
         isKnown ? getOrCreateStream(streamId) : new StoredStream(streamId), segmentId);
   }
