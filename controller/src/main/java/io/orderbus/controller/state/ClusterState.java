@@ -335,6 +335,10 @@ public final class ClusterState {
   }
 
   private MetadataUpdate toUpdate(NodeMetadata node) {
-    return new MetadataUpdate(metadata.getVersion(), node.version(), List.of(node), List.of());
+    return new MetadataUpdate(
+        metadata.getVersion(),
+        node.version(),
+        GroupTransitions.assignRanks(metadata, node),
+        List.of());
   }
 }

@@ -75,7 +75,12 @@ public sealed interface Result {
     private NodeMetadata applyFailure(NodeMetadata node) {
       return downNodeIds.contains(node.info().nodeId())
           ? new NodeMetadata(
-              node.info(), NodeStatus.DOWN, node.mode(), node.modeVersion(), node.version())
+              node.info(),
+              NodeStatus.DOWN,
+              node.mode(),
+              node.modeVersion(),
+              node.rank(),
+              node.version())
           : node;
     }
   }

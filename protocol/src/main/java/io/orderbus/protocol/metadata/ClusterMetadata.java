@@ -192,21 +192,22 @@ public final class ClusterMetadata {
     return Optional.ofNullable(controllersById.get(controllerId)).map(node -> node.info().zone());
   }
 
-  /** Returns the nodes of {@code role}, ordered by zone and then by node id. */
+  /** Returns the nodes of {@code role}, by zone, in the order of their groups. */
   Map<String, List<NodeMetadata>> getNodesByZone(Role role) {
     return nodesByRoleAndZone.computeIfAbsent(
         role,
         unused ->
             getNodes().stream()
                 .filter(node -> node.info().role() == role)
+                .sorted(Comparator.comparingInt(NodeMetadata::rank))
                 .collect(
                     Collectors.groupingBy(
                         node -> node.info().zone(), TreeMap::new, Collectors.toList())));
   }
 
-  /** Returns the nodes of {@code role} in {@code zone}, ordered by node id. */
-  List<NodeMetadata> getZoneNodes(Role role, String zone) {
-    return getNodesByZone(role).getOrDefault(zone, List.of());
+  /** Returns the nodes of {@code role} in {@code zone}, in the order of their groups. */
+  public List<NodeMetadata> getZoneNodes(Role role, String zone) {
+    return Collections.unmodifiableList(getNodesByZone(role).getOrDefault(zone, List.of()));
   }
 
   /** Returns the groups' targets in {@code zone}, which must have a target. */

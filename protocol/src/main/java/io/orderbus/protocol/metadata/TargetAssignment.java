@@ -9,8 +9,8 @@ import java.util.stream.IntStream;
 /**
  * The target of each group in one zone. A group gets a target on the host of its broker in that
  * zone, unless that would give the target more than an even share of the groups, rounded up. If all
- * or none of the zone's nodes share a host, the result is round-robin by node id. It ignores the
- * nodes' status, so that a failure affects no other group. See journal/host-placement.md.
+ * or none of the zone's nodes share a host, the result is round-robin. It ignores the nodes'
+ * status, so that a failure affects no other group. See journal/host-placement.md.
  */
 final class TargetAssignment {
   private static final int UNASSIGNED = -1;
@@ -24,8 +24,8 @@ final class TargetAssignment {
    * Assigns {@code groupCount} groups, of which the n-th uses the n-th of {@code brokers}, modulo
    * their number.
    *
-   * @param brokers the zone's brokers by node id, possibly none
-   * @param targets the zone's targets by node id, at least one
+   * @param brokers the zone's brokers by rank, possibly none
+   * @param targets the zone's targets by rank, at least one
    */
   TargetAssignment(List<NodeMetadata> brokers, List<NodeMetadata> targets, int groupCount) {
     this.targets = targets;

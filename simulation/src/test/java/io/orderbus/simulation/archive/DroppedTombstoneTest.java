@@ -1,6 +1,5 @@
 package io.orderbus.simulation.archive;
 
-import io.orderbus.client.OrderbusClient;
 import static io.orderbus.simulation.archive.ArchiveCluster.STREAM;
 import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static java.time.Duration.ofSeconds;
@@ -10,6 +9,7 @@ import io.orderbus.broker.BrokerNode;
 import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.client.Admin;
 import io.orderbus.client.AppendResult;
+import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.Producer;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -44,16 +44,17 @@ final class DroppedTombstoneTest {
     Cancellable linkCut = regions.cutLink();
     Cancellable ownerCut =
         cluster.getNetworkFaults().isolateHosts(host -> host.equals(owner) || host.equals(gateway));
-    OrderbusClient otherClient = cluster.startClient(owner.getZone().equals("c") ? "b" : "c").getClient();
- Admin admin = otherClient.getAdmin();
+    OrderbusClient otherClient =
+        cluster.startClient(owner.getZone().equals("c") ? "b" : "c").getClient();
+    Admin admin = otherClient.getAdmin();
     cluster.runFor(ofSeconds(3));
 
     venue.waitForResult(admin.deleteStreamAsync(STREAM));
     cluster.runFor(ofSeconds(15));
     deleteLaterOffloadedStream(otherClient);
- churnStreams(admin);
- assertThat(cluster.getMetadata().getDroppedTombstones().containsId(1)).isTrue();
- cluster.getServers(Role.STORAGE).forEach(ServerHost::kill);
+    churnStreams(admin);
+    assertThat(cluster.getMetadata().getDroppedTombstones().containsId(1)).isTrue();
+    cluster.getServers(Role.STORAGE).forEach(ServerHost::kill);
     cluster.getServers(Role.STORAGE).forEach(ServerHost::start);
     ownerCut.cancel();
     Cancellable controllerCut =
@@ -96,8 +97,14 @@ final class DroppedTombstoneTest {
   /** The tombstone with the last offload is never dropped. */
   private void deleteLaterOffloadedStream(OrderbusClient client) {
     venue.waitForResult(client.getAdmin().createStreamAsync("later"));
-    venue.waitForResult(venue.waitForResult(client.openProducerAsync("later", "gateway")).appendRecordAsync(new byte[1]));
-    cluster.waitUntil("an offload", TIMEOUT, () -> cluster.getMetadata().findStream("later").orElseThrow().offloadedOffset() == 1);
+    venue.waitForResult(
+        venue
+            .waitForResult(client.openProducerAsync("later", "gateway"))
+            .appendRecordAsync(new byte[1]));
+    cluster.waitUntil(
+        "an offload",
+        TIMEOUT,
+        () -> cluster.getMetadata().findStream("later").orElseThrow().offloadedOffset() == 1);
     venue.waitForResult(client.getAdmin().deleteStreamAsync("later"));
   }
 
