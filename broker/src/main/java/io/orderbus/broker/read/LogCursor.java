@@ -48,6 +48,12 @@ public final class LogCursor implements Cancellable {
    */
   private static final int REPLAY_LAG_FACTOR = 32;
 
+  /**
+   * A reader within this multiple is a tail reader until it becomes a replay. The factor exceeds 1,
+   * because a tail reader that lags starts a new subscription on another connection.
+   */
+  private static final int TAIL_LAG_FACTOR = 4;
+
   private final StreamLog log;
   private final LogReader reader;
   private final ReadAhead readAhead;
@@ -75,6 +81,7 @@ public final class LogCursor implements Cancellable {
   /** The commit offset at the last {@link #resume}. */
   private long budgetOffset;
 
+  private boolean isTailReader;
   private boolean paused = true;
   private boolean stepQueued;
   private boolean fetching;
@@ -107,29 +114,33 @@ public final class LogCursor implements Cancellable {
   /**
    * Visits entries until the visitor pauses or none is left. Call it again after the next commit to
    * continue. Within these calls it reads at most twice as fast as the stream grows, so it catches
-   * up at a bounded cost. Background steps add to that. They alone read the entries that the tail
-   * cache lacks.
+   * up at a bounded cost. Background steps add to that. Behind the tail cache, only a tail reader
+   * advances within these calls.
    */
   public void resume() {
     resumeAfterCommit(/* recordCount= */ 0);
   }
 
-  /** Like {@link #resume}, but no limit on a burst applies to twice {@code recordCount}. */
+  /** Like {@link #resume}, but no limit on a burst applies to what {@code recordCount} earns. */
   public void resumeAfterCommit(long recordCount) {
     paused = false;
     long newRecords = log.getCommitOffset() - budgetOffset;
     budgetOffset = log.getCommitOffset();
-    budgetRecords = Math.min(budgetRecords + 2 * newRecords, MAX_BUDGET_RECORDS);
-    if (isBehindTailCache()) {
+    boolean needsFetch = isBehindTailCache();
+    if (needsFetch && updateWorkClass() != WorkClass.TAIL_FETCH) {
       // A saved budget would be spent in one burst when the cursor reaches the cache.
       budgetRecords = 0;
       resumeLater();
       return;
     }
+    isTailReader = true;
+    // A fetched entry passes the loop twice. So while appends wait, the lag only stops growing.
+    int speedFactor = needsFetch && reader.hasUnreadRequests() ? 1 : 2;
+    budgetRecords = Math.min(budgetRecords + speedFactor * newRecords, MAX_BUDGET_RECORDS);
     long startOffset = position.offset();
     visitEntries(MAX_RESUME_BYTES, startOffset + budgetRecords);
     budgetRecords -= position.offset() - startOffset;
-    long endOffset = startOffset + 2 * recordCount;
+    long endOffset = startOffset + speedFactor * recordCount;
     if (position.offset() < endOffset) {
       visitEntries(Integer.MAX_VALUE, endOffset - 1);
     }
@@ -164,27 +175,28 @@ public final class LogCursor implements Cancellable {
   private void queueStep() {
     if (!stepQueued) {
       stepQueued = true;
-      scheduler.accept(getCurrentWorkClass(), this::runStep);
+      scheduler.accept(updateWorkClass(), this::runStep);
     }
   }
 
-  /** A reader's class depends on how far it is behind. */
-  private WorkClass getCurrentWorkClass() {
+  /** A reader's class depends on how far it is behind, and on whether it was near the tail. */
+  private WorkClass updateWorkClass() {
     if (workClass != WorkClass.CATCH_UP) {
       return workClass;
     }
     long lagRecordCount = log.getCommitOffset() - position.offset();
     long cachedRecordCount = log.getCommitOffset() - log.getFirstCachedOffset();
-    if (lagRecordCount <= cachedRecordCount) {
-      return WorkClass.TAIL_READ;
+    boolean isReplay = lagRecordCount > REPLAY_LAG_FACTOR * cachedRecordCount;
+    isTailReader =
+        !isReplay && (isTailReader || lagRecordCount <= TAIL_LAG_FACTOR * cachedRecordCount);
+    if (isTailReader) {
+      return lagRecordCount <= cachedRecordCount ? WorkClass.TAIL_READ : WorkClass.TAIL_FETCH;
     }
-    return lagRecordCount <= REPLAY_LAG_FACTOR * cachedRecordCount
-        ? WorkClass.CATCH_UP
-        : WorkClass.REPLAY;
+    return isReplay ? WorkClass.REPLAY : WorkClass.CATCH_UP;
   }
 
   private boolean hasFetchCapacity() {
-    return reader.getFetchBudget().hasCapacity(getCurrentWorkClass(), paused);
+    return reader.getFetchBudget().hasCapacity(updateWorkClass(), paused);
   }
 
   private boolean isBehindTailCache() {
@@ -248,7 +260,7 @@ public final class LogCursor implements Cancellable {
 
   /** Sets either {@code fetchedEntries} or {@code fetching}. */
   private void fetchEntries() {
-    readAhead.setWorkClass(getCurrentWorkClass());
+    readAhead.setWorkClass(updateWorkClass());
     ByteBuf entries = readAhead.takeEntries(position);
     if (entries == null) {
       entries = reader.copyCachedObjectEntries(position, stepBytes);
@@ -261,7 +273,7 @@ public final class LogCursor implements Cancellable {
     if (!readAhead.awaitEntries(position, this::endFetch)) {
       fetch =
           reader.fetch(
-              getCurrentWorkClass(),
+              updateWorkClass(),
               position,
               fetchScale,
               this::handleFetched,

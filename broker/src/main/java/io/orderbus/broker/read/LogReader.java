@@ -173,6 +173,10 @@ public final class LogReader {
     }
   }
 
+  boolean hasUnreadRequests() {
+    return eventLoop.hasUnreadRequests();
+  }
+
   Cancellable schedule(long delayNanos, Runnable task) {
     return eventLoop.schedule(delayNanos, task);
   }
@@ -333,7 +337,7 @@ public final class LogReader {
     return switch (workClass) {
       case SEARCH -> ReadPriority.SEARCH;
       case UPLOAD, OFFLOAD, ARCHIVE_START -> ReadPriority.OFFLOAD;
-      case TAIL_READ, CATCH_UP -> ReadPriority.CATCH_UP;
+      case TAIL_READ, TAIL_FETCH, CATCH_UP -> ReadPriority.CATCH_UP;
       case REPLAY -> ReadPriority.REPLAY;
       case REPAIR, ROLL, COMPACTION, SCRUB -> ReadPriority.REPAIR;
     };
