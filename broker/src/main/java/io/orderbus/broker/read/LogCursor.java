@@ -114,33 +114,30 @@ public final class LogCursor implements Cancellable {
   /**
    * Visits entries until the visitor pauses or none is left. Call it again after the next commit to
    * continue. Within these calls it reads at most twice as fast as the stream grows, so it catches
-   * up at a bounded cost. Background steps add to that. Behind the tail cache, only a tail reader
-   * advances within these calls.
+   * up at a bounded cost. Background steps add to that. They alone read the entries that the tail
+   * cache lacks.
    */
   public void resume() {
     resumeAfterCommit(/* recordCount= */ 0);
   }
 
-  /** Like {@link #resume}, but no limit on a burst applies to what {@code recordCount} earns. */
+  /** Like {@link #resume}, but no limit on a burst applies to twice {@code recordCount}. */
   public void resumeAfterCommit(long recordCount) {
     paused = false;
     long newRecords = log.getCommitOffset() - budgetOffset;
     budgetOffset = log.getCommitOffset();
-    boolean needsFetch = isBehindTailCache();
-    if (needsFetch && updateWorkClass() != WorkClass.TAIL_FETCH) {
+    budgetRecords = Math.min(budgetRecords + 2 * newRecords, MAX_BUDGET_RECORDS);
+    if (isBehindTailCache()) {
       // A saved budget would be spent in one burst when the cursor reaches the cache.
       budgetRecords = 0;
       resumeLater();
       return;
     }
     isTailReader = true;
-    // A fetched entry passes the loop twice. So while appends wait, the lag only stops growing.
-    int speedFactor = needsFetch && reader.hasUnreadRequests() ? 1 : 2;
-    budgetRecords = Math.min(budgetRecords + speedFactor * newRecords, MAX_BUDGET_RECORDS);
     long startOffset = position.offset();
     visitEntries(MAX_RESUME_BYTES, startOffset + budgetRecords);
     budgetRecords -= position.offset() - startOffset;
-    long endOffset = startOffset + speedFactor * recordCount;
+    long endOffset = startOffset + 2 * recordCount;
     if (position.offset() < endOffset) {
       visitEntries(Integer.MAX_VALUE, endOffset - 1);
     }

@@ -173,10 +173,6 @@ public final class LogReader {
     }
   }
 
-  boolean hasUnreadRequests() {
-    return eventLoop.hasUnreadRequests();
-  }
-
   Cancellable schedule(long delayNanos, Runnable task) {
     return eventLoop.schedule(delayNanos, task);
   }
