@@ -69,6 +69,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Client](client.md)
 - [Overload](overload.md)
 - [Admission: refuse only what cannot commit](admission.md)
+- [Quotas and the client list](quotas.md)
 - [The collapse after a broker's loss](collapse.md)
 - [Credits](credits.md)
 - [Final outcomes can follow later results](late-outcomes.md)

@@ -33,3 +33,20 @@ These runs cannot separate the effect on appends from the machine's noise. `peak
 
 **The third cause is left.** In `PeakCluster` at twice the peak, all readers needed 4.5 s to recover from a pause of 3 s. With twice the commit rate also behind the tail cache, they needed 1.5 s,
 but 1,139 appends were refused, and the longest latency rose from 72 to 818 ms. That was not kept.
+
+## Priorities for tail readers
+
+**Problem.** Every reader within 32 times the cached records, which is about 30 s at the peak, shared one queue and weight. In `TailReaderTest`, 20 readers start 12 s behind, and two matchers pause for 3 s. The matchers had not returned after 20 s.
+
+The other cases pause all readers for 3 s at twice the peak, and the matchers for 1.5 s in an overload of four times the peak. All use `PeakCluster` with seed 1.
+
+| A tail reader behind the cache gets | With the replays: catch-up; longest append | Twice the peak: catch-up; refused appends; longest append | Catch-up after the overload |
+|---|---|---|---|
+| The shared queue (before) | Over 20 s | 4.0 s; 0; 52 ms | 5.5 s |
+| Twice each commit, and once while appends are unread ("Give a tail reader its own class behind the tail cache") | 0.27 s; 147 ms | 1.3 s; 1,347; 740 ms | 3.0 s |
+| Twice each commit, and nothing while the loop is saturated | 0.27 s; 147 ms | 3.8 s; 112; 550 ms | 4.6 s |
+| Each commit once | 0.46 s; 105 ms | 2.1 s; 655; 519 ms | 3.2 s |
+| **Its own background queue with weight 16** ("Keep a tail reader's fetches in the background") | 0.67 s; 10 ms | 4.1 s; 0; 58 ms | 5.1 s |
+
+**A wrong guess.** I expected a reader that advances with each commit to keep its lag constant in an overload. The lag still grew by three quarters of the commits, probably because its fetches take several long iterations.
+Every such variant took the loop from appends, so none is kept.

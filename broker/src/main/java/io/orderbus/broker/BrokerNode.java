@@ -56,6 +56,7 @@ import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.protocol.statistics.ClientStatistics;
 import io.orderbus.protocol.statistics.NodeStatistics.BrokerStatistics;
 import io.orderbus.protocol.statistics.StreamStatistics;
 import io.orderbus.transport.Cancellable;
@@ -279,6 +280,11 @@ public final class BrokerNode implements Node {
         context.targets().getReachableTargetIds().size());
   }
 
+  /** Returns the clients at their quota first, and then those with the most traffic. */
+  public List<ClientStatistics> listBusiestClients(int maxCount) {
+    return connections.getRegistry().listBusiestClients(maxCount);
+  }
+
   /** Returns whether each owned or followed stream has an owner that commits, by stream name. */
   public Map<String, Boolean> getStreamReachability() {
     return streams.getReachability();
@@ -344,6 +350,7 @@ public final class BrokerNode implements Node {
       streams.scanIdleStreams(idleScanRunner);
       idleScanRunner = null;
     }
+    connections.getRegistry().handleTick();
     deletionFences.retryRequests();
     loadReporter.sendReportIfDue();
     checkDrained();
@@ -413,6 +420,7 @@ public final class BrokerNode implements Node {
       // An update names this broker if its status has changed, as in a partition or a drain.
       hasNewStatus |= update.nodes().stream().anyMatch(node -> node.info().equals(context.self()));
       streams.applyUpdate(update);
+      update.quotas().forEach(connections.getRegistry()::putQuota);
       connections.resumeDeferredRequests(update);
       connections.reportBrokersChange(update);
       feeds.handleMetadataUpdate(update);

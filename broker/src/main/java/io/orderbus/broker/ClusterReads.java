@@ -2,11 +2,13 @@ package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.node.SharedRead;
+import io.orderbus.protocol.message.ClientCommands.ListQuotas;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.ObserveCluster;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.ClusterObserved;
+import io.orderbus.protocol.metadata.ClientQuota;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeMetadata;
@@ -14,6 +16,7 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * Answers a client's {@link DescribeCluster} from this broker's copy of the metadata, after a
@@ -62,6 +65,21 @@ final class ClusterReads {
                             downNodeIds)
                         .toDescription()
                     : result));
+  }
+
+  void listQuotas(ListQuotas command, Consumer<Result> callback) {
+    observations.readValue(
+        result ->
+            callback.accept(result instanceof ClusterObserved ? selectQuotas(command) : result));
+  }
+
+  private Result selectQuotas(ListQuotas command) {
+    Stream<ClientQuota> quotas =
+        command.clientName().isEmpty()
+            ? metadata.getQuotas().listChanges(/* baseVersion= */ 0).stream()
+            : metadata.getQuotas().findQuota(command.clientName()).stream();
+    return new Result.QuotasListed(
+        metadata.getVersion(), quotas.filter(quota -> !quota.isRemoved()).toList());
   }
 
   private MetadataUpdate selectMetadata(DescribeCluster command) {

@@ -1,6 +1,7 @@
 package io.orderbus.broker;
 
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.ClientCommands.SetQuota;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result.Failure;
@@ -35,6 +36,11 @@ final class CommandLimits {
           Limits.checkName("broker id", move.brokerId());
       case Command.SetPreferredZone preference when !preference.zone().isEmpty() ->
           Limits.checkName("zone", preference.zone());
+      case SetQuota set -> {
+        Limits.checkName("client name", set.clientName());
+        Limits.checkQuota(set.appendBytesPerSecond());
+        Limits.checkQuota(set.replayBytesPerSecond());
+      }
       default -> {}
     }
   }

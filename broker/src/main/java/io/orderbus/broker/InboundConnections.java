@@ -5,12 +5,14 @@ import io.orderbus.broker.feed.FeedServer;
 import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.session.ClientConnection;
+import io.orderbus.broker.session.ClientRegistry;
 import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.ClientMessage.ProducerHeartbeat;
+import io.orderbus.protocol.message.Command.OpenProducer;
 import io.orderbus.protocol.message.FeedMessage;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
@@ -21,7 +23,6 @@ import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
-import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -29,11 +30,11 @@ import java.util.Optional;
 
 /** Handles the connections that clients and followers open to this broker. */
 final class InboundConnections implements ConnectionHandler {
-  private final EventLoop eventLoop;
   private final StreamRegistry streams;
   private final RequestRouter requests;
   private final ClientAuthorizer authorizer;
   private final FeedServer feeds;
+  private final ClientRegistry registry;
   private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
   private final BatchReader batchReader = new BatchReader();
 
@@ -45,10 +46,19 @@ final class InboundConnections implements ConnectionHandler {
       AccessPolicy policy) {
     this.feeds = feeds;
     this.authorizer = new ClientAuthorizer(broker.eventLoop(), broker.metadata(), policy);
-    this.eventLoop = broker.eventLoop();
+    long timeoutNanos = broker.config().failureTimeout().toNanos();
+    this.registry =
+        new ClientRegistry(
+            broker.eventLoop(),
+            broker.controllers().getClock()::getTimeMicros,
+            report -> streams.getPeers().callAll(report, timeoutNanos, _ -> {}));
     broker.counters().setClients(clients.keySet());
     this.streams = streams;
-    this.requests = new RequestRouter(broker, streams, pathMonitor);
+    this.requests = new RequestRouter(broker, streams, pathMonitor, registry);
+  }
+
+  ClientRegistry getRegistry() {
+    return registry;
   }
 
   int getClientCount() {
@@ -93,7 +103,7 @@ final class InboundConnections implements ConnectionHandler {
   public void handleOpen(Connection connection) {
     switch (connection.getPeer().role()) {
       case CLIENT -> {
-        clients.put(connection, new ClientConnection(connection, eventLoop, streams::findStream));
+        clients.put(connection, registry.addConnection(connection, streams::findStream));
       }
       case BROKER -> {}
       case STORAGE, CONTROLLER -> connection.close("this address belongs to a broker");
@@ -107,6 +117,9 @@ final class InboundConnections implements ConnectionHandler {
       return;
     }
     if (message instanceof Request request) {
+      if (client != null && request.command() instanceof OpenProducer) {
+        client.sendFirstQuotaNotice();
+      }
       requests.handleRequest(connection, request);
     } else if (client != null) {
       client.handleMessage(message);
@@ -130,7 +143,7 @@ final class InboundConnections implements ConnectionHandler {
   public void handleClose(Connection connection, String reason, boolean timedOut) {
     ClientConnection client = clients.remove(connection);
     if (client != null) {
-      client.handleClose();
+      registry.removeConnection(client);
     } else {
       streams.getOwners().forEach(owner -> owner.removeFollower(connection));
       feeds.handleClose(connection);

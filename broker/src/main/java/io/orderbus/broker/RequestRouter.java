@@ -1,6 +1,7 @@
 package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.broker.session.ClientRegistry;
 import io.orderbus.broker.session.ServedStream;
 import io.orderbus.broker.snapshot.SnapshotService;
 import io.orderbus.broker.targets.PathMonitor;
@@ -42,9 +43,14 @@ final class RequestRouter {
   private final SnapshotService snapshots;
   private final AdminQueue adminQueue;
   private final ClusterReads clusterReads;
+  private final ClientRequests clientRequests;
   private final ControllerCommands controllerCommands;
 
-  RequestRouter(BrokerContext broker, StreamRegistry streams, PathMonitor pathMonitor) {
+  RequestRouter(
+      BrokerContext broker,
+      StreamRegistry streams,
+      PathMonitor pathMonitor,
+      ClientRegistry clients) {
     this.pathMonitor = pathMonitor;
     this.broker = broker;
     this.streams = streams;
@@ -54,6 +60,8 @@ final class RequestRouter {
             broker.self().nodeId(),
             () -> Math.max(1, broker.metadata().countNodes(Role.BROKER)));
     this.clusterReads = new ClusterReads(broker);
+    this.clientRequests =
+        new ClientRequests(broker, clients, streams.getPeers(), clusterReads, adminQueue);
     this.controllerCommands = new ControllerCommands(broker, streams);
     this.snapshots =
         new SnapshotService(
@@ -74,6 +82,8 @@ final class RequestRouter {
       case StreamCommand command ->
           executeStreamCommand(command, connection.getPeer().role() == Role.BROKER, callback);
       case SnapshotCommand command -> snapshots.executeCommand(connection, command, callback);
+      case Command.ClientCommand command ->
+          clientRequests.executeCommand(connection, command, callback);
       case AdminCommand command ->
           adminQueue.submitCommand(
               connection,

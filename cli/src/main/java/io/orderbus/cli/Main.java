@@ -3,9 +3,11 @@ package io.orderbus.cli;
 import io.orderbus.cli.bucket.AdoptBucketCommand;
 import io.orderbus.cli.bucket.RestoreCommand;
 import io.orderbus.cli.bucket.VerifyCommand;
+import io.orderbus.cli.client.ClientCommand;
 import io.orderbus.cli.client.ConsumeCommand;
 import io.orderbus.cli.client.OutcomeCommand;
 import io.orderbus.cli.client.ProduceCommand;
+import io.orderbus.cli.client.QuotaCommand;
 import io.orderbus.cli.client.ReaderCommand;
 import io.orderbus.cli.client.SnapshotCommand;
 import io.orderbus.cli.client.StreamCommand;
@@ -64,6 +66,8 @@ public final class Main {
           ProduceCommand.class,
           ConsumeCommand.class,
           ReaderCommand.class,
+          ClientCommand.class,
+          QuotaCommand.class,
           OutcomeCommand.class,
           SnapshotCommand.class,
           VerifyCommand.class,

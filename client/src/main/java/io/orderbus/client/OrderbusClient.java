@@ -109,6 +109,8 @@ public interface OrderbusClient extends AutoCloseable {
 
   Admin getAdmin();
 
+  ClientAdmin getClientAdmin();
+
   /**
    * Closes all producers as {@link Producer#close} does, then the readers and the connections.
    * Pending requests fail. On the event loop thread it starts this and returns. Idempotent.

@@ -7,6 +7,7 @@ import io.orderbus.controller.state.Change.ApplyCommandInOrder;
 import io.orderbus.controller.state.ClusterState;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.protocol.health.UpgradeReadiness;
+import io.orderbus.protocol.message.ClientCommands.SetQuota;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.Command.CreateStream;
@@ -203,6 +204,16 @@ final class AdminRequests {
         attemptRequest(request);
       }
       case ControllerCommand command -> completeRequest(request, inspector.executeCommand(command));
+      // Its log entry would be new content. The base version decides, so all copies are refused.
+      case SetQuota set when !state.hadLevel4(set.baseVersion()) -> {
+        if (hasVersion(set.baseVersion())) {
+          completeRequest(
+              request,
+              new Failure(
+                  ErrorCode.PRECONDITION_FAILED,
+                  "a quota needs feature level 4: run cluster finalize-upgrade first"));
+        }
+      }
       case OperatorCommand command -> {
         if (hasVersion(command.baseVersion()) && request.success == null) {
           proposer.proposeChange(new ApplyCommandInOrder(command));

@@ -56,6 +56,12 @@ public final class Limits {
 
   public static final int MAX_NAMED_READERS_PER_STREAM = 1000;
 
+  /** Most client names that have, or have had, a quota. It bounds the metadata. */
+  public static final int MAX_QUOTA_NAMES = 16_384;
+
+  public static final long MIN_QUOTA_BYTES_PER_SECOND = 1000;
+  public static final long MAX_QUOTA_BYTES_PER_SECOND = 1_000_000_000_000L;
+
   public static final int MAX_NAME_LENGTH = 128;
 
   private static final Pattern NAME =
@@ -77,6 +83,23 @@ public final class Limits {
               .formatted(description, MAX_NAME_LENGTH, toPrintable(name)));
     }
     return name;
+  }
+
+  /** Throws {@link IllegalArgumentException} if {@code offset} is negative. */
+  public static void checkOffset(long offset) {
+    if (offset < 0) {
+      throw new IllegalArgumentException("offset=%d is negative".formatted(offset));
+    }
+  }
+
+  /** Throws {@link IllegalArgumentException} unless the quota is 0, for none, or within range. */
+  public static void checkQuota(long bytesPerSecond) {
+    if (bytesPerSecond != 0
+        && (bytesPerSecond < MIN_QUOTA_BYTES_PER_SECOND
+            || bytesPerSecond > MAX_QUOTA_BYTES_PER_SECOND)) {
+      throw new IllegalArgumentException(
+          "a quota must be from 1 kB to 1 TB per second, not %d bytes".formatted(bytesPerSecond));
+    }
   }
 
   private static String toPrintable(String name) {

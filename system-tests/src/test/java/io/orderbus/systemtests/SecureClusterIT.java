@@ -66,6 +66,7 @@ class SecureClusterIT {
                 .stdout())
         .contains("\"start_offset\":0", "\"resumed_offsets\":[]", "\"end_offset\":2")
         .doesNotContain("owner");
+    verifyQuotaAndClientCommands(venue);
     String keyLine = Files.readAllLines(venue.resolve("credentials/broker-a/tls.key")).get(1);
     for (Launcher.Execution server : servers) {
       assertThat(Files.readString(server.stderrFile()) + Files.readString(server.stdoutFile()))
@@ -170,6 +171,35 @@ class SecureClusterIT {
     }
   }
 
+  /** The input takes about 50 s at the quota's rate. */
+  private void verifyQuotaAndClientCommands(Path venue) throws IOException {
+    runClient(venue, "admin", "", "quota", "set", "gateway", "--append=1kB").assertSuccess();
+    assertThat(runClient(venue, "admin", "", "quota", "list", "--json").stdout())
+        .contains("\"client\":\"gateway\"", "\"append_bytes_per_second\":1000");
+    assertThat(runClient(venue, "gateway", "", "quota", "remove", "gateway").exitCode())
+        .isEqualTo(8);
+    assertThat(runClient(venue, "gateway", "", "client", "list").exitCode()).isEqualTo(8);
+    assertThat(runClient(venue, "gateway", "", "client", "disconnect", "admin").exitCode())
+        .isEqualTo(8);
+
+    Launcher.Execution flood =
+        startClient(venue, "gateway", "produce", "orders", "--producer=gateway");
+    servers.add(flood);
+    flood.writeInput("record\n".repeat(5000));
+    await()
+        .atMost(Duration.ofMinutes(1))
+        .untilAsserted(
+            () ->
+                assertThat(runClient(venue, "admin", "", "client", "list", "--json").stdout())
+                    .contains(
+                        "\"client\":\"gateway\",\"address\":\"127.0.0.1\"",
+                        "\"at_quota\":[\"append\"]"));
+    runClient(venue, "admin", "", "client", "disconnect", "gateway").assertSuccess();
+    runClient(venue, "admin", "", "quota", "remove", "gateway").assertSuccess();
+    flood.waitForResult().assertSuccess();
+    servers.remove(flood);
+  }
+
   private Path initializeCluster(String clusterId, int port) throws IOException {
     Path deployment = directory.resolve(clusterId);
     Launcher.startCommand(
@@ -206,22 +236,25 @@ class SecureClusterIT {
         "--warm-up=false");
   }
 
-  /** Uses the JDK's TLS engine, as the client library does without BoringSSL on its class path. */
   private Launcher.Result runClient(Path deployment, String name, String input, String... arguments)
       throws IOException {
-    List<String> command = new ArrayList<>(List.of(arguments));
-    command.add("--timeout=2m");
-    Launcher.Execution client =
-        Launcher.startCommand(
-            Map.of(
-                "ORDERBUS_JAVA_OPTS",
-                "-Dio.netty.handler.ssl.noOpenSsl=true",
-                "ORDERBUS_BOOTSTRAP",
-                "127.0.0.1:" + (basePort + 100),
-                "ORDERBUS_CREDENTIALS",
-                deployment.resolve("credentials/" + name).toString()),
-            command.toArray(String[]::new));
+    Launcher.Execution client = startClient(deployment, name, arguments);
     client.writeInput(input);
     return client.waitForResult();
+  }
+
+  /** Uses the JDK's TLS engine, as the client library does without BoringSSL on its class path. */
+  private Launcher.Execution startClient(Path deployment, String name, String... arguments) {
+    List<String> command = new ArrayList<>(List.of(arguments));
+    command.add("--timeout=2m");
+    return Launcher.startCommand(
+        Map.of(
+            "ORDERBUS_JAVA_OPTS",
+            "-Dio.netty.handler.ssl.noOpenSsl=true",
+            "ORDERBUS_BOOTSTRAP",
+            "127.0.0.1:" + (basePort + 100),
+            "ORDERBUS_CREDENTIALS",
+            deployment.resolve("credentials/" + name).toString()),
+        command.toArray(String[]::new));
   }
 }

@@ -21,6 +21,11 @@ public interface Connection {
   /** Returns the other end. Valid once the connection has opened. */
   Identity getPeer();
 
+  /** Returns the other end's IP address without its port, or an empty string if it is unknown. */
+  default String getPeerHost() {
+    return "";
+  }
+
   /**
    * Returns the highest wire version that both ends support. A sender uses no message of a later
    * version. Valid once the connection has opened. The default is for two ends in one process.

@@ -163,6 +163,16 @@ public final class PeerPool {
     peers.forEach(peer -> peer.getLink().call(command, timeoutNanos, collector));
   }
 
+  /** Sends {@code command} to {@code brokerId}. Returns false instead if that is unknown. */
+  public boolean tryCall(
+      String brokerId, Command command, long timeoutNanos, Consumer<Result> callback) {
+    Peer peer = findPeer(brokerId);
+    if (peer != null) {
+      peer.getLink().call(command, timeoutNanos, callback);
+    }
+    return peer != null;
+  }
+
   @Nullable Peer findPeer(String brokerId) {
     return peersById.get(brokerId);
   }

@@ -11,6 +11,7 @@ import io.orderbus.protocol.log.ProducerEpochMap;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.ClientMessage.Acks;
 import io.orderbus.protocol.message.ClientMessage.Append;
+import io.orderbus.protocol.message.ClientMessage.AppendQuota;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
 import io.orderbus.protocol.message.ClientMessage.BrokersChanged;
 import io.orderbus.protocol.message.ClientMessage.DetachProducer;
@@ -24,6 +25,7 @@ import io.orderbus.transport.Connection;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.MessageBatcher;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +39,7 @@ public final class ClientConnection {
   private record SessionKey(int streamId, long producerEpoch) {}
 
   private final Connection connection;
+  private final ConnectedClient client;
   private final EventLoop eventLoop;
   private final IntFunction<Optional<ServedStream>> streams;
   private final MessageBatcher acks;
@@ -54,12 +57,16 @@ public final class ClientConnection {
   private long ackTimeNanos;
   private boolean hasAckTime;
 
-  /**
-   * Serves {@code connection}. {@code streams} returns the stream of an id that is in the metadata.
-   */
-  public ClientConnection(
-      Connection connection, EventLoop eventLoop, IntFunction<Optional<ServedStream>> streams) {
+  /** Whether a producer has used this connection, so that it gets the append quota. */
+  private boolean hasHadProducer;
+
+  ClientConnection(
+      Connection connection,
+      ConnectedClient client,
+      EventLoop eventLoop,
+      IntFunction<Optional<ServedStream>> streams) {
     this.connection = connection;
+    this.client = client;
     this.eventLoop = eventLoop;
     this.streams = streams;
     this.acks = new MessageBatcher(eventLoop, MAX_ACKS_BYTES, this::sendAcks);
@@ -129,7 +136,7 @@ public final class ClientConnection {
   }
 
   /** Ends all sessions and subscriptions, after the connection has closed. */
-  public void handleClose() {
+  void handleClose() {
     // A removal from a stream's map scans the run of occupied slots after it. For consecutive
     // epochs, only descending order avoids quadratic time.
     sessions.listValues().stream()
@@ -168,6 +175,37 @@ public final class ClientConnection {
     }
   }
 
+  /** Tells the client its append quota, before the first producer of this connection can append. */
+  public void sendFirstQuotaNotice() {
+    if (!hasHadProducer) {
+      hasHadProducer = true;
+      repeatQuotaNotice();
+    }
+  }
+
+  void repeatQuotaNotice() {
+    QuotaAccount account = client.findAccount();
+    if (account != null && hasHadProducer && connection.supports(AppendQuota.class)) {
+      connection.send(account.createNotice());
+    }
+  }
+
+  ConnectedClient getClient() {
+    return client;
+  }
+
+  int getSessionCount() {
+    return sessions.size();
+  }
+
+  List<ProducerSession> listSessions() {
+    return sessions.listValues();
+  }
+
+  Collection<Subscription> getSubscriptions() {
+    return subscriptions.values();
+  }
+
   Connection getConnection() {
     return connection;
   }
@@ -204,6 +242,7 @@ public final class ClientConnection {
   }
 
   private void attachProducer(AttachProducer attach) {
+    sendFirstQuotaNotice();
     detachProducer(attach.streamId(), attach.producerEpoch());
     checkLimit(
         "producer sessions",
@@ -248,7 +287,8 @@ public final class ClientConnection {
     if (!checkGeneration(stream, subscribe.generation())) {
       return;
     }
-    Subscription subscription = new Subscription(connection, commitDeliveries, stream, subscribe);
+    Subscription subscription =
+        new Subscription(connection, client, commitDeliveries, stream, subscribe);
     subscriptions.put(subscribe.subscriptionId(), subscription);
     subscription.deliver();
     subscription.updateStatus();

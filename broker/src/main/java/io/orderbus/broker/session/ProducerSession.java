@@ -43,6 +43,7 @@ final class ProducerSession implements Producer.Observer {
   private static final long THROTTLE_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
   private final ClientConnection client;
+  private final ConnectedClient connectedClient;
   private final ServedStream stream;
   private final StreamLog log;
   private final AttachProducer request;
@@ -70,10 +71,12 @@ final class ProducerSession implements Producer.Observer {
 
   private boolean closed;
   private @Nullable Cancellable throttleTimer;
+  private @Nullable AppendThrottle quotaThrottle;
   private @Nullable Cancellable search;
 
   ProducerSession(ClientConnection client, ServedStream stream, AttachProducer attach) {
     this.client = client;
+    this.connectedClient = client.getClient();
     this.stream = stream;
     this.log = stream.getContext().log();
     this.request = attach;
@@ -112,9 +115,34 @@ final class ProducerSession implements Producer.Observer {
     if (batch.getBaseSequence() > ackedSequence) {
       arrivals.addBatch(batch.getBaseSequence(), batch.getLastSequence(), arrivalNanos);
     }
-    if (suspendReason == null && !stream.getRole().append(batch)) {
-      throttle();
+    if (suspendReason != null
+        && (quotaThrottle == null || !quotaThrottle.tryAdmitInFlight(batch))) {
+      return;
     }
+    int recordBytes = batch.getRecordBytes();
+    connectedClient.recordAppend(recordBytes);
+    AppendThrottle quota = findQuotaThrottle();
+    if (quota != null) {
+      quota.chargeBatch(batch, recordBytes, ackedSequence);
+    }
+    if (!stream.getRole().append(batch)) {
+      throttle();
+    } else if (quota != null
+        && suspendReason == null
+        && quota.checkSuspension(/* wasReady= */ true)) {
+      connectedClient.recordThrottle();
+      updateReadiness();
+    }
+  }
+
+  /** Returns null if the client's name has never had a quota. */
+  private @Nullable AppendThrottle findQuotaThrottle() {
+    QuotaAccount account = connectedClient.findAccount();
+    if (quotaThrottle == null && account != null) {
+      quotaThrottle =
+          new AppendThrottle(account.getAppends(), getConnection(), this::updateReadiness);
+    }
+    return quotaThrottle;
   }
 
   /** Passes a heartbeat on to the owner, once the epoch is known to be this producer's. */
@@ -143,6 +171,7 @@ final class ProducerSession implements Producer.Observer {
   void throttle() {
     if (throttleTimer == null) {
       counters.recordThrottle();
+      connectedClient.recordThrottle();
       EventLoop eventLoop = stream.getContext().broker().eventLoop();
       throttleTimer =
           eventLoop.schedule(
@@ -184,6 +213,9 @@ final class ProducerSession implements Producer.Observer {
   void close() {
     closed = true;
     Stream.of(throttleTimer, search).filter(Objects::nonNull).forEach(Cancellable::cancel);
+    if (quotaThrottle != null) {
+      quotaThrottle.close();
+    }
     stream.getClients().removeSession(this);
   }
 
@@ -226,6 +258,12 @@ final class ProducerSession implements Producer.Observer {
           searchingObjects && reason != SuspendReason.UNAVAILABLE
               ? SuspendReason.SEARCHING
               : SuspendReason.UNAVAILABLE;
+    }
+    AppendThrottle quota = findQuotaThrottle();
+    if (quota != null && reason != null) {
+      quota.dropInFlight();
+    } else if (quota != null && quota.checkSuspension(/* wasReady= */ suspendReason == null)) {
+      reason = SuspendReason.OVERLOADED;
     }
     if (reason != suspendReason) {
       suspendReason = reason;

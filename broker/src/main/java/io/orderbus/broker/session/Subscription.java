@@ -16,6 +16,7 @@ import io.orderbus.protocol.message.ClientMessage.SubscriptionExpired;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionStatus;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionUnreadable;
+import io.orderbus.protocol.statistics.StreamStatistics.Lag;
 import io.orderbus.transport.Connection;
 import java.util.concurrent.TimeUnit;
 
@@ -24,7 +25,11 @@ final class Subscription implements LogCursor.Visitor {
   /** A fetch that takes longer makes the subscription unavailable. */
   private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
+  /** An older entry counts toward the replay quota. A failover delays a tail reader far less. */
+  private static final long REPLAY_AGE_MICROS = TimeUnit.SECONDS.toMicros(10);
+
   private final Connection connection;
+  private final ConnectedClient client;
   private final CommitDeliveries commitDeliveries;
   private final TickClock clock;
   private final ServedStream stream;
@@ -37,12 +42,14 @@ final class Subscription implements LogCursor.Visitor {
   private final LogPosition start;
   private final LogCursor cursor;
   private final boolean startsCold;
+  private final Runnable quotaWaiter = this::resumeAfterQuotaWait;
   private long creditBytes;
   private SubscriptionState state = SubscriptionState.UNAVAILABLE;
   private long lastSendNanos = Long.MIN_VALUE;
   private long seenCommitOffset;
   private boolean isHandlingCommit;
   private boolean isBlocked;
+  private boolean waitsForQuota;
   private boolean hasRead;
   private boolean hasReachedEnd;
 
@@ -54,10 +61,12 @@ final class Subscription implements LogCursor.Visitor {
 
   Subscription(
       Connection connection,
+      ConnectedClient client,
       CommitDeliveries commitDeliveries,
       ServedStream stream,
       Subscribe subscribe) {
     this.connection = connection;
+    this.client = client;
     this.commitDeliveries = commitDeliveries;
     this.clock = stream.getContext().broker().clock();
     this.stream = stream;
@@ -157,7 +166,19 @@ final class Subscription implements LogCursor.Visitor {
     return hasRead ? lastTimestampMicros : uncachedBound.extendTo(offset, log);
   }
 
+  Lag computeLag(long nowMicros) {
+    return getLagRecordCount() == 0
+        ? Lag.NONE
+        : new Lag(
+            getLagRecordCount(),
+            Math.max(0, nowMicros - estimateNextTimestampMicros(new TimestampBound())));
+  }
+
   void close() {
+    QuotaAccount account = client.findAccount();
+    if (account != null) {
+      account.getReplays().removeWaiter(quotaWaiter);
+    }
     cursor.cancel();
     clients.removeSubscription(this);
   }
@@ -216,6 +237,10 @@ final class Subscription implements LogCursor.Visitor {
     hasRead = true;
     lastTimestampMicros = entry.getTimestampMicros();
     fetchDeadlineNanos = clock.getTimeNanos() + FETCH_TIMEOUT_NANOS;
+    QuotaAccount account = client.findAccount();
+    if (account != null && account.getReplays().hasLimit()) {
+      chargeReplay(account.getReplays(), entry);
+    }
     filter.handleEntry(entry);
     // The end of a catch-up is reported at once. At the tail, that would be a message per entry.
     if (!hasReachedEnd && entry.getIndex() == log.getCommitIndex()) {
@@ -223,6 +248,23 @@ final class Subscription implements LogCursor.Visitor {
       filter.sendProgress();
     }
     return canSend();
+  }
+
+  private void chargeReplay(QuotaBucket bucket, Entry entry) {
+    long nowMicros = stream.getContext().broker().controllers().getClock().getTimeMicros();
+    if (nowMicros - entry.getTimestampMicros() > REPLAY_AGE_MICROS) {
+      bucket.chargeLocalBytes(entry.getLength());
+      if (bucket.hasLessThan(0)) {
+        waitsForQuota = true;
+        bucket.addWaiter(quotaWaiter);
+      }
+    }
+  }
+
+  private void resumeAfterQuotaWait() {
+    waitsForQuota = false;
+    fetchDeadlineNanos = clock.getTimeNanos() + FETCH_TIMEOUT_NANOS;
+    deliver();
   }
 
   private void handleExpiry() {
@@ -251,12 +293,13 @@ final class Subscription implements LogCursor.Visitor {
   private void sendEntry(Entry entry) {
     connection.send(new Deliver(subscriptionId, entry));
     creditBytes -= entry.getLength();
+    client.recordDelivery(entry.getLength());
     lastSendNanos = clock.getTimeNanos();
     reportedEndOffset = Math.max(reportedEndOffset, entry.getEndOffset());
   }
 
   private boolean canSend() {
-    return creditBytes > 0 && hasConnectionCapacity();
+    return creditBytes > 0 && !waitsForQuota && hasConnectionCapacity();
   }
 
   private boolean hasConnectionCapacity() {

@@ -36,6 +36,7 @@ class ClientConnectionTest {
     ClientConnection client =
         new ClientConnection(
             new ClosedConnection(),
+            new ConnectedClient(new ClientKey("", ""), /* account= */ null),
             eventLoop,
             _ -> {
               throw new UnsupportedOperationException();

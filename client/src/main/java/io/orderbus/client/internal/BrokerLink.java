@@ -299,6 +299,10 @@ final class BrokerLink {
         shareNanos = eventLoop.getTimeNanos();
         return;
       }
+      if (message instanceof ClientMessage.AppendQuota notice) {
+        sessions.getQuota().handleNotice(notice, eventLoop.getTimeNanos());
+        return;
+      }
       if (message instanceof ClientMessage.Deliver) {
         deliveries.handleDelivery();
       }

@@ -3,6 +3,7 @@ package io.orderbus.client.internal;
 import io.netty.util.internal.PlatformDependent;
 import io.orderbus.client.Admin;
 import io.orderbus.client.AppendResult;
+import io.orderbus.client.ClientAdmin;
 import io.orderbus.client.NamedReaders;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.client.OrderbusException.Code;
@@ -261,6 +262,11 @@ public final class DefaultClient implements OrderbusClient {
   @Override
   public SnapshotStore getSnapshotStore() {
     return context.getSnapshots();
+  }
+
+  @Override
+  public ClientAdmin getClientAdmin() {
+    return new DefaultClientAdmin(context);
   }
 
   @Override

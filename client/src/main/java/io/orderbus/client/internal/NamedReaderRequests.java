@@ -4,6 +4,7 @@ import io.orderbus.client.NamedReader;
 import io.orderbus.protocol.log.NamedReaderState;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.ReaderCommands;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.statistics.ReaderStatistics;
 import io.orderbus.transport.EventLoop;
@@ -62,7 +63,7 @@ final class NamedReaderRequests {
       Consumer<NamedReaderState> callback,
       Runnable onConflict) {
     callConditionally(
-        new Command.ClaimReader(
+        new ReaderCommands.ClaimReader(
             route.getStreamId(),
             readerName,
             row.map(NamedReaderState::readerEpoch).orElse(0L),
@@ -93,7 +94,7 @@ final class NamedReaderRequests {
             found.ifPresentOrElse(
                 row ->
                     callConditionally(
-                        new Command.DeleteReader(
+                        new ReaderCommands.DeleteReader(
                             route.getStreamId(), readerName, row.readerEpoch()),
                         Result.Done.class,
                         done -> callback.accept(true),
@@ -122,7 +123,7 @@ final class NamedReaderRequests {
       Operation<?> operation, Route route, Consumer<Result.ReadersListed> callback) {
     operation.call(
         route::getBrokers,
-        new Command.ListReaders(route.getStreamId()),
+        new ReaderCommands.ListReaders(route.getStreamId()),
         Result.ReadersListed.class,
         callback);
   }

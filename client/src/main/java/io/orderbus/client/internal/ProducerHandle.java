@@ -9,6 +9,7 @@ import io.orderbus.client.ProducerPosition;
 import io.orderbus.client.RecordBatch;
 import io.orderbus.client.internal.snapshot.ClientServices;
 import io.orderbus.client.internal.write.ProducerGate;
+import io.orderbus.client.internal.write.QuotaLimit;
 import io.orderbus.client.internal.write.ResultReporter;
 import io.orderbus.client.internal.write.WriteFormat;
 import io.orderbus.client.internal.write.WriteRing;
@@ -40,6 +41,7 @@ final class ProducerHandle implements Producer {
   private final int producerId;
   private final ProducerPosition initialPosition;
   private final ProducerGate gate;
+  private final QuotaLimit quota;
   private final ResultReporter reporter;
   private final Runnable closeTask;
 
@@ -58,6 +60,7 @@ final class ProducerHandle implements Producer {
     this.producerId = producerId;
     this.initialPosition = initialPosition;
     this.gate = gate;
+    this.quota = context.getSessions().getQuota();
     this.reporter = reporter;
     this.closeTask = closeTask;
   }
@@ -152,7 +155,11 @@ final class ProducerHandle implements Producer {
         case ACCEPTED -> future;
         case BACKPRESSURE ->
             throw new OrderbusException(
-                Code.BACKPRESSURE, reporter + " has a full queue, or its stream is overloaded");
+                Code.BACKPRESSURE,
+                reporter
+                    + (quota.hasCapacity(eventLoop)
+                        ? " has a full queue, or its stream is overloaded"
+                        : " has used up its client's append quota"));
         case CLOSED -> throw new OrderbusException(Code.CLOSED, reporter + " is closed");
       };
     } catch (RuntimeException | Error e) {
@@ -205,7 +212,7 @@ final class ProducerHandle implements Producer {
       long correlationId,
       int flags) {
     int length = WriteFormat.HEADER_BYTES + recordBytes;
-    if (!gate.tryReserve(length)) {
+    if (!quota.hasCapacity(eventLoop) || !gate.tryReserve(length)) {
       return gate.isClosed() ? AppendStatus.CLOSED : AppendStatus.BACKPRESSURE;
     }
     int index = ring.tryClaim(length);
@@ -213,6 +220,7 @@ final class ProducerHandle implements Producer {
       gate.releaseBytes(length);
       return AppendStatus.BACKPRESSURE;
     }
+    quota.chargeBytes(recordBytes, eventLoop);
     try {
       if (index == WriteRing.FULL) {
         ring.addToOverflow(

@@ -11,7 +11,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.RecordReader;
 import io.orderbus.protocol.log.TagFilter;
-import io.orderbus.protocol.message.Command.CommitReader;
+import io.orderbus.protocol.message.ReaderCommands.CommitReader;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.transport.EventLoop;

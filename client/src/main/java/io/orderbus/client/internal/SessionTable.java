@@ -2,6 +2,7 @@ package io.orderbus.client.internal;
 
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
+import io.orderbus.client.internal.write.QuotaLimit;
 import io.orderbus.client.internal.write.WriteFormat;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
@@ -60,12 +61,17 @@ final class SessionTable {
   private final TickSchedule participants = new TickSchedule();
 
   private final RouteChanges routeChanges = new RouteChanges();
+  private final QuotaLimit quota = new QuotaLimit();
   private int readerCount;
   private int lastId;
 
   /** Returns an id for a producer or a subscription. */
   int createId() {
     return ++lastId;
+  }
+
+  QuotaLimit getQuota() {
+    return quota;
   }
 
   RouteChanges getRouteChanges() {

@@ -16,6 +16,7 @@ import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.StreamCreated;
+import io.orderbus.protocol.metadata.ClientQuota;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.MetadataUpdate;
@@ -223,11 +224,14 @@ public final class ClusterState {
     commandHistory.installSnapshot(snapshot.commands());
   }
 
+  /** Returns whether the feature level was at least 4 at {@code version}. */
+  public boolean hadLevel4(long version) {
+    return metadata.getFeatureLevel() >= 4 && version >= commandHistory.getLevel4Version();
+  }
+
   /** Returns the limit at {@code version}, so that a refused creation stays refused. */
   private int getStreamLimit(long version) {
-    return metadata.getFeatureLevel() >= 4 && version >= commandHistory.getLevel4Version()
-        ? Limits.MAX_STREAMS
-        : Limits.MAX_STREAMS_AT_LEVEL_3;
+    return hadLevel4(version) ? Limits.MAX_STREAMS : Limits.MAX_STREAMS_AT_LEVEL_3;
   }
 
   /** Precedes the update of the metadata to {@code node}. */
@@ -327,11 +331,17 @@ public final class ClusterState {
       case Decision.Answer _ -> Optional.empty();
       case Decision.PutStream(StreamMetadata stream) -> Optional.of(toUpdate(stream));
       case Decision.PutNode(NodeMetadata node) -> Optional.of(toUpdate(node));
+      case Decision.PutQuota(ClientQuota quota) -> Optional.of(toUpdate(quota));
     };
   }
 
   private MetadataUpdate toUpdate(StreamMetadata stream) {
     return new MetadataUpdate(metadata.getVersion(), stream.version(), List.of(), List.of(stream));
+  }
+
+  private MetadataUpdate toUpdate(ClientQuota quota) {
+    return new MetadataUpdate(metadata.getVersion(), quota.version(), List.of(), List.of())
+        .withQuotas(List.of(quota));
   }
 
   private MetadataUpdate toUpdate(NodeMetadata node) {

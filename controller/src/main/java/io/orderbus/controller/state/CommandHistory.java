@@ -1,6 +1,7 @@
 package io.orderbus.controller.state;
 
 import io.orderbus.protocol.codec.Since;
+import io.orderbus.protocol.message.ClientCommands.SetQuota;
 import io.orderbus.protocol.message.Command.AcceptLoss;
 import io.orderbus.protocol.message.Command.MoveStream;
 import io.orderbus.protocol.message.Command.OperatorCommand;
@@ -61,6 +62,7 @@ public final class CommandHistory {
         || command instanceof MoveStream
         || command instanceof SetPreferredZone
         || command instanceof SetRetention
+        || command instanceof SetQuota
         || command instanceof AcceptLoss
         || command instanceof SkipExpiredRecords;
   }

@@ -2,6 +2,7 @@ package io.orderbus.controller.state;
 
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.metadata.ClientQuota;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.StreamMetadata;
 
@@ -17,6 +18,9 @@ sealed interface Decision {
 
   /** The command replaces a node. */
   record PutNode(NodeMetadata node) implements Decision {}
+
+  /** The command replaces a quota. */
+  record PutQuota(ClientQuota quota) implements Decision {}
 
   static Decision createFailure(ErrorCode code, String message) {
     return new Answer(new Result.Failure(code, message));

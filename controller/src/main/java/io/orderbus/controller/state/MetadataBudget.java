@@ -38,7 +38,9 @@ public final class MetadataBudget {
 
   private static final long MAX_CHAIN_BYTES = 32 << 20;
 
-  /** Leaves room for the nodes, the creation nonces and the changes of one Raft entry. */
+  /**
+   * Leaves room for the nodes, the quotas, the creation nonces and the changes of one Raft entry.
+   */
   private static final long MAX_TOTAL_BYTES = 90 << 20;
 
   /** A chain of up to this size may pass its limit, so that one open segment blocks no takeover. */

@@ -2,6 +2,7 @@ package io.orderbus.controller.state;
 
 import io.orderbus.controller.state.Decision.PutStream;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.ClientCommands.SetQuota;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.AcceptLoss;
 import io.orderbus.protocol.message.Command.CompleteDeletion;
@@ -103,6 +104,7 @@ final class OperatorTransitions {
       case PromoteStandby _ ->
           MirrorTransitions.promoteStandby(metadata, nextStreamId.getAsInt(), version);
       case PutMirror put -> MirrorTransitions.putMirror(metadata, put, version);
+      case SetQuota set -> QuotaTransitions.setQuota(metadata.getQuotas(), set, version);
       case SetNodeMode change -> new NodeTransitions(metadata).setMode(change, version);
       case StreamOperatorCommand change ->
           metadata
@@ -115,7 +117,7 @@ final class OperatorTransitions {
   /** A stream that is being deleted needs no version, since it refuses every command. */
   private Optional<Decision> recordCommandVersion(OperatorCommand command, long version) {
     return switch (command) {
-      case CreateStreamInOrder _, SnapshotChange _, PutMirror _, PromoteStandby _ ->
+      case CreateStreamInOrder _, SetQuota _, SnapshotChange _, PutMirror _, PromoteStandby _ ->
           Optional.empty();
       case SetNodeMode change ->
           new NodeTransitions(metadata).recordCommandVersion(change, version);

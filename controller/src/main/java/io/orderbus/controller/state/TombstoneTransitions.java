@@ -53,7 +53,8 @@ final class TombstoneTransitions {
             List.of(),
             List.of(),
             metadata.getFeatureLevel(),
-            metadata.getDroppedTombstones().withTombstones(dropped, version)));
+            metadata.getDroppedTombstones().withTombstones(dropped, version),
+            /* quotas= */ List.of()));
   }
 
   /** Returns the ids of the tombstones that hold state of the whole cluster. */

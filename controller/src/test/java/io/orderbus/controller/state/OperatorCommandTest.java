@@ -8,6 +8,7 @@ import io.orderbus.controller.state.Change.AssignOwner;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.ClientCommands.SetQuota;
 import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
 import io.orderbus.protocol.message.Command.CreateStream;
@@ -18,6 +19,7 @@ import io.orderbus.protocol.message.Command.OperatorCommand;
 import io.orderbus.protocol.message.Command.SetNodeMode;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.metadata.ClientQuota;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
@@ -44,6 +46,33 @@ class OperatorCommandTest {
     applyCommand(new SetNodeMode(getVersion(), "a", NodeMode.ACTIVE));
 
     assertConfirmedWithoutEffect(drain);
+  }
+
+  @Test
+  void ignoresDelayedQuotaAfterItsRemoval() {
+    state.applyChange(new Change.RaiseFeatureLevel(4));
+    OperatorCommand set = new SetQuota(getVersion(), "gateway", 1000, 0);
+    OperatorCommand neverApplied = new SetQuota(getVersion(), "gateway", 2000, 0);
+    applyCommand(set);
+    applyCommand(new SetQuota(getVersion(), "gateway", 0, 0));
+
+    assertConfirmedWithoutEffect(set);
+    assertRefused(neverApplied);
+    var restored = new ClusterState();
+    restored.installSnapshot(state.createSnapshot());
+    assertThat(restored.getMetadata().getQuotas().listChanges(/* baseVersion= */ 0))
+        .containsExactly(new ClientQuota("gateway", 0, 0, getVersion()));
+  }
+
+  @Test
+  void refusesQuotaOnlyForANewNameBeyondTheLimit() {
+    state.applyChange(new Change.RaiseFeatureLevel(4));
+    for (int index = 0; index < Limits.MAX_QUOTA_NAMES; index++) {
+      applyCommand(new SetQuota(getVersion(), "client-" + index, 1000, 0));
+    }
+
+    assertFailure(new SetQuota(getVersion(), "excess", 1000, 0), ErrorCode.LIMIT_EXCEEDED);
+    applyCommand(new SetQuota(getVersion(), "client-0", 2000, 0));
   }
 
   @Test

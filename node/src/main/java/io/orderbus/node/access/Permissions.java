@@ -4,11 +4,13 @@ import io.orderbus.node.access.Permission.Action;
 import io.orderbus.node.access.Permission.Right;
 import io.orderbus.node.access.Permission.RightById;
 import io.orderbus.node.access.Permission.Sender;
+import io.orderbus.protocol.message.ClientCommands;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.FeedMessage;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.ReaderCommands;
 import io.orderbus.protocol.message.ReplicationMessage;
 import io.orderbus.protocol.message.TargetMessage;
 
@@ -42,6 +44,9 @@ public final class Permissions {
       case Command.AcceptLoss accept -> new RightById(Action.ADMINISTER, accept.streamId());
       case Command.SetNodeMode _, Command.DeclareControllerLost _ -> Right.ADMINISTER_CLUSTER;
       case Command.FinalizeUpgrade _, Command.PromoteStandby _ -> Right.ADMINISTER_CLUSTER;
+      case ClientCommands.SetQuota _, ClientCommands.DisconnectClient _ -> Right.ADMINISTER_CLUSTER;
+      case ClientCommands.ListQuotas _, ClientCommands.ListClients _ -> Right.MONITOR;
+      case ClientCommands.ChargeQuotas _ -> Sender.BROKER;
       case Command.PutMirror _, Command.DeleteMirror _ -> Sender.BROKER;
       case Command.SkipExpiredRecords skip -> new RightById(Action.ADMINISTER, skip.streamId());
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());
@@ -56,10 +61,10 @@ public final class Permissions {
       case Command.GetEndOffset get -> new RightById(Action.LOOK_UP, get.streamId());
       case Command.CheckEpoch check -> new RightById(Action.READ, check.streamId());
       case Command.FindProducerName find -> new RightById(Action.READ, find.streamId());
-      case Command.ListReaders list -> new RightById(Action.LOOK_UP, list.streamId());
-      case Command.ClaimReader claim -> new RightById(Action.READ, claim.streamId());
-      case Command.CommitReader commit -> new RightById(Action.READ, commit.streamId());
-      case Command.DeleteReader delete -> new RightById(Action.READ, delete.streamId());
+      case ReaderCommands.ListReaders list -> new RightById(Action.LOOK_UP, list.streamId());
+      case ReaderCommands.ClaimReader claim -> new RightById(Action.READ, claim.streamId());
+      case ReaderCommands.CommitReader commit -> new RightById(Action.READ, commit.streamId());
+      case ReaderCommands.DeleteReader delete -> new RightById(Action.READ, delete.streamId());
       case Command.FindOffset find -> new RightById(Action.READ, find.streamId());
       case Command.DescribeProducer describe ->
           new RightById(Action.APPEND, describe.streamId(), describe.producerName());
@@ -107,7 +112,7 @@ public final class Permissions {
       case ClientMessage.ProducerReady _, ClientMessage.ProducerSuspended _ -> Sender.BROKER;
       case ClientMessage.SubscriptionExpired _, ClientMessage.ProducerExpired _ -> Sender.BROKER;
       case ClientMessage.SubscriptionUnreadable _, ClientMessage.AppendProgress _ -> Sender.BROKER;
-      case ClientMessage.FairShare _ -> Sender.BROKER;
+      case ClientMessage.FairShare _, ClientMessage.AppendQuota _ -> Sender.BROKER;
       case ClientMessage.RouteChanged _, ClientMessage.BrokersChanged _ -> Sender.BROKER;
       case ClientMessage.ProducerEnded _, ClientMessage.Acks _ -> Sender.BROKER;
       case ClientMessage.Deliver _, ClientMessage.SubscriptionStatus _ -> Sender.BROKER;

@@ -185,6 +185,11 @@ public final class BatchReader {
     output.writeBytes(buffer, start, getLength());
   }
 
+  /** Returns the length of the batch without its header and cursor. */
+  public int getRecordBytes() {
+    return getLength() - BatchFormat.HEADER_BYTES - (hasCursor() ? BatchFormat.CURSOR_BYTES : 0);
+  }
+
   public int getLength() {
     return end - start;
   }

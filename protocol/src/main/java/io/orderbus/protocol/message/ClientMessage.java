@@ -286,6 +286,22 @@ public sealed interface ClientMessage extends Message {
   }
 
   /**
+   * Broker to client: the append quota of the client's name. It precedes the answer to a
+   * connection's first open or attach of a producer, follows each change, and is repeated while
+   * under half of the burst is left. The client keeps a token bucket of 2 s of that rate for all
+   * its producers, and refuses writes while it is empty. A record costs its length in a batch.
+   *
+   * @param quotaVersion the client ignores a lower one than it has seen
+   * @param bytesPerSecond 0 if the quota was removed
+   * @param availableBytes what all clients of that name have left, which can be negative. The
+   *     client lowers its bucket to it.
+   */
+  @Since(4)
+  @TypeId(210)
+  record AppendQuota(long quotaVersion, long bytesPerSecond, long availableBytes)
+      implements ClientMessage {}
+
+  /**
    * Broker to client: a stream on which the connection has a session or a subscription has a new
    * owner or generation, or was deleted. Look it up again, until the route has at least {@code
    * metadataVersion}.

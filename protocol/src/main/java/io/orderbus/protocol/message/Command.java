@@ -45,7 +45,21 @@ public sealed interface Command {
   }
 
   /** A command about a stream's named readers. */
-  sealed interface ReaderCommand extends StreamCommand {}
+  sealed interface ReaderCommand extends StreamCommand
+      permits ReaderCommands.ListReaders,
+          ReaderCommands.ClaimReader,
+          ReaderCommands.CommitReader,
+          ReaderCommands.DeleteReader {}
+
+  /** A command about clients and their quotas, which a broker answers. */
+  sealed interface ClientCommand extends Command
+      permits ClientCommands.ListQuotas,
+          ClientCommands.ListClients,
+          ClientCommands.DisconnectClient,
+          ClientCommands.ChargeQuotas {}
+
+  /** Changes a client's quota. */
+  sealed interface QuotaChange extends OperatorCommand permits ClientCommands.SetQuota {}
 
   /** Client to any broker, on a connection that carries no appends or deliveries. */
   sealed interface SnapshotCommand extends Command {
@@ -227,72 +241,7 @@ public sealed interface Command {
   @TypeId(171)
   record FindProducerName(int streamId, long producerEpoch, long offset) implements StreamCommand {
     public FindProducerName {
-      checkOffset(offset);
-    }
-  }
-
-  /** Result: {@link Result.ReadersListed}. */
-  @Since(4)
-  @TypeId(172)
-  record ListReaders(int streamId) implements ReaderCommand {}
-
-  /**
-   * Starts a new epoch of a named reader, which fences its previous instance. Result: {@link
-   * Result.ReaderClaimed}, or {@link ErrorCode#PRODUCER_FENCED} if it is at another epoch.
-   *
-   * @param expectedEpoch the reader's current epoch, or 0 for a new name
-   * @param nonce random, and the same in each retry
-   * @param generation of the stream's route
-   * @param offset the position of a new name, and with {@code replacesPosition} of an existing one
-   */
-  @Since(4)
-  @TypeId(173)
-  record ClaimReader(
-      int streamId,
-      String readerName,
-      long expectedEpoch,
-      long nonce,
-      int generation,
-      long offset,
-      boolean replacesPosition)
-      implements ReaderCommand {
-    public ClaimReader {
-      Limits.checkName("reader name", readerName);
-      checkOffset(offset);
-    }
-  }
-
-  /**
-   * Raises a named reader's position to {@code offset}. Result: {@link Result.Done}, or {@link
-   * ErrorCode#PRODUCER_FENCED} if {@code readerEpoch} has ended.
-   *
-   * @param timestampMicros that of the last entry which the reader has polled, or 0
-   */
-  @Since(4)
-  @TypeId(174)
-  record CommitReader(
-      int streamId, String readerName, long readerEpoch, long offset, long timestampMicros)
-      implements ReaderCommand {
-    public CommitReader {
-      Limits.checkName("reader name", readerName);
-    }
-  }
-
-  /**
-   * Removes a named reader, if it exists. Result: {@link Result.Done}, or {@link
-   * ErrorCode#PRODUCER_FENCED} if it is at another epoch than {@code readerEpoch}.
-   */
-  @Since(4)
-  @TypeId(175)
-  record DeleteReader(int streamId, String readerName, long readerEpoch) implements ReaderCommand {
-    public DeleteReader {
-      Limits.checkName("reader name", readerName);
-    }
-  }
-
-  private static void checkOffset(long offset) {
-    if (offset < 0) {
-      throw new IllegalArgumentException("offset=%d is negative".formatted(offset));
+      Limits.checkOffset(offset);
     }
   }
 

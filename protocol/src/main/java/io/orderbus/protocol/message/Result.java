@@ -8,11 +8,13 @@ import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.log.CommittedBatch;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.NamedReaderState;
+import io.orderbus.protocol.metadata.ClientQuota;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Snapshot;
+import io.orderbus.protocol.statistics.ClientStatistics;
 import io.orderbus.protocol.statistics.ReaderStatistics;
 import java.util.List;
 
@@ -52,6 +54,21 @@ public sealed interface Result {
   /** The stream exists. It may not have an owner yet. */
   @TypeId(1)
   record StreamCreated(int streamId) implements Result {}
+
+  /** The quotas at {@code metadataVersion} that are not removed, ordered by name. */
+  @Since(4)
+  @TypeId(210)
+  record QuotasListed(long metadataVersion, List<ClientQuota> quotas) implements Result {}
+
+  /** One page of a broker's clients. */
+  @Since(4)
+  @TypeId(211)
+  record ClientsListed(List<ClientStatistics> clients) implements Result {}
+
+  /** The number of connections that a broker has closed. */
+  @Since(4)
+  @TypeId(212)
+  record ClientDisconnected(int connectionCount) implements Result {}
 
   /** The metadata, and the controller that served it as the leader. */
   @TypeId(2)

@@ -4,7 +4,10 @@ package io.orderbus.protocol.message;
 public enum SuspendReason {
   /** The broker reaches no owner that has a quorum, or is stopping. Another broker may do. */
   UNAVAILABLE,
-  /** The stream has too many uncommitted bytes, and this producer has had its share. */
+  /**
+   * The stream has too many uncommitted bytes, and this producer has had its share. Or the client
+   * has exceeded its quota.
+   */
   OVERLOADED,
   /** Fewer than two zones have storage space. */
   NO_SPACE,

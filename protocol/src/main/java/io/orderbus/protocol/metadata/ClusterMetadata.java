@@ -52,6 +52,7 @@ public final class ClusterMetadata {
 
   private final BucketIndex bucketIndex = new BucketIndex(streamsById.values());
   private DroppedTombstones droppedTombstones = DroppedTombstones.NONE;
+  private final QuotaTable quotas = new QuotaTable();
   private long version;
   private int featureLevel = SchemaVersions.OLDEST;
   private BucketGeneration bucketGeneration = BucketGeneration.NONE;
@@ -68,6 +69,7 @@ public final class ClusterMetadata {
     if (update.droppedTombstones().version() > droppedTombstones.version()) {
       dropTombstones(update.droppedTombstones());
     }
+    update.quotas().forEach(quotas::putQuota);
     if (!update.nodes().isEmpty()) {
       nodesByRoleAndZone.clear();
       targetAssignmentsByZone.clear();
@@ -116,7 +118,8 @@ public final class ClusterMetadata {
             .toList(),
         streams,
         featureLevel,
-        droppedTombstones.version() > baseVersion ? droppedTombstones : DroppedTombstones.NONE);
+        droppedTombstones.version() > baseVersion ? droppedTombstones : DroppedTombstones.NONE,
+        quotas.listChanges(baseVersion));
   }
 
   /** Returns whether over {@code count} streams have changed after {@code baseVersion}. */
@@ -143,6 +146,10 @@ public final class ClusterMetadata {
   /** Does nothing if {@code level} is below the current one. */
   public void raiseFeatureLevel(int level) {
     featureLevel = Math.max(featureLevel, level);
+  }
+
+  public QuotaTable getQuotas() {
+    return quotas;
   }
 
   public BucketIndex getBucketIndex() {

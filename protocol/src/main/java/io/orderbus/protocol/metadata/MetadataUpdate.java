@@ -5,9 +5,9 @@ import io.orderbus.protocol.codec.Since;
 import java.util.List;
 
 /**
- * Every node and stream that changed after {@code baseVersion}, in its state at {@code version}.
- * Versions are those of committed controller state, so they agree across controllers. With {@code
- * baseVersion} 0 it is the whole state.
+ * Every node, stream and quota that changed after {@code baseVersion}, in its state at {@code
+ * version}. Versions are those of committed controller state, so they agree across controllers.
+ * With {@code baseVersion} 0 it is the whole state.
  *
  * @param featureLevel at most the cluster's feature level, and equal to it in an update that a node
  *     publishes
@@ -19,16 +19,17 @@ public record MetadataUpdate(
     List<NodeMetadata> nodes,
     List<StreamMetadata> streams,
     @Since(value = 4, fallback = "3") int featureLevel,
-    @Since(value = 4, fallback = "NONE") DroppedTombstones droppedTombstones) {
+    @Since(value = 4, fallback = "NONE") DroppedTombstones droppedTombstones,
+    @Since(4) List<ClientQuota> quotas) {
 
-  /** Creates an update that drops no tombstone. */
+  /** Creates an update that drops no tombstone, and changes no quota. */
   public MetadataUpdate(
       long baseVersion,
       long version,
       List<NodeMetadata> nodes,
       List<StreamMetadata> streams,
       int featureLevel) {
-    this(baseVersion, version, nodes, streams, featureLevel, DroppedTombstones.NONE);
+    this(baseVersion, version, nodes, streams, featureLevel, DroppedTombstones.NONE, List.of());
   }
 
   /** Creates an update that does not change the feature level. */
@@ -39,11 +40,16 @@ public record MetadataUpdate(
 
   public MetadataUpdate withStreams(List<StreamMetadata> newStreams) {
     return new MetadataUpdate(
-        baseVersion, version, nodes, newStreams, featureLevel, droppedTombstones);
+        baseVersion, version, nodes, newStreams, featureLevel, droppedTombstones, quotas);
+  }
+
+  public MetadataUpdate withQuotas(List<ClientQuota> newQuotas) {
+    return new MetadataUpdate(
+        baseVersion, version, nodes, streams, featureLevel, droppedTombstones, newQuotas);
   }
 
   public MetadataUpdate withNodes(List<NodeMetadata> newNodes) {
     return new MetadataUpdate(
-        baseVersion, version, newNodes, streams, featureLevel, droppedTombstones);
+        baseVersion, version, newNodes, streams, featureLevel, droppedTombstones, quotas);
   }
 }

@@ -1,6 +1,7 @@
 package io.orderbus.server.monitoring;
 
 import io.orderbus.broker.BrokerNode;
+import io.orderbus.protocol.statistics.ClientStatistics;
 import io.orderbus.protocol.statistics.NodeStatistics.BrokerStatistics;
 import io.orderbus.protocol.statistics.ReaderStatistics;
 import io.orderbus.protocol.statistics.StreamStatistics;
@@ -19,6 +20,7 @@ final class BrokerMetrics {
   private record Sample(
       BrokerStatistics broker,
       List<StreamStatistics> streams,
+      List<ClientStatistics> clients,
       Map<String, Boolean> reachabilityByName,
       Map<String, StreamStatistics.Lag> standbyLagsByName) {}
 
@@ -37,6 +39,7 @@ final class BrokerMetrics {
                           new Sample(
                               broker.collectStatistics(),
                               streams,
+                              broker.listBusiestClients(ClientMetrics.MAX_CLIENT_COUNT),
                               broker.getStreamReachability(),
                               broker.computeStandbyLags())));
             });
@@ -45,6 +48,7 @@ final class BrokerMetrics {
   void addMetrics(MetricSet metrics) throws UnavailableException {
     Sample sample = query.getResult();
     addBroker(metrics, sample.broker);
+    sample.clients.forEach(client -> ClientMetrics.addClient(metrics, client));
     sample.standbyLagsByName.forEach(
         (name, lag) -> addStandbyLag(metrics, metrics.getNodeLabels().add("stream", name), lag));
     sample.reachabilityByName.forEach(

@@ -12,6 +12,7 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.history.ReadTrace;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.Write;
+import io.orderbus.transport.Identity;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import java.util.function.Supplier;
 public final class ClientHost extends Host {
   private OrderbusClient client;
   private ServerHost bootstrapBroker;
+  private Identity identity = DefaultClient.IDENTITY;
 
   ClientHost(SimulatedCluster cluster, String name, String zone) {
     super(cluster, name, zone, Role.CLIENT);
@@ -35,6 +37,14 @@ public final class ClientHost extends Host {
     bootstrapBroker = broker;
     kill();
     start();
+  }
+
+  /** Restarts the client as if it had a certificate for {@code clientName}. */
+  public ClientHost restartWithName(String clientName) {
+    identity = new Identity(identity.clusterId(), Role.CLIENT, clientName);
+    kill();
+    start();
+    return this;
   }
 
   /** Returns the client of the current process. Use only its non-blocking methods. */
@@ -125,8 +135,7 @@ public final class ClientHost extends Host {
         new DefaultClient(
             ClientConfig.create(bootstrap, getZone()),
             getEventLoop(),
-            createNetwork(
-                DefaultClient.IDENTITY, Duration.ofNanos(DefaultClient.IDLE_TIMEOUT_NANOS)));
+            createNetwork(identity, Duration.ofNanos(DefaultClient.IDLE_TIMEOUT_NANOS)));
   }
 
   static <T> CompletableFuture<T> replaceExpiryWithNull(Throwable error) {

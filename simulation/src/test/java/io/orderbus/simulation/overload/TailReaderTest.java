@@ -48,7 +48,9 @@ final class TailReaderTest {
 
   private void waitForTail(List<RecordingReader> readers, Duration timeout) {
     cluster.waitUntil(
-        "the readers reach the tail", timeout, () -> getMaxLagRecords(readers) < MAX_TAIL_LAG_RECORDS);
+        "the readers reach the tail",
+        timeout,
+        () -> getMaxLagRecords(readers) < MAX_TAIL_LAG_RECORDS);
   }
 
   private void pauseReaders(List<RecordingReader> readers, Duration duration) {

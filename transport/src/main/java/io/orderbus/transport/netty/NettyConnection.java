@@ -15,6 +15,7 @@ import io.orderbus.transport.Identity;
 import io.orderbus.transport.KeepaliveTimer;
 import io.orderbus.transport.ReadLimits;
 import io.orderbus.transport.tls.CredentialStore;
+import java.net.InetSocketAddress;
 import java.nio.charset.StandardCharsets;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
@@ -88,6 +89,13 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   @Override
   public Identity getPeer() {
     return Objects.requireNonNull(peer, "the connection has not opened");
+  }
+
+  @Override
+  public String getPeerHost() {
+    return getSocket().getChannel().remoteAddress() instanceof InetSocketAddress address
+        ? address.getAddress().getHostAddress()
+        : "";
   }
 
   @Override

@@ -88,6 +88,16 @@ final class SimulatedConnection implements Connection {
   }
 
   @Override
+  public String getPeerHost() {
+    return remoteHost;
+  }
+
+  @Override
+  public int getWireVersion() {
+    return network.getWireVersion(remoteHost);
+  }
+
+  @Override
   public boolean supports(Class<?> variant) {
     olderClientCheck.recordQuery(variant);
     return Connection.super.supports(variant);

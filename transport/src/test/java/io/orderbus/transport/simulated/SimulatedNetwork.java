@@ -1,6 +1,7 @@
 package io.orderbus.transport.simulated;
 
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.AdaptiveTimeout;
 import io.orderbus.transport.Cancellable;
@@ -60,6 +61,7 @@ public final class SimulatedNetwork {
   private final List<BandwidthLimit> bandwidthLimits = new ArrayList<>();
   private final List<MessageObserver> observers = new ArrayList<>();
   private final List<TrafficObserver> trafficObservers = new ArrayList<>();
+  private final Map<String, Integer> wireVersionsByHost = new HashMap<>();
   private ToLongBiFunction<String, String> delayFunction;
   private long connectionBytesPerSecond = Long.MAX_VALUE;
   private long frameCount;
@@ -108,6 +110,15 @@ public final class SimulatedNetwork {
         return endpoint.idleTimeout().getFactor();
       }
     };
+  }
+
+  /** Makes the peers of {@code host} see {@code version}. The encoding stays the current one. */
+  public void setWireVersion(String host, int version) {
+    wireVersionsByHost.put(host, version);
+  }
+
+  int getWireVersion(String host) {
+    return wireVersionsByHost.getOrDefault(host, WireVersions.CURRENT.max());
   }
 
   /** Routes later connections to {@code address} to {@code host}, whichever host it names. */
