@@ -102,7 +102,8 @@ final class BrokerLink {
     var listener = new LinkListener();
     this.link =
         new Link(eventLoop, network, address, /* expectedPeer= */ null, listener, Dialing.NEVER);
-    this.activity = new LinkActivity(eventLoop, link, listener::handleWritable);
+    this.activity =
+        new LinkActivity(eventLoop, link, sessions::reportActivity, listener::handleWritable);
     this.peerCheck = new PeerCheck(eventLoop, network, link);
     this.deliveries = new DeliveryMonitor(eventLoop, link);
     this.appends =
@@ -156,6 +157,16 @@ final class BrokerLink {
   /** See {@link LinkActivity#activate}. Sending a message does this too. */
   void activate() {
     activity.activate();
+  }
+
+  /** Returns whether any link to this broker is out of standby. */
+  boolean hasActiveLink() {
+    for (BrokerLink each : linksByClass.values()) {
+      if (each.activity.isActive()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Handles a tick of the client for all links to this broker. */

@@ -93,6 +93,15 @@ final class BrokerPool {
     }
   }
 
+  boolean hasActiveLink() {
+    for (BrokerLink link : links.values()) {
+      if (link.hasActiveLink()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   void handleTick(long nowNanos) {
     for (BrokerLink link : links.values()) {
       link.handleTick(nowNanos);

@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  *       the first {@value #PREFERRED_BROKER_COUNT}. Those take turns.
  *   <li>While a broker reads the object store for a session, no lower-ranked broker is asked to do
  *       the same.
+ *   <li>While it is {@linkplain #beginDormancy dormant}, it starts no session and dials no broker.
  * </ul>
  */
 final class BrokerSelector {
@@ -110,6 +111,7 @@ final class BrokerSelector {
 
   private long demotionEndNanos;
   private boolean running;
+  private boolean dormant;
 
   BrokerSelector(EventLoop eventLoop, Route route, Sessions owner) {
     this.eventLoop = eventLoop;
@@ -132,6 +134,29 @@ final class BrokerSelector {
     selected = null;
     sessions.keySet().forEach(owner::detach);
     sessions.clear();
+  }
+
+  /**
+   * Defers the replacement of lost sessions until {@link #endDormancy}. So a failover involves only
+   * the producers that have something to send.
+   */
+  void beginDormancy() {
+    dormant = true;
+  }
+
+  void endDormancy() {
+    if (dormant) {
+      dormant = false;
+      unavailableSinceNanos = eventLoop.getTimeNanos();
+      fallbackStartNanos = OptionalLong.empty();
+      if (selected == null) {
+        updateSessions();
+      }
+    }
+  }
+
+  boolean isDormant() {
+    return dormant;
   }
 
   boolean isRunning() {
@@ -235,6 +260,10 @@ final class BrokerSelector {
       unavailableSinceNanos = nowNanos;
     }
     selected = best;
+    if (dormant) {
+      finishDormantUpdate(changed, nowNanos);
+      return;
+    }
     if (best == null) {
       attachWhileUnavailable(ranked, nowNanos);
     } else {
@@ -250,6 +279,16 @@ final class BrokerSelector {
       owner.handleSelectionChange();
     }
     route.refreshIfDue(nowNanos, best);
+  }
+
+  private void finishDormantUpdate(boolean hasSelectionChanged, long nowNanos) {
+    if (hasSelectionChanged) {
+      owner.handleSelectionChange();
+    }
+    // Only a broker with a session reports the stream's end, and a lookup without one would dial.
+    if (!sessions.isEmpty()) {
+      route.refreshIfDue(nowNanos, selected);
+    }
   }
 
   /**

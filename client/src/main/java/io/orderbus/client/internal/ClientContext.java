@@ -20,11 +20,6 @@ final class ClientContext {
   /** The interval at which deadlines and broker choices are checked. */
   static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(10);
 
-  /** Without it, a pause of a few milliseconds under load would cause a longer one. */
-  private static final long RESERVED_BYTES = 16 << 20;
-
-  private static final long FIXED_BYTES = RESERVED_BYTES + WriteRing.CAPACITY_BYTES;
-
   private final ClientConfig config;
   private final MemoryBudget memoryBudget;
   private final EventLoop eventLoop;
@@ -35,7 +30,7 @@ final class ClientContext {
   private final RouteTable routes;
   private final DefaultSnapshotStore snapshots;
   private @Nullable WriteRing writeRing;
-  private boolean memoryReserved;
+  private MemoryBudget.@Nullable ClientBuffers buffers;
 
   /** A broker announces it before any route. */
   private long incarnation = Incarnation.UNKNOWN;
@@ -108,24 +103,24 @@ final class ClientContext {
   /** Returns the ring, which a client without producers never allocates. */
   WriteRing getWriteRing() {
     if (writeRing == null) {
-      writeRing = new WriteRing(eventLoop, sessions::handleWrite);
+      writeRing = new WriteRing(eventLoop, reserveMemory().ringBytes(), sessions::handleWrite);
     }
     return writeRing;
   }
 
   /** Prepares the memory for records, which a client that only sends requests never needs. */
-  void reserveMemory() {
-    if (!memoryReserved) {
-      memoryReserved = true;
-      memoryBudget.addFixedBytes(FIXED_BYTES);
-      eventLoop.reserveMemory(RESERVED_BYTES);
+  MemoryBudget.ClientBuffers reserveMemory() {
+    if (buffers == null) {
+      buffers = memoryBudget.addClient();
+      eventLoop.reserveMemory(buffers.residentBytes());
     }
+    return buffers;
   }
 
   /** Returns this client's fixed share to the budget, after the client has stopped. */
   void releaseMemory() {
-    if (memoryReserved) {
-      memoryBudget.addFixedBytes(-FIXED_BYTES);
+    if (buffers != null) {
+      memoryBudget.removeClient(buffers);
     }
   }
 
@@ -133,10 +128,12 @@ final class ClientContext {
     return memoryBudget;
   }
 
-  void handleTick() {
+  /** Returns the time until a tick has work again, unless a session or a link becomes active. */
+  long handleTick() {
     long nowNanos = eventLoop.getTimeNanos();
     brokers.handleTick(nowNanos);
     routes.handleTick(nowNanos);
     sessions.handleTick(nowNanos);
+    return brokers.hasActiveLink() ? 0 : sessions.getIdleNanos(nowNanos);
   }
 }

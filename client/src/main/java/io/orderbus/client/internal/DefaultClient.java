@@ -23,7 +23,6 @@ import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.protocol.metadata.Role;
-import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.EventLoopFuture;
 import io.orderbus.transport.Identity;
@@ -61,7 +60,7 @@ public final class DefaultClient implements OrderbusClient {
   private final OperationRunner operations;
   private final Admin admin;
   private final Runnable stopEventLoop;
-  private final Cancellable tickTimer;
+  private final TickTimer tickTimer;
   private final CompletableFuture<Void> termination = new EventLoopFuture<>(Thread.currentThread());
   private boolean closing;
 
@@ -80,7 +79,8 @@ public final class DefaultClient implements OrderbusClient {
     this.operations = context.getOperations();
     this.admin = new DefaultAdmin(context);
     this.stopEventLoop = stopEventLoop;
-    this.tickTimer = eventLoop.scheduleRepeating(ClientContext.TICK_NANOS, this::handleTick);
+    this.tickTimer = new TickTimer(eventLoop, this::handleTick);
+    context.getSessions().setActivityListener(tickTimer::resume);
     termination.thenRun(context::releaseMemory);
   }
 
@@ -325,14 +325,16 @@ public final class DefaultClient implements OrderbusClient {
         });
   }
 
-  private void handleTick() {
-    context.handleTick();
+  private long handleTick() {
+    long idleNanos = context.handleTick();
     stopIfDrained();
+    return closing ? 0 : idleNanos;
   }
 
   private void beginClose() {
     if (!closing) {
       closing = true;
+      tickTimer.resume();
       operations.close("the client is closed");
       context.getSnapshots().close();
       context.getSessions().closeAll();
@@ -342,7 +344,7 @@ public final class DefaultClient implements OrderbusClient {
 
   private void stopIfDrained() {
     if (closing && context.getSessions().isEmpty()) {
-      tickTimer.cancel();
+      tickTimer.stop();
       context.getRoutes().close();
       context.getBrokers().close();
       stopEventLoop.run();

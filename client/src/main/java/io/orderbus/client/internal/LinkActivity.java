@@ -22,6 +22,7 @@ final class LinkActivity {
 
   private final EventLoop eventLoop;
   private final Link link;
+  private final Runnable onActive;
   private final Runnable onConfirmed;
   private boolean dialed;
   private long firstDialNanos;
@@ -31,9 +32,10 @@ final class LinkActivity {
   private boolean confirmed;
 
   /** Takes a {@code link} that has not dialed. */
-  LinkActivity(EventLoop eventLoop, Link link, Runnable onConfirmed) {
+  LinkActivity(EventLoop eventLoop, Link link, Runnable onActive, Runnable onConfirmed) {
     this.eventLoop = eventLoop;
     this.link = link;
+    this.onActive = onActive;
     this.onConfirmed = onConfirmed;
     this.standbyStartNanos = eventLoop.getTimeNanos();
   }
@@ -58,6 +60,7 @@ final class LinkActivity {
     if (!active) {
       connect();
       active = true;
+      onActive.run();
       link.setDialing(Link.Dialing.PROMPTLY);
       link.setStandby(false);
       if (link.isConnected()) {
@@ -67,6 +70,10 @@ final class LinkActivity {
             result -> handlePingEnd());
       }
     }
+  }
+
+  boolean isActive() {
+    return active;
   }
 
   boolean isConfirmed() {

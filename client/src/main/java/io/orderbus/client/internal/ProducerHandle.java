@@ -216,7 +216,7 @@ final class ProducerHandle implements Producer {
       return gate.isClosed() ? AppendStatus.CLOSED : AppendStatus.BACKPRESSURE;
     }
     int index = ring.tryClaim(length);
-    if (index == WriteRing.FULL && mustWaitForRing(flags)) {
+    if (index == WriteRing.FULL && mustWaitForRing(flags, length)) {
       gate.releaseBytes(length);
       return AppendStatus.BACKPRESSURE;
     }
@@ -248,8 +248,8 @@ final class ProducerHandle implements Producer {
    * Returns whether a write waits for the ring instead of using the overflow queue. No budget
    * counts a future's heap, so the ring bounds the futures that accumulate behind slow callbacks.
    */
-  private boolean mustWaitForRing(int flags) {
-    return (flags & WriteFormat.FUTURE_FLAG) != 0 && !operations.isEventLoopThread();
+  private boolean mustWaitForRing(int flags, int length) {
+    return (flags & WriteFormat.FUTURE_FLAG) != 0 && !operations.isEventLoopThread() && ring.canHold(length);
   }
 
   private static void putRecord(

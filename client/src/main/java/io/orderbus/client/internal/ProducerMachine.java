@@ -62,8 +62,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   /** How long a close waits for the end of the epoch, once every write has a first result. */
   static final long CLOSE_GRACE_NANOS = TimeUnit.MILLISECONDS.toNanos(900);
 
-  /** A producer that gets no write for this long releases its buffers. */
-  private static final long BUFFER_RELEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
+  /** A producer without an event for this long releases its buffers, and becomes dormant. */
+  private static final long DORMANCY_DELAY_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private final EventLoop eventLoop;
   private final SessionTable sessions;
@@ -165,13 +165,13 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   @Override
   public void handleReady(BrokerLink broker) {
-    recordEvent();
+    recordSessionEvent();
     sender.handleReady(broker);
   }
 
   @Override
   public void handleSuspended(BrokerLink broker, SuspendReason reason) {
-    recordEvent();
+    recordSessionEvent();
     if (reason == SuspendReason.OVERLOADED) {
       admission.handleDrop();
     }
@@ -225,13 +225,19 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     } else if (sender.isSearchOverdue()) {
       continueWithoutAcks();
     }
+    if (sender.needsSessionForHeartbeat(nowNanos)) {
+      recordEvent();
+    }
     updateAdmission(nowNanos);
     sender.handleTick(nowNanos, admission.getLatencyNanos());
     if (idleTickCount++ == 0) {
       idleStartNanos = nowNanos;
-    } else if (nowNanos - idleStartNanos >= BUFFER_RELEASE_NANOS && pipeline.isEmpty()) {
+    } else if (nowNanos - idleStartNanos >= DORMANCY_DELAY_NANOS && idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT && pipeline.isEmpty()) {
       idleStartNanos = nowNanos;
       pipeline.clear();
+      if (phase == Phase.ACTIVE) {
+        sender.beginDormancy();
+      }
     }
     endedEpochs.removeIf(EndedEpoch::isStopped);
     advanceClose();
@@ -272,10 +278,16 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     reporter.reportTermination();
   }
 
+  private void recordSessionEvent() {
+    if (!sender.isDormant()) {
+      recordEvent();
+    }
+  }
+
   private void recordEvent() {
     if (idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT) {
       sessions.resumeTicks(this);
-      sender.restartStallTimeoutIfIdle();
+      sender.handleIdleEnd();
     }
     idleTickCount = 0;
   }

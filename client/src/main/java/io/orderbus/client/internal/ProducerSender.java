@@ -133,14 +133,31 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   /** Returns whether no write, session timeout or choice of a broker is pending. */
   boolean isIdle() {
-    return pipeline.isEmpty() && !hasSessionTimeout && selector.isStable();
+    return pipeline.isEmpty() && !hasSessionTimeout && (isDormant() || selector.isStable());
   }
 
-  /** The ticks do this too, but an idle producer gets few. */
-  void restartStallTimeoutIfIdle() {
+  /** Lets a producer without a write or a session timeout {@link BrokerSelector#beginDormancy}. */
+  void beginDormancy() {
+    if (allowsStandby() && !hasSessionTimeout) {
+      selector.beginDormancy();
+    }
+  }
+
+  boolean isDormant() {
+    return selector.isDormant();
+  }
+
+  /** Returns whether a dormant producer must restore its session for the heartbeat that is due. */
+  boolean needsSessionForHeartbeat(long nowNanos) {
+    return isDormant() && isHeartbeatDue(nowNanos) && !selector.isStable();
+  }
+
+  /** Ends a period in which the producer has had few ticks, or has been dormant. */
+  void handleIdleEnd() {
     if (pipeline.isEmpty()) {
       waitingSinceNanos = eventLoop.getTimeNanos();
     }
+    selector.endDormancy();
   }
 
   boolean hasReadyBroker() {
@@ -272,7 +289,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
     }
     selector.updateSessions();
     retryDeniedSessions(nowNanos);
-    if (nowNanos - heartbeatNanos >= heartbeatIntervalNanos) {
+    if (isHeartbeatDue(nowNanos)) {
       sendHeartbeat(nowNanos);
     }
     if (broker != null && pipeline.getWindow().advanceSlowStart()) {
@@ -310,6 +327,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
     }
     pipeline.getWindow().rewind();
     requestTransmission();
+  }
+
+  private boolean isHeartbeatDue(long nowNanos) {
+    return nowNanos - heartbeatNanos >= heartbeatIntervalNanos;
   }
 
   /** Returns whether the oldest batch is on its way, and will reach the broker before it is due. */

@@ -62,6 +62,7 @@ final class SessionTable {
 
   private final RouteChanges routeChanges = new RouteChanges();
   private final QuotaLimit quota = new QuotaLimit();
+  private Runnable activityListener = () -> {};
   private int readerCount;
   private int lastId;
 
@@ -93,6 +94,7 @@ final class SessionTable {
   }
 
   void addParticipant(Participant participant) {
+    reportActivity();
     if (participants.add(participant)) {
       readerCount += participant instanceof ReaderMachine ? 1 : 0;
     }
@@ -104,12 +106,27 @@ final class SessionTable {
     }
   }
 
+  /** Sets what runs when a participant or a link needs every tick again. */
+  void setActivityListener(Runnable listener) {
+    activityListener = listener;
+  }
+
+  void reportActivity() {
+    activityListener.run();
+  }
+
+  /** Returns the time until a participant needs a tick. */
+  long getIdleNanos(long nowNanos) {
+    return participants.getIdleNanos(nowNanos);
+  }
+
   int countActiveParticipants() {
     return participants.getActiveCount();
   }
 
   /** See {@link Participant#isIdle}. */
   void resumeTicks(Participant participant) {
+    reportActivity();
     participants.resumeTicks(participant);
   }
 

@@ -40,6 +40,16 @@ final class TickSchedule {
     return active.size();
   }
 
+  /** Returns the time until a participant needs a tick, up to {@link #IDLE_INTERVAL_NANOS}. */
+  long getIdleNanos(long nowNanos) {
+    if (!active.isEmpty()) {
+      return 0;
+    }
+    return idleTickNanos.isEmpty()
+        ? IDLE_INTERVAL_NANOS
+        : idleTickNanos.values().iterator().next() + IDLE_INTERVAL_NANOS - nowNanos;
+  }
+
   /** Returns a copy. */
   List<Participant> listParticipants() {
     List<Participant> participants = new ArrayList<>(active);

@@ -145,6 +145,18 @@ final class IdleClientTest {
   }
 
   @Test
+  void idleClientRarelyWakesItsThread() {
+    ClientHost client = cluster.startClient("a");
+    openIdleProducer(client);
+    long startCount = client.getEventLoop().getIterationCount();
+
+    cluster.runFor(ofSeconds(10));
+
+    // A tick each 10 ms would be 1,000 iterations.
+    assertThat(client.getEventLoop().getIterationCount() - startCount).isBetween(10L, 250L);
+  }
+
+  @Test
   void firstWriteCommitsWithinMilliseconds() {
     RecordingProducer producer = openIdleProducer(cluster.startClient("a"));
 

@@ -93,7 +93,7 @@ public final class SimulatedEventLoop implements EventLoop {
     return cpuCost;
   }
 
-  long getIterationCount() {
+  public long getIterationCount() {
     return iterationCount;
   }
 

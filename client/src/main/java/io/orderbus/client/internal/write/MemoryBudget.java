@@ -1,5 +1,6 @@
 package io.orderbus.client.internal.write;
 
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -9,6 +10,21 @@ import java.util.concurrent.atomic.AtomicLong;
  * rounding, the sockets, the readers and the application.
  */
 public final class MemoryBudget {
+  /**
+   * The fixed buffers of one client.
+   *
+   * @param residentBytes what it keeps resident in the pool
+   */
+  public record ClientBuffers(int ringBytes, long residentBytes) {
+    /** Without the resident memory, a pause of a few milliseconds would cause a longer one. */
+    private static final ClientBuffers LARGE = new ClientBuffers(WriteRing.CAPACITY_BYTES, 16 << 20);
+
+    private static final ClientBuffers SMALL = new ClientBuffers(WriteRing.SMALL_CAPACITY_BYTES, 0);
+  }
+
+  /** A process has too few cores to keep more clients busy. */
+  private static final int MAX_LARGE_CLIENT_COUNT = 32;
+
   /** Admits the largest write. */
   private static final long MIN_LIMIT_BYTES = 4 << 20;
 
@@ -18,6 +34,7 @@ public final class MemoryBudget {
    */
   private static final int MAX_BACKLOG_RATIO = 8;
 
+  private final Semaphore largeClientPermits = new Semaphore(MAX_LARGE_CLIENT_COUNT);
   private final AtomicLong availableBytes;
   private final AtomicLong usedBytes = new AtomicLong();
 
@@ -25,7 +42,22 @@ public final class MemoryBudget {
     this.availableBytes = new AtomicLong(maxDirectBytes);
   }
 
-  /** Accounts for a client's fixed buffers, or with a negative count for their release. */
+  /** Returns the buffers that a new client may allocate. They are small if many clients exist. */
+  public ClientBuffers addClient() {
+    ClientBuffers buffers = largeClientPermits.tryAcquire() ? ClientBuffers.LARGE : ClientBuffers.SMALL;
+    addFixedBytes(buffers.ringBytes + buffers.residentBytes);
+    return buffers;
+  }
+
+  /** Takes back the result of {@link #addClient}. */
+  public void removeClient(ClientBuffers buffers) {
+    addFixedBytes(-buffers.ringBytes - buffers.residentBytes);
+    if (buffers.equals(ClientBuffers.LARGE)) {
+      largeClientPermits.release();
+    }
+  }
+
+  /** Accounts for fixed buffers, or with a negative count for their release. */
   public void addFixedBytes(long byteCount) {
     availableBytes.addAndGet(-byteCount);
   }

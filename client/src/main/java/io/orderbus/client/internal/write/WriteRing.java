@@ -26,15 +26,18 @@ public final class WriteRing {
   /** Holds the largest write at any position, or 170 ms of 200-byte records at 200,000/s. */
   public static final int CAPACITY_BYTES = 8 << 20;
 
+  /** For a process with many clients; see {@link MemoryBudget#addClient}. */
+  public static final int SMALL_CAPACITY_BYTES = 128 << 10;
+
   private static final int ALIGNMENT_BYTES = 8;
   private static final byte[] ZEROS = new byte[4096];
   private static final VarHandle LENGTH =
       MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   // The garbage collector frees this buffer, because a thread may append while the client closes.
-  private final ByteBuffer buffer =
-      ByteBuffer.allocateDirect(CAPACITY_BYTES + ALIGNMENT_BYTES).alignedSlice(ALIGNMENT_BYTES);
-  private final ByteBuffer view = buffer.duplicate();
+  private final ByteBuffer buffer;
+  private final ByteBuffer view;
+  private final int capacityBytes;
   private final AtomicLong head = new AtomicLong();
   private final AtomicLong tail = new AtomicLong();
   private final AtomicBoolean drainRequested = new AtomicBoolean();
@@ -46,9 +49,14 @@ public final class WriteRing {
   /**
    * Creates an empty ring.
    *
+   * @param capacityBytes a power of two
    * @param handler gets each write on the event loop, as the remaining bytes of a reused buffer
    */
-  public WriteRing(EventLoop eventLoop, Consumer<ByteBuffer> handler) {
+  public WriteRing(EventLoop eventLoop, int capacityBytes, Consumer<ByteBuffer> handler) {
+    this.capacityBytes = capacityBytes;
+    this.buffer =
+        ByteBuffer.allocateDirect(capacityBytes + ALIGNMENT_BYTES).alignedSlice(ALIGNMENT_BYTES);
+    this.view = buffer.duplicate();
     this.overflow = new OverflowQueue(eventLoop.getAllocator());
     this.eventLoop = eventLoop;
     this.handler = handler;
@@ -57,6 +65,11 @@ public final class WriteRing {
   /** Returns the buffer in which to fill a claimed range, with absolute methods only. */
   public ByteBuffer getBuffer() {
     return buffer;
+  }
+
+  /** Returns whether a write of {@code length} fits at any position of the empty ring. */
+  public boolean canHold(int length) {
+    return length <= capacityBytes / 2;
   }
 
   /**
@@ -68,9 +81,9 @@ public final class WriteRing {
     while (true) {
       long position = tail.get();
       int index = toIndex(position);
-      int padding = index + alignedLength > CAPACITY_BYTES ? CAPACITY_BYTES - index : 0;
+      int padding = index + alignedLength > capacityBytes ? capacityBytes - index : 0;
       long newTail = position + padding + alignedLength;
-      if (newTail - head.get() > CAPACITY_BYTES || overflow.isActive()) {
+      if (newTail - head.get() > capacityBytes || overflow.isActive()) {
         return FULL;
       }
       if (tail.compareAndSet(position, newTail)) {
@@ -149,8 +162,8 @@ public final class WriteRing {
     }
   }
 
-  private static int toIndex(long position) {
-    return (int) position & (CAPACITY_BYTES - 1);
+  private int toIndex(long position) {
+    return (int) position & (capacityBytes - 1);
   }
 
   private static int alignLength(int length) {
