@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /**
  * The clients of one worker process. One thread runs the matchers and tail readers, one the readers
- * whose latency is not measured, and one or two send orders.
+ * that are behind or have their own clients, and one or two send orders.
  */
 final class Worker {
   private static final long PHASE_POLL_MILLIS = 10;
@@ -143,6 +143,11 @@ final class Worker {
     Supplier<BusClient> tailClient = () -> getClient("tail");
     for (ReaderPlan reader : stream.getLiveReaders()) {
       if (!reader.worker().equals(worker)) {
+        continue;
+      }
+      if (reader.hasOwnClient()) {
+        BusClient client = getClient(stream.getName() + "-" + reader.name());
+        backgroundTasks.add(new ReaderTask(context, () -> client, stream, reader));
         continue;
       }
       if (!reader.isTailReader()) {

@@ -75,7 +75,7 @@ final class LoadPlanner {
         producers,
         planMatchers(stream, groupIndex),
         planReaders(stream, group, ordersPerSecond * (1 + group.getOutputsPerOrder())),
-        new ReaderPlan("final-reader", workload.durationNanos(), 0, UNLIMITED, finalWorker));
+        new ReaderPlan("final-reader", workload.durationNanos(), 0, UNLIMITED, false, finalWorker));
   }
 
   private List<ProducerPlan> planProducers(
@@ -129,7 +129,7 @@ final class LoadPlanner {
         workerKind = name + "s-" + groupIndex;
       }
       WorkerPlan worker = getWorker(workerKind, stream, Zone.A.plus(stream + instance));
-      matchers.add(new ReaderPlan(name, -workload.warmupNanos(), 0, UNLIMITED, worker));
+      matchers.add(new ReaderPlan(name, -workload.warmupNanos(), 0, UNLIMITED, false, worker));
     }
     return matchers;
   }
@@ -142,7 +142,7 @@ final class LoadPlanner {
         for (int i = 0; i < set.readerCounts().getOrDefault(zone, 0); i++) {
           WorkerPlan worker = getWorker(SHARED_WORKER, stream, zone);
           String name = "reader-" + readers.size();
-          readers.add(new ReaderPlan(name, set.startNanos(), set.lagNanos(), maxRate, worker));
+          readers.add(new ReaderPlan(name, set.startNanos(), set.lagNanos(), maxRate, set.hasOwnClients(), worker));
         }
       }
     }

@@ -5,9 +5,10 @@ package io.orderbus.rig.plan;
  *
  * @param name unique within the stream
  * @param maxRecordsPerSecond infinite if unlimited
+ * @param hasOwnClient whether it shares its client, and so its connections, with no other reader
  */
 public record ReaderPlan(
-    String name, long startNanos, long lagNanos, double maxRecordsPerSecond, WorkerPlan worker) {
+    String name, long startNanos, long lagNanos, double maxRecordsPerSecond, boolean hasOwnClient, WorkerPlan worker) {
 
   /** Returns whether read latency limits apply to this reader. */
   public boolean isTailReader() {

@@ -1,5 +1,7 @@
 package io.orderbus.rig.runner;
 
+import io.orderbus.rig.plan.ProducerPlan;
+import io.orderbus.rig.plan.LoadPlan;
 import static java.util.stream.Collectors.toMap;
 
 import io.orderbus.rig.environment.Disk;
@@ -51,14 +53,19 @@ final class WorkloadRun {
   /** The tmpfs holds each record's object bytes, and its rows in the clients' histories. */
   private static final double MEMORY_BYTES_PER_PAYLOAD_BYTE = 1.6;
 
+  private static final long WORKER_HEAP_MEBIBYTES = 512;
+  private static final long WORKER_HEAP_RESERVE_MEBIBYTES = 3584;
+
+  /** Twice what a producer, or a client with its connections, keeps alive. */
+  private static final long HEAP_BYTES_PER_PRODUCER = 16 << 10;
+
+  private static final long HEAP_BYTES_PER_CLIENT = 512 << 10;
+
   private static final List<String> OBJECT_STORE_JVM_OPTIONS =
       List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-Xmx1g");
   private static final List<String> WORKER_JVM_OPTIONS =
       List.of(
           "-XX:+UseZGC",
-          "-Xms512m",
-          "-Xmx4g",
-          "-XX:SoftMaxHeapSize=512m",
           "-XX:+AlwaysPreTouch",
           "-XX:-ZUncommit",
           "-XX:CICompilerCount=2",
@@ -261,9 +268,10 @@ final class WorkloadRun {
       throws InterruptedException, TimeoutException {
     log.printProgress("starting " + load.getWorkers().size() + " client processes");
     String bootstrapAddresses = system.getBootstrapAddresses(deployment);
-    List<String> jvmOptions = new ArrayList<>(WORKER_JVM_OPTIONS);
-    jvmOptions.addAll(system.getClientJvmOptions(deployment));
     for (WorkerPlan worker : load.getWorkers()) {
+      List<String> jvmOptions = new ArrayList<>(WORKER_JVM_OPTIONS);
+      jvmOptions.addAll(chooseHeapOptions(load.getPlan(), worker));
+      jvmOptions.addAll(system.getClientJvmOptions(deployment));
       List<String> arguments = load.getWorkerArguments(worker, bootstrapAddresses);
       testbed
           .getMachine(worker.name())
@@ -272,6 +280,29 @@ final class WorkloadRun {
     long producerCount =
         load.getPlan().streams().stream().mapToLong(s -> s.producers().size()).sum();
     load.waitUntilReady(STARTUP_TIMEOUT.plusMillis(producerCount * OPEN_MILLIS_PER_PRODUCER));
+  }
+
+  /** The collector would run all the time in a heap that the live objects fill. */
+  private static List<String> chooseHeapOptions(LoadPlan plan, WorkerPlan worker) {
+    List<ProducerPlan> producers =
+        plan.streams().stream()
+            .flatMap(stream -> stream.producers().stream())
+            .filter(producer -> producer.worker().equals(worker))
+            .toList();
+    long clientCount =
+        producers.stream().mapToInt(ProducerPlan::gatewayIndex).distinct().count()
+            + plan.streams().stream()
+                .flatMap(stream -> stream.getLiveReaders().stream())
+                .filter(reader -> reader.hasOwnClient() && reader.worker().equals(worker))
+                .count();
+    long mebibytes =
+        Math.max(
+            WORKER_HEAP_MEBIBYTES,
+            (producers.size() * HEAP_BYTES_PER_PRODUCER + clientCount * HEAP_BYTES_PER_CLIENT) >> 20);
+    return List.of(
+        "-Xms" + mebibytes + "m",
+        "-XX:SoftMaxHeapSize=" + mebibytes + "m",
+        "-Xmx" + (mebibytes + WORKER_HEAP_RESERVE_MEBIBYTES) + "m");
   }
 
   private Report runTraffic(

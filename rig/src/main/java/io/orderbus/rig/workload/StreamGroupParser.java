@@ -120,7 +120,7 @@ final class StreamGroupParser {
   }
 
   private static ReaderSet parseReaderSet(YamlValue value, long warmupNanos, long durationNanos) {
-    value.checkKeys("zones", "start", "lag", "speed");
+    value.checkKeys("zones", "start", "lag", "speed", "own_clients");
     long startNanos = value.find("start").map(YamlValue::toTimeNanos).orElse(-warmupNanos);
     value.check(
         startNanos >= -warmupNanos && startNanos <= durationNanos,
@@ -129,6 +129,7 @@ final class StreamGroupParser {
         parseZoneCounts(value.get("zones")),
         startNanos,
         value.find("lag").map(YamlValue::toDurationNanos).orElse(0L),
-        value.find("speed").map(YamlValue::toNonNegativeNumber).orElse(Double.POSITIVE_INFINITY));
+        value.find("speed").map(YamlValue::toNonNegativeNumber).orElse(Double.POSITIVE_INFINITY),
+ value.find("own_clients").map(YamlValue::toBoolean).orElse(false));
   }
 }
