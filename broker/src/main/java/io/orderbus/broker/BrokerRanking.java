@@ -25,6 +25,9 @@ import java.util.Map;
  * in addition.
  */
 final class BrokerRanking {
+  /** Each of them copies the stream from a target, so their number is bounded. */
+  private static final int MAX_READER_BROKER_COUNT = 4;
+
   private BrokerRanking() {}
 
   /**
@@ -52,6 +55,28 @@ final class BrokerRanking {
             .map(NodeMetadata::info)
             .toList();
     return preferEachZone(brokers);
+  }
+
+  /**
+   * Returns the brokers for many readers of {@code stream}: running ones other than the owner, and
+   * in other zones only if {@code clientZone} has none.
+   *
+   * @param ranked the result of {@link #rankBrokers}
+   */
+  static List<String> selectReaderBrokerIds(
+      ClusterMetadata metadata, StreamMetadata stream, List<NodeInfo> ranked, String clientZone) {
+    List<NodeInfo> candidates =
+        ranked.stream()
+            .filter(node -> !stream.isOwnedBy(node))
+            .filter(
+                node -> metadata.findNode(node.nodeId()).orElseThrow().status() == NodeStatus.UP)
+            .toList();
+    boolean hasLocalBroker = candidates.stream().anyMatch(node -> node.zone().equals(clientZone));
+    return candidates.stream()
+        .filter(node -> !hasLocalBroker || node.zone().equals(clientZone))
+        .limit(MAX_READER_BROKER_COUNT)
+        .map(NodeInfo::nodeId)
+        .toList();
   }
 
   /** Moves the first brokers of each zone ahead of the rest. */

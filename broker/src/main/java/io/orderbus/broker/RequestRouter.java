@@ -28,6 +28,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.StreamRoute;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
@@ -197,12 +198,14 @@ final class RequestRouter {
       return new Failure(
           ErrorCode.STREAM_NOT_FOUND, "stream %s does not exist".formatted(lookup.name()));
     }
+    List<NodeInfo> brokers = BrokerRanking.rankBrokers(metadata, stream, lookup.zone());
     return new StreamRoute(
         stream.streamId(),
         stream.getGeneration(),
-        BrokerRanking.rankBrokers(metadata, stream, lookup.zone()),
+        brokers,
         stream.getRetainedStart().offset(),
         stream.getResumedOffsets(),
-        metadata.getVersion());
+        metadata.getVersion(),
+        BrokerRanking.selectReaderBrokerIds(metadata, stream, brokers, lookup.zone()));
   }
 }

@@ -17,6 +17,7 @@ import io.orderbus.server.monitoring.MonitoringServer;
 import io.orderbus.server.process.ExitCode;
 import io.orderbus.server.process.HugePages;
 import io.orderbus.server.process.Logging;
+import io.orderbus.server.process.SoftHeapLimit;
 import io.orderbus.server.security.NodeSecurity;
 import io.orderbus.server.warmup.OutageWatch;
 import io.orderbus.server.warmup.WarmUp;
@@ -105,6 +106,7 @@ abstract class ServerCommand implements Callable<Void> {
       throws IOException, InterruptedException {
     HostMemory.checkProcess(config.nodeId(), directBytes, warmUpEnabled);
     Logging.enableServerEvents();
+    SoftHeapLimit.followLiveHeap();
     Thread.setDefaultUncaughtExceptionHandler((_, failure) -> haltOnFailure(failure));
     // Many message types are first used in a failover, which must not wait for their codecs.
     Thread.ofPlatform().name("codec-derivation").daemon().start(ServerCommand::deriveCodecs);

@@ -338,6 +338,7 @@ public final class ClientConnection {
         request.tags(),
         request.producerEvents(),
         request.fromIndex(),
-        request.detailedSelections());
+        request.detailedSelections(),
+        request.spread());
   }
 }

@@ -21,14 +21,19 @@ import org.jspecify.annotations.Nullable;
 
 /** Passes one stream's commits and availability to its producer sessions and subscriptions. */
 public final class StreamClients implements StreamLog.Listener, StreamRole.Listener {
+  /** The readers of this many connections get each commit at once. Further ones should spread. */
+  private static final int MAX_PROMPT_CONNECTION_COUNT = 16;
+
   // The lists are copied on write, since a session can end while it handles an event.
   private final LongObjectMap<List<ProducerSession>> sessionsByEpoch = new LongObjectHashMap<>();
   private final List<Subscription> subscriptions = new ArrayList<>();
+  private final List<Subscription> promptSubscriptions = new ArrayList<>();
   private final TimestampBound uncachedBound = new TimestampBound();
   private final EventLoop eventLoop;
   private final FairShareMeter fairShares;
   private final StreamTimer timer;
   private final Runnable onStateChange;
+  private @Nullable SpreadDeliveries spreadDeliveries;
   private Availability availability = Availability.UNAVAILABLE;
   private boolean gapRecorded;
 
@@ -94,7 +99,10 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
       onStateChange.run();
       updateOutdatedSessions();
     }
-    subscriptions.forEach(Subscription::handleCommit);
+    promptSubscriptions.forEach(Subscription::handleCommit);
+    if (spreadDeliveries != null) {
+      spreadDeliveries.handleCommit();
+    }
   }
 
   @Override
@@ -226,12 +234,34 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     }
   }
 
+  boolean isCrowded() {
+    return promptSubscriptions.size() >= MAX_PROMPT_CONNECTION_COUNT
+        && promptSubscriptions.stream()
+            .map(Subscription::getConnection)
+            .distinct()
+            .skip(MAX_PROMPT_CONNECTION_COUNT - 1)
+            .findAny()
+            .isPresent();
+  }
+
   void addSubscription(Subscription subscription) {
     subscriptions.add(subscription);
+    if (!subscription.getRequest().spread()) {
+      promptSubscriptions.add(subscription);
+      return;
+    }
+    if (spreadDeliveries == null) {
+      spreadDeliveries = new SpreadDeliveries(eventLoop);
+    }
+    spreadDeliveries.addSubscription(subscription);
   }
 
   void removeSubscription(Subscription subscription) {
     subscriptions.remove(subscription);
+    promptSubscriptions.remove(subscription);
+    if (spreadDeliveries != null) {
+      spreadDeliveries.removeSubscription(subscription);
+    }
     timer.requestTick();
   }
 

@@ -43,6 +43,7 @@ final class Subscription implements LogCursor.Visitor {
   private final LogCursor cursor;
   private final boolean startsCold;
   private final Runnable quotaWaiter = this::resumeAfterQuotaWait;
+  private final boolean crowded;
   private long creditBytes;
   private SubscriptionState state = SubscriptionState.UNAVAILABLE;
   private long lastSendNanos = Long.MIN_VALUE;
@@ -85,6 +86,7 @@ final class Subscription implements LogCursor.Visitor {
     this.cursor =
         reader.openCursor(
             WorkClass.CATCH_UP, start, this, this::handleExpiry, this::handleUnreadable);
+    this.crowded = !subscribe.spread() && clients.isCrowded();
     clients.addSubscription(this);
   }
 
@@ -135,14 +137,14 @@ final class Subscription implements LogCursor.Visitor {
       filter.sendProgress();
     }
     SubscriptionState newState = computeState();
-    boolean isBehind =
-        state == SubscriptionState.AVAILABLE && reportedEndOffset < log.getCommitOffset();
+    // A spread subscription that only waits for its turn is not behind.
+    boolean isBehind = state == SubscriptionState.AVAILABLE && reportedEndOffset < seenCommitOffset;
     if (state != newState || (isBehind && connection.isWritable())) {
       state = newState;
       reportedEndOffset = log.getCommitOffset();
       connection.send(
           new SubscriptionStatus(
-              subscriptionId, state, reportedEndOffset, log.getCommitIndex() + 1));
+              subscriptionId, state, reportedEndOffset, log.getCommitIndex() + 1, crowded));
     }
     if (log.isCommitted(cursor.getPosition())
         || filter.hasProgress()

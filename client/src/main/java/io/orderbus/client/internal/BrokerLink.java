@@ -18,6 +18,7 @@ import io.orderbus.transport.PermitQueue;
 import java.util.EnumMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -72,6 +73,7 @@ final class BrokerLink {
   private long reconnectNanos;
   private boolean flapping;
   private boolean wasImpaired;
+  private OptionalLong randomWeight = OptionalLong.empty();
 
   /** Creates the link for {@link TrafficClass#WRITES}, which dials on demand. */
   BrokerLink(EventLoop eventLoop, Network network, Address address, SessionTable sessions) {
@@ -115,6 +117,14 @@ final class BrokerLink {
   /** Returns the least delay before a request is repeated that has failed on this link. */
   long reserveRetry() {
     return retries.tryAcquirePermit(eventLoop.getTimeNanos()) ? 0 : THROTTLED_RETRY_DELAY_NANOS;
+  }
+
+  /** Returns a random number that never changes for this link. */
+  long getRandomWeight() {
+    if (randomWeight.isEmpty()) {
+      randomWeight = OptionalLong.of(eventLoop.getRandom().nextLong());
+    }
+    return randomWeight.orElseThrow();
   }
 
   TrafficClass getTrafficClass() {

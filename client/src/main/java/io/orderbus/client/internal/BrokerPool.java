@@ -1,6 +1,7 @@
 package io.orderbus.client.internal;
 
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
@@ -73,6 +74,16 @@ final class BrokerPool {
     closeExpiredLinks(address -> true);
     ranked.addAll(links.values());
     return connectPreferred(List.copyOf(ranked));
+  }
+
+  /**
+   * Returns the links of the reader brokers of a {@code route} that {@link #rankBrokers} has seen.
+   */
+  List<BrokerLink> listReaderBrokers(Result.StreamRoute route) {
+    return route.brokers().stream()
+        .filter(broker -> route.readerBrokerIds().contains(broker.nodeId()))
+        .map(broker -> getOrCreateLink(broker.address()))
+        .toList();
   }
 
   /** Connects the preferred links of {@code ranked}, and returns that list. */

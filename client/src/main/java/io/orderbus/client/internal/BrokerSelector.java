@@ -172,6 +172,12 @@ final class BrokerSelector {
         && selected.equals(owner.getLinks(route).get(0));
   }
 
+  /** Returns whether a session is selected, but the current route prefers a connected broker. */
+  boolean hasBetterBroker() {
+    BrokerLink best = owner.getLinks(route).get(0);
+    return selected != null && !route.isStale() && best.isConnected() && !best.equals(selected);
+  }
+
   @Nullable BrokerLink getSelected() {
     return selected;
   }

@@ -249,7 +249,9 @@ final class ProducerHandle implements Producer {
    * counts a future's heap, so the ring bounds the futures that accumulate behind slow callbacks.
    */
   private boolean mustWaitForRing(int flags, int length) {
-    return (flags & WriteFormat.FUTURE_FLAG) != 0 && !operations.isEventLoopThread() && ring.canHold(length);
+    return (flags & WriteFormat.FUTURE_FLAG) != 0
+        && !operations.isEventLoopThread()
+        && ring.canHold(length);
   }
 
   private static void putRecord(

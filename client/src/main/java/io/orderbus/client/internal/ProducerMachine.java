@@ -225,14 +225,19 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     } else if (sender.isSearchOverdue()) {
       continueWithoutAcks();
     }
-    if (sender.needsSessionForHeartbeat(nowNanos)) {
+    if (gate.isHaltingEnabled()) {
+      sessions.recordCursorUse();
+    }
+    if (sender.needsOtherSession(nowNanos)) {
       recordEvent();
     }
     updateAdmission(nowNanos);
     sender.handleTick(nowNanos, admission.getLatencyNanos());
     if (idleTickCount++ == 0) {
       idleStartNanos = nowNanos;
-    } else if (nowNanos - idleStartNanos >= DORMANCY_DELAY_NANOS && idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT && pipeline.isEmpty()) {
+    } else if (nowNanos - idleStartNanos >= DORMANCY_DELAY_NANOS
+        && idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT
+        && pipeline.isEmpty()) {
       idleStartNanos = nowNanos;
       pipeline.clear();
       if (phase == Phase.ACTIVE) {

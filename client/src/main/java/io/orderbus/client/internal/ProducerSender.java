@@ -147,9 +147,9 @@ final class ProducerSender implements BrokerSelector.Sessions {
     return selector.isDormant();
   }
 
-  /** Returns whether a dormant producer must restore its session for the heartbeat that is due. */
-  boolean needsSessionForHeartbeat(long nowNanos) {
-    return isDormant() && isHeartbeatDue(nowNanos) && !selector.isStable();
+  /** Returns whether a dormant producer needs another session, for a heartbeat or after a move. */
+  boolean needsOtherSession(long nowNanos) {
+    return isDormant() && !selector.isStable() && (isHeartbeatDue(nowNanos) || selector.hasBetterBroker());
   }
 
   /** Ends a period in which the producer has had few ticks, or has been dormant. */

@@ -4,7 +4,10 @@ import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Chooses the {@link TrafficClass} of one reader's subscriptions from its lag. */
+/**
+ * Ranks the links of one reader's subscriptions. Its lag decides their {@link TrafficClass}, and a
+ * spread reader starts with its route's reader broker.
+ */
 final class ReaderLinks {
   /**
    * A reader is behind once it lacks this many prefetch windows. A window holds 400 ms, so a reader
@@ -14,6 +17,7 @@ final class ReaderLinks {
 
   private final Route route;
   private TrafficClass trafficClass;
+  private boolean spread;
 
   ReaderLinks(Route route, boolean startsAtEnd) {
     this.route = route;
@@ -31,12 +35,26 @@ final class ReaderLinks {
     }
   }
 
+  boolean isSpread() {
+    return spread;
+  }
+
+  void setSpread(boolean newSpread) {
+    spread = newSpread;
+  }
+
   /**
    * Returns the links of the current class, best first. A {@code selected} link of the previous
    * class follows its replacement, and so stays in use until that is available.
    */
   List<BrokerLink> getLinks(@Nullable BrokerLink selected) {
     List<BrokerLink> links = route.getLinks(trafficClass);
+    BrokerLink readerBroker = spread ? route.findReaderBroker() : null;
+    if (readerBroker != null && !readerBroker.hasSameBroker(links.get(0))) {
+      links = new ArrayList<>(links);
+      links.remove(readerBroker.getLink(trafficClass));
+      links.add(0, readerBroker.getLink(trafficClass));
+    }
     if (selected == null || selected.getTrafficClass() == trafficClass) {
       return links;
     }

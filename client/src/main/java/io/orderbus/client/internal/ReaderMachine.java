@@ -83,6 +83,9 @@ final class ReaderMachine
   private long idleTickCount;
   private long tickOffset;
 
+  /** Whether a broker has reported that the stream has many readers. */
+  private boolean crowded;
+
   /** False after a move that has not ended the delay, since the client's own link is then slow. */
   private boolean hadTimelyBroker;
 
@@ -132,6 +135,7 @@ final class ReaderMachine
 
   void handleStatus(BrokerLink broker, ClientMessage.SubscriptionStatus status) {
     recordEvent();
+    crowded |= status.crowded();
     SubscriptionState state = status.state();
     handle.raiseKnownEnd(status.endOffset(), options.hasProducerEvents() ? status.endIndex() : 0);
     if (state == SubscriptionState.PERMISSION_DENIED) {
@@ -237,7 +241,8 @@ final class ReaderMachine
             options.getTags(),
             options.hasProducerEvents(),
             fromIndex,
-            options.hasRecordMetadata()));
+            options.hasRecordMetadata(),
+            links.isSpread()));
   }
 
   @Override
@@ -277,6 +282,7 @@ final class ReaderMachine
     idleTickCount++;
     Route.End end = route.findEnd();
     if (end == null) {
+      updateSpread();
       demoteDelayedBroker();
       updateTrafficClass(nowNanos);
       selector.updateSessions();
@@ -384,6 +390,15 @@ final class ReaderMachine
       links.updateTrafficClass(
           bytesPerRecord * (handle.getKnownEndOffset() - nextOffset),
           window.updateSize(handle.getConsumedBytes(), nowNanos));
+    }
+  }
+
+  /** A matcher's input is never spread, since its delay would add to that of every output. */
+  private void updateSpread() {
+    boolean spread = crowded && !sessions.hasUsedCursor();
+    if (spread != links.isSpread()) {
+      links.setSpread(spread);
+      selector.forEachAttached(this::attach);
     }
   }
 

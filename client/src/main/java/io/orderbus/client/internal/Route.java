@@ -8,6 +8,7 @@ import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import java.util.Comparator;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
@@ -40,6 +41,7 @@ final class Route {
   private final Map<TrafficClass, List<BrokerLink>> linksByClass =
       new EnumMap<>(TrafficClass.class);
   private List<BrokerLink> brokers;
+  private List<BrokerLink> readerBrokers;
   private @Nullable Cancellable refresh;
   private long lastRefreshNanos;
   private long lastLookupNanos;
@@ -75,6 +77,7 @@ final class Route {
     this.streamId = result.streamId();
     this.generation = result.generation();
     this.brokers = pool.rankBrokers(result.brokers());
+    this.readerBrokers = pool.listReaderBrokers(result);
     this.lastLookupNanos = eventLoop.getTimeNanos();
     // The jitter spreads the refreshes of streams that were opened together.
     this.lastRefreshNanos =
@@ -105,6 +108,16 @@ final class Route {
       linksByClass.put(trafficClass, BrokerPool.connectPreferred(links));
     }
     return links;
+  }
+
+  /**
+   * Returns the broker that this client prefers if the stream has many readers. The weights spread
+   * the clients evenly, and the loss of one broker moves only its own.
+   */
+  @Nullable BrokerLink findReaderBroker() {
+    return readerBrokers.stream()
+        .max(Comparator.comparingLong(BrokerLink::getRandomWeight))
+        .orElse(null);
   }
 
   /** Starts a session on {@code broker} for the epoch of {@code writes}. */
@@ -140,6 +153,7 @@ final class Route {
                     .formatted(lookup.name()));
       } else if (route.streamId() == streamId) {
         brokers = pool.rankBrokers(route.brokers());
+        readerBrokers = pool.listReaderBrokers(route);
         linksByClass.clear();
         metadataVersion = route.metadataVersion();
         lastLookupNanos = eventLoop.getTimeNanos();

@@ -65,6 +65,7 @@ final class SessionTable {
   private Runnable activityListener = () -> {};
   private int readerCount;
   private int lastId;
+  private boolean hasUsedCursor;
 
   /** Returns an id for a producer or a subscription. */
   int createId() {
@@ -77,6 +78,15 @@ final class SessionTable {
 
   RouteChanges getRouteChanges() {
     return routeChanges;
+  }
+
+  /** Returns whether a producer has used a cursor, which shows that the client is a matcher. */
+  boolean hasUsedCursor() {
+    return hasUsedCursor;
+  }
+
+  void recordCursorUse() {
+    hasUsedCursor = true;
   }
 
   boolean isEmpty() {

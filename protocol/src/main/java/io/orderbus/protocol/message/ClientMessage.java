@@ -136,6 +136,7 @@ public sealed interface ClientMessage extends Message {
    * @param fromIndex the index of the entry to start with, whose base offset is {@code fromOffset};
    *     or {@link LogPosition#UNKNOWN_INDEX}
    * @param detailedSelections whether selections must have sequences and the ends of batches
+   * @param spread whether the reader is one of many, and so takes turns with those for new commits
    */
   @TypeId(17)
   record Subscribe(
@@ -147,7 +148,8 @@ public sealed interface ClientMessage extends Message {
       List<Long> tags,
       boolean producerEvents,
       long fromIndex,
-      @Since(4) boolean detailedSelections)
+      @Since(4) boolean detailedSelections,
+      @Since(4) boolean spread)
       implements ClientMessage {
     public Subscribe(
         int subscriptionId,
@@ -167,6 +169,7 @@ public sealed interface ClientMessage extends Message {
           tags,
           producerEvents,
           fromIndex,
+          false,
           false);
     }
 
@@ -217,11 +220,22 @@ public sealed interface ClientMessage extends Message {
    *
    * @param endOffset the offset after the last record that the broker knows to be committed
    * @param endIndex the index after the last such entry
+   * @param crowded whether the broker had many readers of the stream when this one subscribed. It
+   *     should then subscribe as spread, on one of its route's reader brokers.
    */
   @TypeId(21)
   record SubscriptionStatus(
-      int subscriptionId, SubscriptionState state, long endOffset, long endIndex)
-      implements ClientMessage {}
+      int subscriptionId,
+      SubscriptionState state,
+      long endOffset,
+      long endIndex,
+      @Since(4) boolean crowded)
+      implements ClientMessage {
+    public SubscriptionStatus(
+        int subscriptionId, SubscriptionState state, long endOffset, long endIndex) {
+      this(subscriptionId, state, endOffset, endIndex, /* crowded= */ false);
+    }
+  }
 
   /**
    * Client to broker, and follower to owner: restarts the session timeout of a producer epoch. A

@@ -109,6 +109,7 @@ public sealed interface Result {
    * @param startOffset the first retained offset
    * @param resumedOffsets where the stream continued after each of those, oldest first
    * @param metadataVersion that of the answering broker's metadata
+   * @param readerBrokerIds the brokers among which many readers should spread evenly
    */
   @TypeId(3)
   record StreamRoute(
@@ -117,7 +118,8 @@ public sealed interface Result {
       List<NodeInfo> brokers,
       @Since(4) long startOffset,
       @Since(4) List<Long> resumedOffsets,
-      @Since(4) long metadataVersion)
+      @Since(4) long metadataVersion,
+      @Since(4) List<String> readerBrokerIds)
       implements Result {
     public StreamRoute(
         int streamId,
@@ -125,7 +127,14 @@ public sealed interface Result {
         List<NodeInfo> brokers,
         long startOffset,
         List<Long> resumedOffsets) {
-      this(streamId, generation, brokers, startOffset, resumedOffsets, /* metadataVersion= */ 0);
+      this(
+          streamId,
+          generation,
+          brokers,
+          startOffset,
+          resumedOffsets,
+          /* metadataVersion= */ 0,
+          List.of());
     }
 
     /** The list starts with this many brokers of each zone. A client tries only those quickly. */

@@ -142,7 +142,9 @@ final class LoadPlanner {
         for (int i = 0; i < set.readerCounts().getOrDefault(zone, 0); i++) {
           WorkerPlan worker = getWorker(SHARED_WORKER, stream, zone);
           String name = "reader-" + readers.size();
-          readers.add(new ReaderPlan(name, set.startNanos(), set.lagNanos(), maxRate, set.hasOwnClients(), worker));
+          readers.add(
+              new ReaderPlan(
+                  name, set.startNanos(), set.lagNanos(), maxRate, set.hasOwnClients(), worker));
         }
       }
     }

@@ -8,7 +8,12 @@ package io.orderbus.rig.plan;
  * @param hasOwnClient whether it shares its client, and so its connections, with no other reader
  */
 public record ReaderPlan(
-    String name, long startNanos, long lagNanos, double maxRecordsPerSecond, boolean hasOwnClient, WorkerPlan worker) {
+    String name,
+    long startNanos,
+    long lagNanos,
+    double maxRecordsPerSecond,
+    boolean hasOwnClient,
+    WorkerPlan worker) {
 
   /** Returns whether read latency limits apply to this reader. */
   public boolean isTailReader() {

@@ -1,7 +1,5 @@
 package io.orderbus.rig.runner;
 
-import io.orderbus.rig.plan.ProducerPlan;
-import io.orderbus.rig.plan.LoadPlan;
 import static java.util.stream.Collectors.toMap;
 
 import io.orderbus.rig.environment.Disk;
@@ -13,6 +11,8 @@ import io.orderbus.rig.environment.Polling;
 import io.orderbus.rig.history.RunHistory;
 import io.orderbus.rig.load.LoadSession;
 import io.orderbus.rig.objectstore.ObjectStoreServer;
+import io.orderbus.rig.plan.LoadPlan;
+import io.orderbus.rig.plan.ProducerPlan;
 import io.orderbus.rig.plan.WorkerPlan;
 import io.orderbus.rig.report.FloorSample;
 import io.orderbus.rig.report.Report;
@@ -298,7 +298,8 @@ final class WorkloadRun {
     long mebibytes =
         Math.max(
             WORKER_HEAP_MEBIBYTES,
-            (producers.size() * HEAP_BYTES_PER_PRODUCER + clientCount * HEAP_BYTES_PER_CLIENT) >> 20);
+            (producers.size() * HEAP_BYTES_PER_PRODUCER + clientCount * HEAP_BYTES_PER_CLIENT)
+                >> 20);
     return List.of(
         "-Xms" + mebibytes + "m",
         "-XX:SoftMaxHeapSize=" + mebibytes + "m",

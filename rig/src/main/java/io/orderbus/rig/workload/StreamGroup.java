@@ -50,7 +50,11 @@ public record StreamGroup(
    * @param speed multiple of the stream's mean record rate; infinite if unlimited
    */
   public record ReaderSet(
-      Map<Zone, Integer> readerCounts, long startNanos, long lagNanos, double speed, boolean hasOwnClients) {}
+      Map<Zone, Integer> readerCounts,
+      long startNanos,
+      long lagNanos,
+      double speed,
+      boolean hasOwnClients) {}
 
   /** Returns the mean number of matcher outputs per order, which is 0 without a matcher. */
   public double getOutputsPerOrder() {

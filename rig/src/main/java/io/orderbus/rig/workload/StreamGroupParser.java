@@ -130,6 +130,6 @@ final class StreamGroupParser {
         startNanos,
         value.find("lag").map(YamlValue::toDurationNanos).orElse(0L),
         value.find("speed").map(YamlValue::toNonNegativeNumber).orElse(Double.POSITIVE_INFINITY),
- value.find("own_clients").map(YamlValue::toBoolean).orElse(false));
+        value.find("own_clients").map(YamlValue::toBoolean).orElse(false));
   }
 }

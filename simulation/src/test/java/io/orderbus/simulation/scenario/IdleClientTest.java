@@ -230,6 +230,42 @@ final class IdleClientTest {
     cluster.verifyHistories();
   }
 
+  @Test
+  void dormantProducerReplacesItsSessionOnlyForAWrite() {
+    RecordingProducer producer = openIdleProducer(cluster.startClient("a"));
+    List<Message> attachments = recordAttachments();
+
+    findClientBroker().kill();
+    cluster.runFor(ofSeconds(5));
+
+    assertThat(attachments).isEmpty();
+    cluster.waitUntil("the commit", ofMillis(20), producer.append(1, 100)::isCommitted);
+    cluster.verifyHistories();
+  }
+
+  @Test
+  void dormantProducerReplacesItsSessionForAHeartbeat() {
+    openIdleProducer(cluster.startClient("a"));
+    List<Message> attachments = recordAttachments();
+
+    findClientBroker().kill();
+
+    cluster.waitUntil("a session", ofSeconds(20), () -> !attachments.isEmpty());
+  }
+
+  private List<Message> recordAttachments() {
+    List<Message> attachments = new ArrayList<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            (_, _, message) -> {
+              if (message instanceof ClientMessage.AttachProducer) {
+                attachments.add(message);
+              }
+            });
+    return attachments;
+  }
+
   private RecordingProducer openIdleProducer(ClientHost client) {
     RecordingProducer producer = client.openProducer(stream, "gateway");
     cluster.runFor(IDLE_DURATION);

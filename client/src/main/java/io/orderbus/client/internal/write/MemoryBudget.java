@@ -17,7 +17,8 @@ public final class MemoryBudget {
    */
   public record ClientBuffers(int ringBytes, long residentBytes) {
     /** Without the resident memory, a pause of a few milliseconds would cause a longer one. */
-    private static final ClientBuffers LARGE = new ClientBuffers(WriteRing.CAPACITY_BYTES, 16 << 20);
+    private static final ClientBuffers LARGE =
+        new ClientBuffers(WriteRing.CAPACITY_BYTES, 16 << 20);
 
     private static final ClientBuffers SMALL = new ClientBuffers(WriteRing.SMALL_CAPACITY_BYTES, 0);
   }
@@ -44,7 +45,8 @@ public final class MemoryBudget {
 
   /** Returns the buffers that a new client may allocate. They are small if many clients exist. */
   public ClientBuffers addClient() {
-    ClientBuffers buffers = largeClientPermits.tryAcquire() ? ClientBuffers.LARGE : ClientBuffers.SMALL;
+    ClientBuffers buffers =
+        largeClientPermits.tryAcquire() ? ClientBuffers.LARGE : ClientBuffers.SMALL;
     addFixedBytes(buffers.ringBytes + buffers.residentBytes);
     return buffers;
   }

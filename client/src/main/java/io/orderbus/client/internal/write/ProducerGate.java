@@ -91,6 +91,10 @@ public final class ProducerGate {
     haltingEnabled = true;
   }
 
+  public boolean isHaltingEnabled() {
+    return haltingEnabled;
+  }
+
   public Optional<ProducerPosition> tryResume() {
     ProducerPosition position = resumePosition.get();
     if (position == null || isClosed() || !resumePosition.compareAndSet(position, null)) {
