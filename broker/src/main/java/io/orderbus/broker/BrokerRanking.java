@@ -28,7 +28,39 @@ final class BrokerRanking {
   /** Each of them copies the stream from a target, so their number is bounded. */
   private static final int MAX_READER_BROKER_COUNT = 4;
 
-  private BrokerRanking() {}
+  /** Clients choose the zone in a key. */
+  private static final int MAX_CACHED_COUNT = 1024;
+
+  /** The fields of a {@link StreamRoute} with the same names. */
+  record Ranking(List<NodeInfo> brokers, List<String> readerBrokerIds) {}
+
+  private record Key(String ownerId, long ownerBootId, String clientZone) {}
+
+  private final ClusterMetadata metadata;
+  private final Map<Key, Ranking> rankings = new HashMap<>();
+  private long rankedVersion;
+
+  BrokerRanking(ClusterMetadata metadata) {
+    this.metadata = metadata;
+  }
+
+  /**
+   * Returns the ranking for a client of {@code stream}. The streams of an owner share it.
+   *
+   * @param clientZone empty if unknown
+   */
+  Ranking getRanking(StreamMetadata stream, String clientZone) {
+    if (rankedVersion != metadata.getVersion() || rankings.size() >= MAX_CACHED_COUNT) {
+      rankedVersion = metadata.getVersion();
+      rankings.clear();
+    }
+    return rankings.computeIfAbsent(
+        new Key(stream.ownerId(), stream.ownerBootId(), clientZone),
+        _ -> {
+          List<NodeInfo> brokers = rankBrokers(metadata, stream, clientZone);
+          return new Ranking(brokers, selectReaderBrokerIds(metadata, stream, brokers, clientZone));
+        });
+  }
 
   /**
    * Returns all brokers, best first for a client of {@code stream}.
@@ -63,7 +95,7 @@ final class BrokerRanking {
    *
    * @param ranked the result of {@link #rankBrokers}
    */
-  static List<String> selectReaderBrokerIds(
+  private static List<String> selectReaderBrokerIds(
       ClusterMetadata metadata, StreamMetadata stream, List<NodeInfo> ranked, String clientZone) {
     List<NodeInfo> candidates =
         ranked.stream()

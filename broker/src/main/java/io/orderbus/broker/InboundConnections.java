@@ -35,6 +35,7 @@ final class InboundConnections implements ConnectionHandler {
   private final ClientAuthorizer authorizer;
   private final FeedServer feeds;
   private final ClientRegistry registry;
+  private final ControlMessageQueue controlMessages;
   private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
   private final BatchReader batchReader = new BatchReader();
 
@@ -55,6 +56,7 @@ final class InboundConnections implements ConnectionHandler {
     broker.counters().setClients(clients.keySet());
     this.streams = streams;
     this.requests = new RequestRouter(broker, streams, pathMonitor, registry);
+    this.controlMessages = new ControlMessageQueue(broker.eventLoop(), this::handleClientMessage);
   }
 
   ClientRegistry getRegistry() {
@@ -84,7 +86,7 @@ final class InboundConnections implements ConnectionHandler {
         (connection, client) ->
             client
                 .takeDeferredRequests(update.streams())
-                .forEach(request -> handleMessage(connection, request)));
+                .forEach(request -> handleClientMessage(connection, request)));
   }
 
   /** Tells the clients if {@code update}, which is applied, can change the ranking of routes. */
@@ -112,8 +114,17 @@ final class InboundConnections implements ConnectionHandler {
 
   @Override
   public void handleMessage(Connection connection, Message message) {
-    ClientConnection client = clients.get(connection);
-    if (client != null && !authorizer.authorizeMessage(connection, message)) {
+    if (connection.getPeer().role() == Role.CLIENT) {
+      controlMessages.submitMessage(connection, message);
+    } else if (message instanceof Request request) {
+      requests.handleRequest(connection, request);
+    } else {
+      handleFollowerMessage(connection, message);
+    }
+  }
+
+  private void handleClientMessage(Connection connection, Message message) {
+    if (!authorizer.authorizeMessage(connection, message)) {
       return;
     }
     if (message instanceof Request request) {
@@ -121,10 +132,8 @@ final class InboundConnections implements ConnectionHandler {
         client.sendFirstQuotaNotice();
       }
       requests.handleRequest(connection, request);
-    } else if (client != null) {
-      client.handleMessage(message);
     } else {
-      handleFollowerMessage(connection, message);
+      Objects.requireNonNull(clients.get(connection)).handleMessage(message);
     }
   }
 
@@ -144,6 +153,7 @@ final class InboundConnections implements ConnectionHandler {
     ClientConnection client = clients.remove(connection);
     if (client != null) {
       registry.removeConnection(client);
+      controlMessages.removeConnection(connection);
     } else {
       streams.getOwners().forEach(owner -> owner.removeFollower(connection));
       feeds.handleClose(connection);

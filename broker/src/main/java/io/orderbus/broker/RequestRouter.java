@@ -28,7 +28,6 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.StreamRoute;
 import io.orderbus.protocol.metadata.ClusterMetadata;
-import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Connection;
@@ -42,6 +41,7 @@ final class RequestRouter {
   private final StreamRegistry streams;
   private final PathMonitor pathMonitor;
   private final SnapshotService snapshots;
+  private final BrokerRanking rankings;
   private final AdminQueue adminQueue;
   private final ClusterReads clusterReads;
   private final ClientRequests clientRequests;
@@ -60,6 +60,7 @@ final class RequestRouter {
             broker.eventLoop(),
             broker.self().nodeId(),
             () -> Math.max(1, broker.metadata().countNodes(Role.BROKER)));
+    this.rankings = new BrokerRanking(broker.metadata());
     this.clusterReads = new ClusterReads(broker);
     this.clientRequests =
         new ClientRequests(broker, clients, streams.getPeers(), clusterReads, adminQueue);
@@ -198,14 +199,14 @@ final class RequestRouter {
       return new Failure(
           ErrorCode.STREAM_NOT_FOUND, "stream %s does not exist".formatted(lookup.name()));
     }
-    List<NodeInfo> brokers = BrokerRanking.rankBrokers(metadata, stream, lookup.zone());
+    BrokerRanking.Ranking ranking = rankings.getRanking(stream, lookup.zone());
     return new StreamRoute(
         stream.streamId(),
         stream.getGeneration(),
-        brokers,
+        ranking.brokers(),
         stream.getRetainedStart().offset(),
         stream.getResumedOffsets(),
         metadata.getVersion(),
-        BrokerRanking.selectReaderBrokerIds(metadata, stream, brokers, lookup.zone()));
+        ranking.readerBrokerIds());
   }
 }

@@ -257,12 +257,15 @@ public final class ClientConnection {
     if (!checkGeneration(stream, attach.generation())) {
       return;
     }
+    boolean isFirstClient = stream.getClients().isEmpty();
     ProducerSession session = new ProducerSession(this, stream, attach);
     sessions.put(attach.streamId(), attach.producerEpoch(), session);
     progress.start();
     fairShares.start(stream.getContext().broker().counters().getFairShareMeter());
     session.update();
-    stream.getRole().update();
+    if (isFirstClient) {
+      stream.getRole().update();
+    }
   }
 
   private void detachProducer(int streamId, long producerEpoch) {

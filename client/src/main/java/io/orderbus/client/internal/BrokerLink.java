@@ -52,6 +52,8 @@ final class BrokerLink {
 
   private final EventLoop eventLoop;
   private final PermitQueue retries;
+  private final PermitQueue spareSessions;
+  private final CallWindow calls;
   private final Network network;
   private final SessionTable sessions;
   private final TrafficClass trafficClass;
@@ -100,12 +102,15 @@ final class BrokerLink {
     this.sessions = sessions;
     this.retries =
         new PermitQueue(RETRY_INTERVAL_NANOS, RETRY_BURST_COUNT, eventLoop.getTimeNanos());
+    this.spareSessions =
+        new PermitQueue(RETRY_INTERVAL_NANOS, RETRY_BURST_COUNT, eventLoop.getTimeNanos());
     this.reconnectNanos = eventLoop.getTimeNanos() - FLAPPING_WINDOW_NANOS;
     var listener = new LinkListener();
     this.link =
         new Link(eventLoop, network, address, /* expectedPeer= */ null, listener, Dialing.NEVER);
     this.activity =
         new LinkActivity(eventLoop, link, sessions::reportActivity, listener::handleWritable);
+    this.calls = new CallWindow(link);
     this.peerCheck = new PeerCheck(eventLoop, network, link);
     this.deliveries = new DeliveryMonitor(eventLoop, link);
     this.appends =
@@ -117,6 +122,11 @@ final class BrokerLink {
   /** Returns the least delay before a request is repeated that has failed on this link. */
   long reserveRetry() {
     return retries.tryAcquirePermit(eventLoop.getTimeNanos()) ? 0 : THROTTLED_RETRY_DELAY_NANOS;
+  }
+
+  /** Returns whether a session that is not urgent may start now. They have the retries' rate. */
+  boolean tryReserveSpareSession() {
+    return spareSessions.tryAcquirePermit(eventLoop.getTimeNanos());
   }
 
   /** Returns a random number that never changes for this link. */
@@ -272,6 +282,11 @@ final class BrokerLink {
 
   Cancellable call(Command command, long timeoutNanos, Consumer<Result> callback) {
     return link.call(command, timeoutNanos, callback);
+  }
+
+  /** The same, but it waits for the {@link CallWindow}. */
+  Cancellable callInTurn(Command command, long timeoutNanos, Consumer<Result> callback) {
+    return calls.call(command, timeoutNanos, callback);
   }
 
   /** Closes all links to this broker. */

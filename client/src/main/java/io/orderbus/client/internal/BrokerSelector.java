@@ -382,13 +382,19 @@ final class BrokerSelector {
       if (remainingCount > 0
           && broker.isConnected()
           && session == null
-          && (sessions.isEmpty() || !broker.hasJustReconnected(nowNanos))) {
+          && (sessions.isEmpty()
+              || (!broker.hasJustReconnected(nowNanos) && canAddSession(broker, rank)))) {
         attachSession(broker, nowNanos);
       }
       if (broker.isConnected() || broker.isStarting(nowNanos)) {
         remainingCount--;
       }
     }
+  }
+
+  /** The first brokers have the stream already. Thousands of sessions would overload the others. */
+  private boolean canAddSession(BrokerLink broker, int rank) {
+    return (rank < ZONE_COUNT && !owner.allowsStandby()) || broker.tryReserveSpareSession();
   }
 
   /** Returns the broker beyond the preferred ones that may have a waiting session now, if any. */
@@ -421,7 +427,8 @@ final class BrokerSelector {
       } else if (!broker.isConnected()) {
         broker.activate();
       } else if (owner.canTestBroker(broker)
-          && (session == null || nowNanos - session.attachNanos > WAITING_SESSION_LIFETIME_NANOS)) {
+          && (session == null || nowNanos - session.attachNanos > WAITING_SESSION_LIFETIME_NANOS)
+          && broker.tryReserveSpareSession()) {
         attachSession(broker, nowNanos);
       }
     }

@@ -81,11 +81,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private final ProducerHandle handle;
   private final List<EndedEpoch> endedEpochs = new ArrayList<>();
 
+  private final IdleTimer idleTimer = new IdleTimer();
   private Phase phase = Phase.ACTIVE;
   private Cancellable recoveryRequest = Cancellable.NONE;
   private @Nullable Cancellable closeTimer;
-  private long idleTickCount;
-  private long idleStartNanos;
   private boolean streamEnded;
   private long denialExpiryNanos;
 
@@ -233,12 +232,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     }
     updateAdmission(nowNanos);
     sender.handleTick(nowNanos, admission.getLatencyNanos());
-    if (idleTickCount++ == 0) {
-      idleStartNanos = nowNanos;
-    } else if (nowNanos - idleStartNanos >= DORMANCY_DELAY_NANOS
-        && idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT
-        && pipeline.isEmpty()) {
-      idleStartNanos = nowNanos;
+    idleTimer.handleTick(nowNanos);
+    if (idleTimer.hasElapsed(DORMANCY_DELAY_NANOS) && !isDormant() && pipeline.isEmpty()) {
       pipeline.clear();
       if (phase == Phase.ACTIVE) {
         sender.beginDormancy();
@@ -250,11 +245,16 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   @Override
   public boolean isIdle() {
-    return idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT
+    return idleTimer.isIdle()
         && phase == Phase.ACTIVE
         && admission.getLimitBytes() == AdmissionControl.NO_LIMIT
         && endedEpochs.isEmpty()
         && sender.isIdle();
+  }
+
+  @Override
+  public boolean isDormant() {
+    return sender.isDormant();
   }
 
   @Override
@@ -290,11 +290,11 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   }
 
   private void recordEvent() {
-    if (idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT) {
+    if (idleTimer.isIdle()) {
       sessions.resumeTicks(this);
       sender.handleIdleEnd();
     }
-    idleTickCount = 0;
+    idleTimer.restart();
   }
 
   /** No broker can report the outcomes of the transmitted writes, so they stay unknown. */

@@ -70,6 +70,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private int routeChangeCount;
   private boolean transmissionEnabled;
   private boolean resuming;
+  private boolean dormantSinceWrite;
   private RejectReason resumeCause = RejectReason.UNAVAILABLE;
   private long heartbeatNanos;
   private long waitingSinceNanos;
@@ -136,9 +137,14 @@ final class ProducerSender implements BrokerSelector.Sessions {
     return pipeline.isEmpty() && !hasSessionTimeout && (isDormant() || selector.isStable());
   }
 
-  /** Lets a producer without a write or a session timeout {@link BrokerSelector#beginDormancy}. */
+  /**
+   * Lets a producer without a write or a session timeout {@link BrokerSelector#beginDormancy}. One
+   * that has lost its session soon after a write keeps searching, since it is likely to write
+   * again.
+   */
   void beginDormancy() {
-    if (allowsStandby() && !hasSessionTimeout) {
+    if (allowsStandby() && !hasSessionTimeout && (hasReadyBroker() || dormantSinceWrite)) {
+      dormantSinceWrite = true;
       selector.beginDormancy();
     }
   }
@@ -149,7 +155,9 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   /** Returns whether a dormant producer needs another session, for a heartbeat or after a move. */
   boolean needsOtherSession(long nowNanos) {
-    return isDormant() && !selector.isStable() && (isHeartbeatDue(nowNanos) || selector.hasBetterBroker());
+    return isDormant()
+        && !selector.isStable()
+        && (isHeartbeatDue(nowNanos) || selector.hasBetterBroker());
   }
 
   /** Ends a period in which the producer has had few ticks, or has been dormant. */
@@ -269,6 +277,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   void handleTick(long nowNanos, long latencyNanos) {
     BrokerLink broker = selector.getSelected();
     boolean idle = transmissionEnabled && pipeline.isEmpty();
+    dormantSinceWrite &= idle && !ackedSinceTick;
     if (broker == null && !searchingBrokers.isEmpty()) {
       searchTickCount++;
     }

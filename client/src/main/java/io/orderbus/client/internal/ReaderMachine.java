@@ -80,7 +80,7 @@ final class ReaderMachine
   private final long startOffset;
   private long receivedBytes;
   private int invalidEntryCount;
-  private long idleTickCount;
+  private final IdleTimer idleTimer = new IdleTimer();
   private long tickOffset;
 
   /** Whether a broker has reported that the stream has many readers. */
@@ -279,7 +279,7 @@ final class ReaderMachine
           nowNanos, nextOffset == tickOffset && nextOffset >= handle.getKnownEndOffset());
       tickOffset = nextOffset;
     }
-    idleTickCount++;
+    idleTimer.handleTick(nowNanos);
     Route.End end = route.findEnd();
     if (end == null) {
       updateSpread();
@@ -294,9 +294,7 @@ final class ReaderMachine
 
   @Override
   public boolean isIdle() {
-    return idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT
-        && watermarks == null
-        && selector.isStable();
+    return idleTimer.isIdle() && watermarks == null && selector.isStable();
   }
 
   @Override
@@ -316,10 +314,10 @@ final class ReaderMachine
   }
 
   private void recordEvent() {
-    if (idleTickCount >= TickSchedule.MIN_IDLE_TICK_COUNT) {
+    if (idleTimer.isIdle()) {
       sessions.resumeTicks(this);
     }
-    idleTickCount = 0;
+    idleTimer.restart();
   }
 
   @Override

@@ -131,7 +131,8 @@ final class RetriedRequest implements Cancellable {
         nextBrokerIndex = index + 1;
         long timeoutNanos = MIN_ATTEMPT_TIMEOUT_NANOS + nowNanos - startNanos;
         attempts.put(
-            broker, broker.call(command, timeoutNanos, result -> handleResult(broker, result)));
+            broker,
+            broker.callInTurn(command, timeoutNanos, result -> handleResult(broker, result)));
         scheduleAttempt(HEDGE_DELAY_NANOS);
         return;
       }

@@ -30,6 +30,11 @@ final class SessionTable {
       return false;
     }
 
+    /** Returns whether an idle participant's ticks may be seconds late. */
+    default boolean isDormant() {
+      return false;
+    }
+
     void handleLinkChange(BrokerLink broker);
 
     /** Starts to close. The participant removes itself from the table when it has finished. */
@@ -131,7 +136,7 @@ final class SessionTable {
   }
 
   int countActiveParticipants() {
-    return participants.getActiveCount();
+    return participants.countActiveParticipants();
   }
 
   /** See {@link Participant#isIdle}. */

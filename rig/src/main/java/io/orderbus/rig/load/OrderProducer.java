@@ -68,6 +68,10 @@ final class OrderProducer implements AnswerListener {
     this.isPolled = isPolled;
   }
 
+  int getGatewayIndex() {
+    return plan.gatewayIndex();
+  }
+
   boolean isOpen() {
     return producer != null;
   }

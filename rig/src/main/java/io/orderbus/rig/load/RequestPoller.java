@@ -17,10 +17,17 @@ final class RequestPoller {
   private static final int MIN_COUNT_PER_POLL = 16;
   private static final int MAX_POLLS_PER_ROUND = 64;
 
+  /**
+   * A request keeps a client busy for seconds. Thousands of clients stand for as many machines, and
+   * would saturate this one if they all began at once.
+   */
+  private static final long CLIENT_VISIT_INTERVAL_NANOS = 20_000_000;
+
   private final List<OrderProducer> producers;
   private final Queue<OrderProducer> polledProducers = new ArrayDeque<>();
   private boolean hasBegunFinalRead;
   private int nextVisitIndex;
+  private long nextClientVisitNanoTime = System.nanoTime();
 
   RequestPoller(List<OrderProducer> producers) {
     this.producers = producers;
@@ -39,8 +46,15 @@ final class RequestPoller {
       hasBegunFinalRead = true;
       nextVisitIndex = 0;
     }
-    while (nextVisitIndex < producers.size() && polledProducers.size() < MAX_VISITED_COUNT) {
-      addProducer(producers.get(nextVisitIndex++));
+    while (nextVisitIndex < producers.size()
+        && polledProducers.size() < MAX_VISITED_COUNT
+        && System.nanoTime() - nextClientVisitNanoTime >= 0) {
+      OrderProducer producer = producers.get(nextVisitIndex++);
+      addProducer(producer);
+      if (producer.getGatewayIndex() >= Worker.MAX_CLIENTS_WITHOUT_DELAY
+          && !producer.hasCompleted(phase)) {
+        nextClientVisitNanoTime = System.nanoTime() + CLIENT_VISIT_INTERVAL_NANOS;
+      }
     }
     int count = Math.max(MIN_COUNT_PER_POLL, polledProducers.size() / MAX_POLLS_PER_ROUND);
     for (int remaining = Math.min(count, polledProducers.size()); remaining > 0; remaining--) {

@@ -26,6 +26,7 @@ final class SenderTask implements Task {
   private final WorkerStartRecorder startRecorder;
   private final ByteBuffer payloadBuffer;
   private final long reopenDeadlineNanos;
+  private int incompleteIndex;
   private long runningVersion;
   private long nextRequestPollNanoTime = System.nanoTime();
 
@@ -89,10 +90,12 @@ final class SenderTask implements Task {
 
   @Override
   public boolean hasCompleted(Phase phase) {
-    for (OrderProducer producer : producers) {
-      if (!producer.hasCompleted(phase)) {
+    // The search starts at the last incomplete producer, so that most calls visit only that one.
+    for (int count = 0; count < producers.size(); count++) {
+      if (!producers.get(incompleteIndex).hasCompleted(phase)) {
         return false;
       }
+      incompleteIndex = (incompleteIndex + 1) % producers.size();
     }
     return true;
   }

@@ -49,6 +49,7 @@ final class WorkloadRun {
   private static final long WAL_FORMAT_NANOS_PER_BYTE = 50;
 
   private static final long OPEN_MILLIS_PER_PRODUCER = 1;
+  private static final long START_MILLIS_PER_CLIENT = 60;
 
   /** The tmpfs holds each record's object bytes, and its rows in the clients' histories. */
   private static final double MEMORY_BYTES_PER_PAYLOAD_BYTE = 1.6;
@@ -59,7 +60,7 @@ final class WorkloadRun {
   /** Twice what a producer, or a client with its connections, keeps alive. */
   private static final long HEAP_BYTES_PER_PRODUCER = 16 << 10;
 
-  private static final long HEAP_BYTES_PER_CLIENT = 512 << 10;
+  private static final long HEAP_BYTES_PER_CLIENT = 1024 << 10;
 
   private static final List<String> OBJECT_STORE_JVM_OPTIONS =
       List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-Xmx1g");
@@ -279,31 +280,46 @@ final class WorkloadRun {
     }
     long producerCount =
         load.getPlan().streams().stream().mapToLong(s -> s.producers().size()).sum();
-    load.waitUntilReady(STARTUP_TIMEOUT.plusMillis(producerCount * OPEN_MILLIS_PER_PRODUCER));
+    long clientCount =
+        load.getWorkers().stream()
+            .mapToLong(worker -> countClients(load.getPlan(), worker))
+            .max()
+            .orElse(0);
+    load.waitUntilReady(
+        STARTUP_TIMEOUT.plusMillis(
+            producerCount * OPEN_MILLIS_PER_PRODUCER + clientCount * START_MILLIS_PER_CLIENT));
   }
 
   /** The collector would run all the time in a heap that the live objects fill. */
   private static List<String> chooseHeapOptions(LoadPlan plan, WorkerPlan worker) {
-    List<ProducerPlan> producers =
-        plan.streams().stream()
-            .flatMap(stream -> stream.producers().stream())
-            .filter(producer -> producer.worker().equals(worker))
-            .toList();
-    long clientCount =
-        producers.stream().mapToInt(ProducerPlan::gatewayIndex).distinct().count()
-            + plan.streams().stream()
-                .flatMap(stream -> stream.getLiveReaders().stream())
-                .filter(reader -> reader.hasOwnClient() && reader.worker().equals(worker))
-                .count();
     long mebibytes =
         Math.max(
             WORKER_HEAP_MEBIBYTES,
-            (producers.size() * HEAP_BYTES_PER_PRODUCER + clientCount * HEAP_BYTES_PER_CLIENT)
+            (listProducers(plan, worker).size() * HEAP_BYTES_PER_PRODUCER
+                    + countClients(plan, worker) * HEAP_BYTES_PER_CLIENT)
                 >> 20);
     return List.of(
         "-Xms" + mebibytes + "m",
         "-XX:SoftMaxHeapSize=" + mebibytes + "m",
         "-Xmx" + (mebibytes + WORKER_HEAP_RESERVE_MEBIBYTES) + "m");
+  }
+
+  private static List<ProducerPlan> listProducers(LoadPlan plan, WorkerPlan worker) {
+    return plan.streams().stream()
+        .flatMap(stream -> stream.producers().stream())
+        .filter(producer -> producer.worker().equals(worker))
+        .toList();
+  }
+
+  private static long countClients(LoadPlan plan, WorkerPlan worker) {
+    return listProducers(plan, worker).stream()
+            .mapToInt(ProducerPlan::gatewayIndex)
+            .distinct()
+            .count()
+        + plan.streams().stream()
+            .flatMap(stream -> stream.getLiveReaders().stream())
+            .filter(reader -> reader.hasOwnClient() && reader.worker().equals(worker))
+            .count();
   }
 
   private Report runTraffic(

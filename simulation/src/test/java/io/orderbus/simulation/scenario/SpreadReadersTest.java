@@ -91,7 +91,9 @@ final class SpreadReadersTest {
     deliverRecord();
     assertThat(clientsByBroker.get(owner.getName())).doesNotContain(matcher.getName());
 
-    matcher.openProducer(stream, "matcher").getProducer().enableHalting();
+    RecordingProducer outputs = matcher.openProducer(stream, "matcher");
+    cluster.waitUntil("the open", ofSeconds(1), outputs::isOpen);
+    outputs.getProducer().enableHalting();
     cluster.runFor(ofSeconds(3));
     deliverRecord();
 
