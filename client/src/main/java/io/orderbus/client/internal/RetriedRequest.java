@@ -45,6 +45,7 @@ final class RetriedRequest implements Cancellable {
   private Cancellable attemptTimer = Cancellable.NONE;
   private long retryDelayNanos = MIN_RETRY_DELAY_NANOS;
   private int nextBrokerIndex;
+  private boolean usesWindow;
 
   /** Ends the retries. It is the result only once every attempt is refused. */
   private Result.@Nullable Failure attemptRefusal;
@@ -88,12 +89,28 @@ final class RetriedRequest implements Cancellable {
       long deadlineNanos,
       BooleanSupplier isAbandoned,
       Consumer<Result> callback) {
-    RetriedRequest request = new RetriedRequest(eventLoop, brokers, command, isAbandoned, callback);
-    request.deadlineTimer =
-        eventLoop.schedule(
-            Math.max(0, deadlineNanos - request.startNanos), request::handleDeadline);
-    request.startAttempt();
-    return request;
+    return new RetriedRequest(eventLoop, brokers, command, isAbandoned, callback).begin(deadlineNanos);
+  }
+
+  /**
+   * Starts a request that the client makes by itself, so that a failure can cause thousands. Its
+   * attempts wait for each link's {@link CallWindow}.
+   */
+  static Cancellable startInTurn(
+      EventLoop eventLoop,
+      Supplier<List<BrokerLink>> brokers,
+      Command command,
+      long deadlineNanos,
+      Consumer<Result> callback) {
+    RetriedRequest request = new RetriedRequest(eventLoop, brokers, command, () -> false, callback);
+    request.usesWindow = true;
+    return request.begin(deadlineNanos);
+  }
+
+  private Cancellable begin(long deadlineNanos) {
+    deadlineTimer = eventLoop.schedule(Math.max(0, deadlineNanos - startNanos), this::handleDeadline);
+    startAttempt();
+    return this;
   }
 
   @Override
@@ -130,9 +147,8 @@ final class RetriedRequest implements Cancellable {
       if (broker.isConnected() && !attempts.containsKey(broker)) {
         nextBrokerIndex = index + 1;
         long timeoutNanos = MIN_ATTEMPT_TIMEOUT_NANOS + nowNanos - startNanos;
-        attempts.put(
-            broker,
-            broker.callInTurn(command, timeoutNanos, result -> handleResult(broker, result)));
+        Consumer<Result> onResult = result -> handleResult(broker, result);
+        attempts.put(broker, usesWindow ? broker.callInTurn(command, timeoutNanos, onResult) : broker.call(command, timeoutNanos, onResult));
         scheduleAttempt(HEDGE_DELAY_NANOS);
         return;
       }

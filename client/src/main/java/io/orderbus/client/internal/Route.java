@@ -240,7 +240,7 @@ final class Route {
             .distinct()
             .toList();
     refresh =
-        RetriedRequest.start(
+        RetriedRequest.startInTurn(
             eventLoop,
             () -> candidates,
             lookup,
