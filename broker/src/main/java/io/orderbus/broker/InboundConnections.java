@@ -127,13 +127,15 @@ final class InboundConnections implements ConnectionHandler {
     if (!authorizer.authorizeMessage(connection, message)) {
       return;
     }
+    ClientConnection client = Objects.requireNonNull(clients.get(connection));
     if (message instanceof Request request) {
-      if (client != null && request.command() instanceof OpenProducer) {
+      if (request.command() instanceof OpenProducer) {
         client.sendFirstQuotaNotice();
       }
+      client.recordRequest();
       requests.handleRequest(connection, request);
     } else {
-      Objects.requireNonNull(clients.get(connection)).handleMessage(message);
+      client.handleMessage(message);
     }
   }
 

@@ -1,5 +1,6 @@
 package io.orderbus.client;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.util.internal.PlatformDependent;
@@ -56,6 +57,25 @@ class QueueMemoryTest extends SimulatedClientTestBase {
     appendRecords(idle, 0, 10);
     runForMillis(3000);
     assertThat(fillQueues(producers)).as("after the rejections").isEqualTo(acceptedBytes);
+  }
+
+  @Test
+  void furtherClientOfAProcessHasSmallBuffersAndTakesTheLargestRecord() {
+    MemoryBudget budget =
+        FieldSupport.extraction().fieldValue("context.memoryBudget", MemoryBudget.class, client);
+    List<MemoryBudget.ClientBuffers> others = Stream.generate(budget::addClient).limit(32).toList();
+
+    Producer producer = openProducer();
+    producer.tryAppendRecord(ByteBuffer.allocate(100), 0);
+    producer.tryAppendRecord(ByteBuffer.allocate(1 << 20), 1);
+    producer.tryAppendRecord(ByteBuffer.allocate(100), 2);
+    runForMillis(20);
+
+    assertThat(listener.results).isEqualTo(formatCommits(3));
+    assertThat(FieldSupport.extraction().fieldValue("context.writeRing.capacityBytes", Integer.class, client))
+        .isEqualTo(128 << 10);
+    budget.removeClient(others.get(0));
+    assertThat(budget.addClient()).isEqualTo(others.get(0));
   }
 
   /** Returns the accepted bytes. */

@@ -140,7 +140,8 @@ public final class TailCache {
       Slot oldest = evictableSlots.first();
       if (exceedsReserve(oldest.log)) {
         // A step is small enough not to delay an acknowledgement.
-        oldest.log.evict(capacityBytes / 2048);
+        // It leaves a small log its newest entries, which a target may still lack.
+        oldest.log.evict(Math.min(capacityBytes / 2048, oldest.log.getCommittedBytes() / 8));
       } else {
         updateSlot(oldest);
       }

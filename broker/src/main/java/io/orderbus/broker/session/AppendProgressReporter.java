@@ -14,6 +14,7 @@ final class AppendProgressReporter {
   private final EventLoop eventLoop;
   private Cancellable timer = Cancellable.NONE;
   private boolean started;
+  private boolean running;
   private long appendBytes;
   private long reportedBytes;
 
@@ -24,8 +25,14 @@ final class AppendProgressReporter {
 
   /** Call it once the connection has a producer session. Idempotent. */
   void start() {
-    if (!started) {
-      started = true;
+    started = true;
+    resume();
+  }
+
+  /** Call it for each request. A client that leaves standby sends a ping before its first append. */
+  void resume() {
+    if (started && !running) {
+      running = true;
       timer = eventLoop.scheduleRepeating(INTERVAL_NANOS, this::reportProgress);
     }
   }
@@ -39,6 +46,11 @@ final class AppendProgressReporter {
   }
 
   private void reportProgress() {
+    if (connection.isInStandby()) {
+      running = false;
+      timer.cancel();
+      return;
+    }
     int partialBytes = connection.getPartialMessageBytes();
     if (partialBytes > 0 && appendBytes + partialBytes > reportedBytes) {
       reportedBytes = appendBytes + partialBytes;

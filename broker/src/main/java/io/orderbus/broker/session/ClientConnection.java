@@ -101,6 +101,11 @@ public final class ClientConnection {
     }
   }
 
+  /** Records that the client has sent a request, and so may have left standby. */
+  public void recordRequest() {
+    progress.resume();
+  }
+
   /** Resumes the subscriptions in turn, since the first can fill the connection again. */
   public void handleWritable() {
     subscriptions.values().stream()

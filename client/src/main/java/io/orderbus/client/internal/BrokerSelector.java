@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *       the first {@value #PREFERRED_BROKER_COUNT}. Those take turns.
  *   <li>While a broker reads the object store for a session, no lower-ranked broker is asked to do
  *       the same.
- *   <li>While it is {@linkplain #beginDormancy dormant}, it starts no session and dials no broker.
+ *   <li>While it is {@linkplain #beginDormancy dormant}, it dials no broker, and starts a session only on the best one.
  * </ul>
  */
 final class BrokerSelector {
@@ -267,7 +267,7 @@ final class BrokerSelector {
     }
     selected = best;
     if (dormant) {
-      finishDormantUpdate(changed, nowNanos);
+      finishDormantUpdate(ranked.get(0), changed, nowNanos);
       return;
     }
     if (best == null) {
@@ -287,7 +287,10 @@ final class BrokerSelector {
     route.refreshIfDue(nowNanos, best);
   }
 
-  private void finishDormantUpdate(boolean hasSelectionChanged, long nowNanos) {
+  private void finishDormantUpdate(BrokerLink first, boolean hasSelectionChanged, long nowNanos) {
+    if (sessions.isEmpty() && first.isConnected() && first.tryReserveSpareSession()) {
+      attachSession(first, nowNanos);
+    }
     if (hasSelectionChanged) {
       owner.handleSelectionChange();
     }

@@ -110,7 +110,7 @@ final class EndedEpoch
 
   @Override
   public void attach(BrokerLink broker) {
-    route.attachProducer(broker, producerName, writes);
+    broker.send(route.createAttachment(producerName, writes));
   }
 
   @Override

@@ -89,9 +89,9 @@ final class LinkActivity {
     link.setStandby(!active);
   }
 
-  /** Keeps an active link so for {@code durationNanos}, even if nothing uses it. */
+  /** Keeps a link that is in use active for {@code durationNanos}, even if that use ends. */
   void extendActivity(long durationNanos) {
-    if (active) {
+    if (active && (usedSinceTick || standbyStartNanos - eventLoop.getTimeNanos() > 0)) {
       standbyStartNanos = eventLoop.getTimeNanos() + durationNanos;
     }
   }

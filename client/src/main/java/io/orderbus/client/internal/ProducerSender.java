@@ -155,9 +155,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   /** Returns whether a dormant producer needs another session, for a heartbeat or after a move. */
   boolean needsOtherSession(long nowNanos) {
-    return isDormant()
-        && !selector.isStable()
-        && (isHeartbeatDue(nowNanos) || selector.hasBetterBroker());
+    return isDormant() && (hasReadyBroker() ? selector.hasBetterBroker() : isHeartbeatDue(nowNanos));
   }
 
   /** Ends a period in which the producer has had few ticks, or has been dormant. */
@@ -314,14 +312,14 @@ final class ProducerSender implements BrokerSelector.Sessions {
   @Override
   public void attach(BrokerLink broker) {
     searchingBrokers.remove(broker);
-    route.attachProducer(broker, producerName, pipeline.getTransmittedWrites());
+    sendSessionChange(broker, route.createAttachment(producerName, pipeline.getTransmittedWrites()));
   }
 
   @Override
   public void detach(BrokerLink broker) {
     overloadedBrokers.remove(broker);
     searchingBrokers.remove(broker);
-    broker.send(new ClientMessage.DetachProducer(route.getStreamId(), pipeline.getProducerEpoch()));
+    sendSessionChange(broker, new ClientMessage.DetachProducer(route.getStreamId(), pipeline.getProducerEpoch()));
   }
 
   @Override
@@ -336,6 +334,14 @@ final class ProducerSender implements BrokerSelector.Sessions {
     }
     pipeline.getWindow().rewind();
     requestTransmission();
+  }
+
+  private void sendSessionChange(BrokerLink broker, ClientMessage message) {
+    if (!isDormant()) {
+      broker.send(message);
+    } else if (broker.isConnected()) {
+      broker.sendWhileIdle(message);
+    }
   }
 
   private boolean isHeartbeatDue(long nowNanos) {

@@ -120,15 +120,14 @@ final class Route {
         .orElse(null);
   }
 
-  /** Starts a session on {@code broker} for the epoch of {@code writes}. */
-  void attachProducer(BrokerLink broker, String producerName, TransmittedWrites writes) {
-    broker.send(
-        new AttachProducer(
+  /** Returns the message that starts a session for the epoch of {@code writes}. */
+  AttachProducer createAttachment(String producerName, TransmittedWrites writes) {
+    return new AttachProducer(
             streamId,
             generation,
             producerName,
             writes.getProducerEpoch(),
-            writes.getAckedSequence()));
+            writes.getAckedSequence());
   }
 
   /** Returns null while the stream continues. */

@@ -157,6 +157,28 @@ final class IdleClientTest {
   }
 
   @Test
+  void idleClientsRarelyWakeTheirBroker() {
+    openIdleProducer(cluster.startClient("a"));
+    long baseCount = countBrokerIterations();
+    int clientCount = 100;
+
+    for (int index = 0; index < clientCount; index++) {
+      cluster.startClient("a").openProducer(stream, "gateway-" + index);
+      cluster.runFor(ofMillis(1));
+    }
+    cluster.runFor(IDLE_DURATION);
+
+    assertThat((countBrokerIterations() - baseCount) / clientCount).isLessThan(5);
+  }
+
+  private long countBrokerIterations() {
+    ServerHost broker = findClientBroker();
+    long startCount = broker.getEventLoop().getIterationCount();
+    cluster.runFor(ofSeconds(1));
+    return broker.getEventLoop().getIterationCount() - startCount;
+  }
+
+  @Test
   void firstWriteCommitsWithinMilliseconds() {
     RecordingProducer producer = openIdleProducer(cluster.startClient("a"));
 
@@ -251,6 +273,22 @@ final class IdleClientTest {
     findClientBroker().kill();
 
     cluster.waitUntil("a session", ofSeconds(20), () -> !attachments.isEmpty());
+  }
+
+  @Test
+  void dormantProducerSleepsThroughARestartOfAllBrokersAndRestoresItsSession() {
+    ClientHost client = cluster.startClient("a");
+    openIdleProducer(client);
+    List<Message> attachments = recordAttachments();
+    long startCount = client.getEventLoop().getIterationCount();
+
+    cluster.getServers(Role.BROKER).forEach(ServerHost::kill);
+    cluster.runFor(ofSeconds(2));
+    cluster.getServers(Role.BROKER).forEach(ServerHost::start);
+    cluster.runFor(ofSeconds(8));
+
+    assertThat(attachments).isNotEmpty();
+    assertThat(client.getEventLoop().getIterationCount() - startCount).isLessThan(1000);
   }
 
   private List<Message> recordAttachments() {
