@@ -101,7 +101,9 @@ class ControlMessageQueueTest {
   }
 
   private static List<Message> createDetachments(int count) {
-    return IntStream.range(0, count).<Message>mapToObj(epoch -> new DetachProducer(1, epoch)).toList();
+    return IntStream.range(0, count)
+        .<Message>mapToObj(epoch -> new DetachProducer(1, epoch))
+        .toList();
   }
 
   private Connection createConnection() {

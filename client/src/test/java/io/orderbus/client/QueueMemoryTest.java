@@ -1,6 +1,5 @@
 package io.orderbus.client;
 
-import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.util.internal.PlatformDependent;
@@ -9,6 +8,7 @@ import io.orderbus.protocol.message.SuspendReason;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.assertj.core.util.introspection.FieldSupport;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -72,7 +72,9 @@ class QueueMemoryTest extends SimulatedClientTestBase {
     runForMillis(20);
 
     assertThat(listener.results).isEqualTo(formatCommits(3));
-    assertThat(FieldSupport.extraction().fieldValue("context.writeRing.capacityBytes", Integer.class, client))
+    assertThat(
+            FieldSupport.extraction()
+                .fieldValue("context.writeRing.capacityBytes", Integer.class, client))
         .isEqualTo(128 << 10);
     budget.removeClient(others.get(0));
     assertThat(budget.addClient()).isEqualTo(others.get(0));

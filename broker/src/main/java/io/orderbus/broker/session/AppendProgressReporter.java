@@ -29,7 +29,9 @@ final class AppendProgressReporter {
     resume();
   }
 
-  /** Call it for each request. A client that leaves standby sends a ping before its first append. */
+  /**
+   * Call it for each request. A client that leaves standby sends a ping before its first append.
+   */
   void resume() {
     if (started && !running) {
       running = true;

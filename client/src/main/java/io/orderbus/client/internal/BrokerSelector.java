@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *       the first {@value #PREFERRED_BROKER_COUNT}. Those take turns.
  *   <li>While a broker reads the object store for a session, no lower-ranked broker is asked to do
  *       the same.
- *   <li>While it is {@linkplain #beginDormancy dormant}, it dials no broker, and starts a session only on the best one.
+ *   <li>While it is {@linkplain #beginDormancy dormant}, it dials no broker, and starts a session
+ *       only on the best one.
  * </ul>
  */
 final class BrokerSelector {

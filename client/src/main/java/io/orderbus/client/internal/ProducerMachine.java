@@ -497,7 +497,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
           }
         };
     recoveryRequest =
-        RetriedRequest.startInTurn(eventLoop, route::getBrokers, command, deadlineNanos, resultHandler);
+        RetriedRequest.startInTurn(
+            eventLoop, route::getBrokers, command, deadlineNanos, resultHandler);
   }
 
   /** Continues a close, if one has begun and every write has its first result. */

@@ -155,7 +155,8 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   /** Returns whether a dormant producer needs another session, for a heartbeat or after a move. */
   boolean needsOtherSession(long nowNanos) {
-    return isDormant() && (hasReadyBroker() ? selector.hasBetterBroker() : isHeartbeatDue(nowNanos));
+    return isDormant()
+        && (hasReadyBroker() ? selector.hasBetterBroker() : isHeartbeatDue(nowNanos));
   }
 
   /** Ends a period in which the producer has had few ticks, or has been dormant. */
@@ -312,14 +313,16 @@ final class ProducerSender implements BrokerSelector.Sessions {
   @Override
   public void attach(BrokerLink broker) {
     searchingBrokers.remove(broker);
-    sendSessionChange(broker, route.createAttachment(producerName, pipeline.getTransmittedWrites()));
+    sendSessionChange(
+        broker, route.createAttachment(producerName, pipeline.getTransmittedWrites()));
   }
 
   @Override
   public void detach(BrokerLink broker) {
     overloadedBrokers.remove(broker);
     searchingBrokers.remove(broker);
-    sendSessionChange(broker, new ClientMessage.DetachProducer(route.getStreamId(), pipeline.getProducerEpoch()));
+    sendSessionChange(
+        broker, new ClientMessage.DetachProducer(route.getStreamId(), pipeline.getProducerEpoch()));
   }
 
   @Override

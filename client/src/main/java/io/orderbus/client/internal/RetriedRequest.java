@@ -89,7 +89,8 @@ final class RetriedRequest implements Cancellable {
       long deadlineNanos,
       BooleanSupplier isAbandoned,
       Consumer<Result> callback) {
-    return new RetriedRequest(eventLoop, brokers, command, isAbandoned, callback).begin(deadlineNanos);
+    return new RetriedRequest(eventLoop, brokers, command, isAbandoned, callback)
+        .begin(deadlineNanos);
   }
 
   /**
@@ -108,7 +109,8 @@ final class RetriedRequest implements Cancellable {
   }
 
   private Cancellable begin(long deadlineNanos) {
-    deadlineTimer = eventLoop.schedule(Math.max(0, deadlineNanos - startNanos), this::handleDeadline);
+    deadlineTimer =
+        eventLoop.schedule(Math.max(0, deadlineNanos - startNanos), this::handleDeadline);
     startAttempt();
     return this;
   }
@@ -148,7 +150,11 @@ final class RetriedRequest implements Cancellable {
         nextBrokerIndex = index + 1;
         long timeoutNanos = MIN_ATTEMPT_TIMEOUT_NANOS + nowNanos - startNanos;
         Consumer<Result> onResult = result -> handleResult(broker, result);
-        attempts.put(broker, usesWindow ? broker.callInTurn(command, timeoutNanos, onResult) : broker.call(command, timeoutNanos, onResult));
+        attempts.put(
+            broker,
+            usesWindow
+                ? broker.callInTurn(command, timeoutNanos, onResult)
+                : broker.call(command, timeoutNanos, onResult));
         scheduleAttempt(HEDGE_DELAY_NANOS);
         return;
       }

@@ -123,11 +123,7 @@ final class Route {
   /** Returns the message that starts a session for the epoch of {@code writes}. */
   AttachProducer createAttachment(String producerName, TransmittedWrites writes) {
     return new AttachProducer(
-            streamId,
-            generation,
-            producerName,
-            writes.getProducerEpoch(),
-            writes.getAckedSequence());
+        streamId, generation, producerName, writes.getProducerEpoch(), writes.getAckedSequence());
   }
 
   /** Returns null while the stream continues. */

@@ -41,7 +41,8 @@ final class SoftHeapLimitTest {
   }
 
   private static void printLimitWithLiveObjects() throws InterruptedException {
-    List<byte[]> objects = Stream.generate(() -> new byte[1024]).limit(LIVE_MEBIBYTES << 10).toList();
+    List<byte[]> objects =
+        Stream.generate(() -> new byte[1024]).limit(LIVE_MEBIBYTES << 10).toList();
     for (int count = 0; count < 100 && getLimitMebibytes() < 3L * LIVE_MEBIBYTES; count++) {
       collectGarbage();
     }

@@ -12,7 +12,6 @@ import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
-import io.orderbus.simulation.history.Write;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
