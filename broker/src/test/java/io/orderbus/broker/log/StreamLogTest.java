@@ -1,5 +1,6 @@
 package io.orderbus.broker.log;
 
+import java.util.stream.Stream;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -113,6 +114,22 @@ class StreamLogTest {
     // Each log has a quarter of the capacity reserved, and the newer entries get the other half.
     assertThat(slow.log.getCommittedBytes()).isBetween(20_000L, 25_000L);
     assertThat(busy.log.getCommittedBytes()).isGreaterThan(70_000);
+  }
+
+  @Test
+  void keepsNewestEntryOfEachOfThousandsOfSmallStreams() {
+    TailCache sharedCache = new TailCache(4 << 20);
+    List<TestLog> streams = Stream.generate(() -> new TestLog(sharedCache)).limit(4000).toList();
+
+    for (int round = 0; round < 12; round++) {
+      for (TestLog stream : streams) {
+        stream.appendEntry(EntryType.BARRIER, 0, Unpooled.buffer().writeZero(60));
+        stream.commitAll();
+      }
+    }
+
+    assertThat(streams).anyMatch(stream -> stream.log.getFirstCachedIndex() > 1);
+    assertThat(streams).allMatch(stream -> stream.log.findEntry(12) != null);
   }
 
   @Test

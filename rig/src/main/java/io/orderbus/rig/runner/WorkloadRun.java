@@ -240,6 +240,7 @@ final class WorkloadRun {
       List<String> names = streamNames.subList(index, Math.min(index + count, streamNames.size()));
       waitDuringStartup("the creation of " + names.getFirst(), () -> admin.tryCreateStreams(names));
     }
+    log.printProgress("waiting until every stream is writable in three zones");
     List<ClusterState> states = new ArrayList<>();
     waitDuringStartup(
         "every stream to be writable in three zones",
