@@ -36,9 +36,25 @@ A dead connection in standby counted as a client that waits for events, which le
 Deadlines for each rule would have touched every timer of the producer. Instead, an idle producer or reader gets one tick a second, and any message, write or link change resumes its ticks.
 A rule that I forgot is then late by a second, and not lost. A silent link has no event, so the client's tick checks the links, and resumes all ticks when one turns silent.
 
-**Open:** the client's own tick still wakes its thread 100 times a second, which is 500,000 wake-ups for the 5,001 clients of `idle-clients.yaml`. That workload never finished connecting, and this is my
+The client's own tick still woke its thread 100 times a second, which is 500,000 wake-ups for the 5,001 clients of `idle-clients.yaml`. That workload never finished connecting, and this was my
 unchecked suspect. The commit "Let an idle client's thread sleep" (45e28f91) skipped the idle ticks, and a later one reverts it. It was not measured on real processes, and with it two simulation tests failed, probably
-from shifted random latencies: `BacklogReadTest.watermarkLagFallsBelow900MillisUnderLoad`, and `LoadIsolationTest.rejectsOverloadFairlyWithoutChangeOfOwner` with 17.3 MB against 16.8. Both need a look before it returns.
+from shifted random latencies: `BacklogReadTest.watermarkLagFallsBelow900MillisUnderLoad`, and `LoadIsolationTest.rejectsOverloadFairlyWithoutChangeOfOwner` with 17.3 MB against 16.8.
+
+That change has returned; see [the next section](#5000-clients-with-tls).
+
+## 5,000 clients with TLS
+
+`idle-clients.yaml` had four causes, each of which hid the next. All runs shared their host with other work, at a load average of 60 to 130 before they began.
+
+| Run | Observation | Change |
+|---|---|---|
+| By reading | Each client zeroed a ring of 8 MiB and counted 24 MiB, which is 40 GB for a process. Its thread woke 100 times a second. | Small buffers after 32 clients of a process, and the sleeping tick |
+| 1 | The clients connected, at 0.2 cores for each process. Then the rig opened all their producers at once. An open keeps a link out of standby for 2 s, so thousands were active, and their threads took 16 cores. | The rig spaces the opens. This is no gain of the product. |
+| 2 | All opened, and a process of 1,667 idle clients took 0.3 to 0.4 cores. A timer of 100 ms for each producer's connection was about 5% of a broker's samples. | That timer stops in standby. |
+| 2 | After the restart, the brokers' loops stayed at 0.95 cores, and 32% of the orders were rejected. Each lost session activated its link, the heartbeats woke 250 producers a second for 5 s each, and a timeout then kept a link active for a minute. | A dormant producer sends nothing on a closed link, and restores its session without leaving standby. |
+
+My first dormant producer started no session at all. That failed two tests for good reasons: after a move it kept its old broker copying the stream, and a producer that had just lost its session never found the only working broker.
+So it follows a route change, and becomes dormant for the first time only with a session.
 
 ## Routes
 

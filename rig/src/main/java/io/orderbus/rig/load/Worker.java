@@ -147,7 +147,10 @@ final class Worker {
       }
       if (reader.hasOwnClient()) {
         BusClient client = getClient(stream.getName() + "-" + reader.name());
-        backgroundTasks.add(new ReaderTask(context, () -> client, stream, reader));
+        ReaderTask task = new ReaderTask(context, () -> client, stream, reader);
+        // This starts its open, so that the opens are as far apart as the clients' starts.
+        task.pollWork(context.control().getPhase());
+        backgroundTasks.add(task);
         continue;
       }
       if (!reader.isTailReader()) {

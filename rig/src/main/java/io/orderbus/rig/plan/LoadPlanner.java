@@ -140,7 +140,9 @@ final class LoadPlanner {
       double maxRate = set.speed() == UNLIMITED ? UNLIMITED : set.speed() * recordsPerSecond;
       for (Zone zone : Zone.values()) {
         for (int i = 0; i < set.readerCounts().getOrDefault(zone, 0); i++) {
-          WorkerPlan worker = getWorker(SHARED_WORKER, stream, zone);
+          WorkerPlan worker =
+              getWorker(
+                  set.hasOwnClients() ? WorkerPlan.READERS_KIND : SHARED_WORKER, stream, zone);
           String name = "reader-" + readers.size();
           readers.add(
               new ReaderPlan(

@@ -62,6 +62,7 @@ final class WorkloadRun {
 
   private static final long HEAP_BYTES_PER_CLIENT = 1024 << 10;
 
+  private static final List<String> IDLE_PRIORITY_COMMAND = List.of("chrt", "--idle", "0");
   private static final List<String> OBJECT_STORE_JVM_OPTIONS =
       List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-Xmx1g");
   private static final List<String> WORKER_JVM_OPTIONS =
@@ -260,7 +261,7 @@ final class WorkloadRun {
             Duration.ofNanos(workload.topology().maxObjectStoreLatencyNanos()).toString());
     // The floor's probes share the store's cores, and must not wait for its time slices.
     List<String> command =
-        new ArrayList<>(assignment.isDivided() ? List.of("chrt", "--idle", "0") : List.of());
+        new ArrayList<>(assignment.isDivided() ? IDLE_PRIORITY_COMMAND : List.of());
     command.addAll(JavaCommand.buildCommand(OBJECT_STORE_JVM_OPTIONS, arguments));
     store.startProcess(command);
     waitDuringStartup("the object store", () -> store.getHost().isListening(OBJECT_STORE_PORT));
@@ -275,9 +276,11 @@ final class WorkloadRun {
       jvmOptions.addAll(chooseHeapOptions(load.getPlan(), worker));
       jvmOptions.addAll(system.getClientJvmOptions(deployment));
       List<String> arguments = load.getWorkerArguments(worker, bootstrapAddresses);
-      testbed
-          .getMachine(worker.name())
-          .startProcess(JavaCommand.buildCommand(jvmOptions, arguments));
+      // Hundreds of readers' threads stand for other machines, and must delay no other process.
+      List<String> command =
+          new ArrayList<>(worker.hasOnlyReaders() ? IDLE_PRIORITY_COMMAND : List.of());
+      command.addAll(JavaCommand.buildCommand(jvmOptions, arguments));
+      testbed.getMachine(worker.name()).startProcess(command);
     }
     long producerCount =
         load.getPlan().streams().stream().mapToLong(s -> s.producers().size()).sum();
@@ -335,7 +338,12 @@ final class WorkloadRun {
     MemoryBallast.start(estimateMemoryBytes());
     assignment.getZoneCores(null).confineProcess(ProcessHandle.current().pid());
     for (WorkerPlan worker : load.getWorkers()) {
-      testbed.getMachine(worker.name()).setCores(assignment.getClientCores(worker.zone(), servers));
+      testbed
+          .getMachine(worker.name())
+          .setCores(
+              worker.hasOnlyReaders()
+                  ? assignment.getZoneCores(worker.zone())
+                  : assignment.getClientCores(worker.zone(), servers));
     }
     long timeZeroNanos =
         load.startTraffic(servers.stream().collect(toMap(ServerPlan::name, ServerPlan::zone)));
