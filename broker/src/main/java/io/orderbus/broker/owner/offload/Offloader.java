@@ -286,7 +286,8 @@ final class Offloader {
   private boolean addEntry(Entry entry) {
     int length = entry.getLength();
     if (chunks.isEmpty() || chunks.getLast().writableBytes() < length) {
-      chunks.add(allocator.buffer(Math.max(length, CHUNK_BYTES)));
+      // Large entries would leave up to half of each shared chunk unused.
+      chunks.add(allocator.buffer(length > CHUNK_BYTES / 4 ? length : CHUNK_BYTES));
     }
     chunks.getLast().writeBytes(entry.bytes(), entry.bytes().readerIndex(), length);
     objectBytes += length;
