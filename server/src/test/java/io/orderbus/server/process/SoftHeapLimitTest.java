@@ -43,11 +43,14 @@ final class SoftHeapLimitTest {
   private static void printLimitWithLiveObjects() throws InterruptedException {
     List<byte[]> objects =
         Stream.generate(() -> new byte[1024]).limit(LIVE_MEBIBYTES << 10).toList();
-    for (int count = 0; count < 100 && getLimitMebibytes() < 3L * LIVE_MEBIBYTES; count++) {
-      collectGarbage();
+    try {
+      for (int count = 0; count < 100 && getLimitMebibytes() < 3L * LIVE_MEBIBYTES; count++) {
+        collectGarbage();
+      }
+      System.out.println(getLimitMebibytes());
+    } finally {
+      Reference.reachabilityFence(objects);
     }
-    System.out.println(getLimitMebibytes());
-    Reference.reachabilityFence(objects);
   }
 
   private static void printLimitWithoutLiveObjects() throws InterruptedException {
