@@ -98,6 +98,10 @@ final class S3Handler implements BlockingHttpServer.Handler {
       bucket.putObject(
           key, /* requireAbsent= */ false, Channels.newInputStream(source)::transferTo);
     }
+    sendCopyResult(exchange);
+  }
+
+  static void sendCopyResult(Exchange exchange) throws IOException {
     sendXml(exchange, 200, "<CopyObjectResult><ETag>0-1</ETag></CopyObjectResult>");
   }
 

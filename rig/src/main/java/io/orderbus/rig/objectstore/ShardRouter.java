@@ -45,11 +45,14 @@ final class ShardRouter implements BlockingHttpServer.Handler {
 
   @Override
   public void handleRequest(Exchange exchange) throws IOException {
+    String copySource = exchange.getRequestHeaders().getFirst(S3Handler.COPY_SOURCE_HEADER);
     try {
       if (S3Handler.parseQuery(exchange).containsKey("list-type")) {
         mergeListings(exchange);
+      } else if (copySource != null) {
+        copyObject(exchange, copySource);
       } else {
-        sendResponse(exchange, forwardRequest(exchange, selectShard(exchange)).join());
+        sendResponse(exchange, forwardRequest(exchange, selectShard(exchange.getRequestUri())).join());
       }
     } catch (CompletionException e) {
       S3Handler.sendError(
@@ -57,17 +60,34 @@ final class ShardRouter implements BlockingHttpServer.Handler {
     }
   }
 
-  /** Brokers copy only markers and their copies, and read neither. So one shard has them all. */
-  private URI selectShard(Exchange exchange) {
-    String path = exchange.getRequestUri().getPath();
-    if (path.contains("/.")
-        || path.contains("/-generations/")
-        || path.endsWith("claim")
-        || exchange.getRequestHeaders().containsKey(S3Handler.COPY_SOURCE_HEADER)) {
-      return shards.getFirst();
+  /** The source and the destination can be on different shards. */
+  private void copyObject(Exchange exchange, String copySource) throws IOException {
+    URI sourceUri = URI.create(copySource.startsWith("/") ? copySource : "/" + copySource);
+    HttpResponse<byte[]> response = sendToShard("GET", sourceUri, new byte[0]);
+    if (response.statusCode() == 200) {
+      response = sendToShard("PUT", exchange.getRequestUri(), response.body());
     }
+    if (response.statusCode() == 200) {
+      S3Handler.sendCopyResult(exchange);
+    } else {
+      sendResponse(exchange, response);
+    }
+  }
+
+  private HttpResponse<byte[]> sendToShard(String method, URI uri, byte[] body) {
+    HttpRequest request = createRequest(selectShard(uri), method, uri, body).build();
+    return client.sendAsync(request, BodyHandlers.ofByteArray()).join();
+  }
+
+  private static HttpRequest.Builder createRequest(URI shard, String method, URI uri, byte[] body) {
+    return HttpRequest.newBuilder(URI.create(shard.toString() + uri))
+        .timeout(REQUEST_TIMEOUT)
+        .method(method, BodyPublishers.ofByteArray(body));
+  }
+
+  private URI selectShard(URI uri) {
     CRC32C hash = new CRC32C();
-    hash.update(path.getBytes(StandardCharsets.UTF_8));
+    hash.update(uri.getPath().getBytes(StandardCharsets.UTF_8));
     return shards.get(Math.floorMod(hash.getValue(), shards.size()));
   }
 
@@ -98,12 +118,7 @@ final class ShardRouter implements BlockingHttpServer.Handler {
 
   private CompletableFuture<HttpResponse<byte[]>> forwardRequest(Exchange exchange, URI shard)
       throws IOException {
-    HttpRequest.Builder request =
-        HttpRequest.newBuilder(URI.create(shard.toString() + exchange.getRequestUri()))
-            .timeout(REQUEST_TIMEOUT)
-            .method(
-                exchange.getRequestMethod(),
-                BodyPublishers.ofByteArray(exchange.getRequestBody().readAllBytes()));
+    HttpRequest.Builder request = createRequest(shard, exchange.getRequestMethod(), exchange.getRequestUri(), exchange.getRequestBody().readAllBytes());
     copyHeaders(exchange.getRequestHeaders(), request::header);
     return client.sendAsync(request.build(), BodyHandlers.ofByteArray());
   }
