@@ -25,6 +25,13 @@
     </fileSet>
     <fileSet>
       <directory>bin</directory>
+      <outputDirectory>lib/kafka</outputDirectory>
+      <excludes>
+        <exclude>orderbus</exclude>
+      </excludes>
+    </fileSet>
+    <fileSet>
+      <directory>bin</directory>
       <outputDirectory>monitoring</outputDirectory>
       <excludes>
         <exclude>orderbus</exclude>

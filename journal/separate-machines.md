@@ -156,3 +156,33 @@ Still missing from the list above: several connections between two nodes, a way 
 **The question.** On one machine, all servers share 32 threads and emulated disks, so more groups add no capacity, and a cut zone frees cores for the others.
 With separate disks and TLS, does the peak survive a zone's cut and heal on 12 server machines, and does throughput grow 1.8 times for each doubling from 2 to 8 groups?
 The smallest cluster for the first part has 12 server machines. The second needs 24, if each runs one broker and one target.
+
+**The answer: the cut is survived, but the peak is not free of rejections, and growth was not shown.** The product was `1573fadb`. Each of 12 virtual machines with 8 cores ran one broker and one target, so there were four groups.
+Three also ran a controller. Twelve generators had 4 cores each, and four object stores 3. All runs had TLS, real disks and a history without violations. They took 59 core-hours. Each row is one run.
+
+The first run is left out: no upload was confirmed, because the rig's router put a copy and its source on different shards. That is fixed.
+
+### The peak through a cut of zone a for 15 s
+
+This is `venue-peak.yaml` with its hot stream, which the earlier cluster could not carry. Before the second run, I replaced the two machines with the most steal time.
+
+| Run | Most steal time of a server, cores | Rejected before the cut | On the majority side, during it | From 5 s after the heal | Ack p50, ms | Floor p50, p99, ms |
+|---|---|---|---|---|---|---|
+| 1 | 4.3, on one machine throughout | 28,283 in 15 s | About 15,000 a second | 176,733 in 25 s | 15.5 | 9.1, 36 |
+| 2 | 4.4, on another, until the cut removed it | 71,976 in 15 s | 0, with a stall of 0.45 s | 120,520 in 25 s | 13.3 | 8.9, 37 |
+
+Outside the cut, the rejections coincide with two gray failures. A broker whose machine has lost half its CPU time gives up its streams, but stays its zone's follower. And after the heal,
+one target left and rejoined the hot stream every 3 to 4 s, with a roll each time. I did not trace single orders, so both are suspects.
+
+### Groups
+
+Each group has 12 equal streams. The rate rises in steps of 7 s, up to 800,000 records/s for each group.
+
+| Groups | Highest step without a rejection | Rejected at the last step | Ack p50, p99 at 400,000 for each group, ms | Most steal time, cores | Floor p50, p99, ms |
+|---|---|---|---|---|---|
+| 2 | 1.6 million, the last; 566 at 1.2 million | 0 | 9.8, 61 | 3.0 | 4.6, 16 |
+| 4 | 1.6 million | 15% of 3.2 million | 16.9, 106 | 3.8 | 10.9, 44 |
+| 4, with `-XX:ActiveProcessorCount=3` | 2.4 million | 1.0% of 3.2 million | 14.0, 84 | 1.8 | 11.8, 48 |
+
+The required growth of 1.8 is missed, so I did not run 8 groups. The floor more than doubled with the second pair of groups, and a round trip is not the product's work. So the machines probably share hosts, and the run measures those.
+The last row turns off polling and socket threads. A server's machine used 3 cores at a fifth of the peak, mostly in polling loops, which costs nothing on dedicated cores but may cause steal time here. One run does not prove that.

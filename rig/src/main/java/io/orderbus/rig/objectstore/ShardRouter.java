@@ -52,7 +52,8 @@ final class ShardRouter implements BlockingHttpServer.Handler {
       } else if (copySource != null) {
         copyObject(exchange, copySource);
       } else {
-        sendResponse(exchange, forwardRequest(exchange, selectShard(exchange.getRequestUri())).join());
+        sendResponse(
+            exchange, forwardRequest(exchange, selectShard(exchange.getRequestUri())).join());
       }
     } catch (CompletionException e) {
       S3Handler.sendError(
@@ -118,7 +119,12 @@ final class ShardRouter implements BlockingHttpServer.Handler {
 
   private CompletableFuture<HttpResponse<byte[]>> forwardRequest(Exchange exchange, URI shard)
       throws IOException {
-    HttpRequest.Builder request = createRequest(shard, exchange.getRequestMethod(), exchange.getRequestUri(), exchange.getRequestBody().readAllBytes());
+    HttpRequest.Builder request =
+        createRequest(
+            shard,
+            exchange.getRequestMethod(),
+            exchange.getRequestUri(),
+            exchange.getRequestBody().readAllBytes());
     copyHeaders(exchange.getRequestHeaders(), request::header);
     return client.sendAsync(request.build(), BodyHandlers.ofByteArray());
   }

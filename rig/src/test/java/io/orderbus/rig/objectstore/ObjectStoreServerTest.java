@@ -194,12 +194,17 @@ class ObjectStoreServerTest {
                       .isEqualTo(key.substring(2)));
       assertThatThrownBy(() -> getBytes("missing", null)).isInstanceOf(NoSuchKeyException.class);
 
-      CopyObjectRequest.Builder copy = CopyObjectRequest.builder().sourceBucket(BUCKET_NAME).destinationBucket(BUCKET_NAME).destinationKey("copy");
+      CopyObjectRequest.Builder copy =
+          CopyObjectRequest.builder()
+              .sourceBucket(BUCKET_NAME)
+              .destinationBucket(BUCKET_NAME)
+              .destinationKey("copy");
       for (String key : keys) {
         client.copyObject(copy.sourceKey(key).build());
         assertThat(getBytes("copy", null)).asString(UTF_8).isEqualTo(key);
       }
-      assertThatThrownBy(() -> client.copyObject(copy.sourceKey("missing").build())).hasMessageContaining("Status Code: 404");
+      assertThatThrownBy(() -> client.copyObject(copy.sourceKey("missing").build()))
+          .hasMessageContaining("Status Code: 404");
     }
     assertThatThrownBy(() -> listKeys("s/", null)).hasMessageContaining("Status Code: 503");
   }
