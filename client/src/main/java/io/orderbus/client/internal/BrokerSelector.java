@@ -156,6 +156,19 @@ final class BrokerSelector {
     }
   }
 
+  /** Adds a session on the best connected broker that has none, for a dormant owner's heartbeat. */
+  void attachNextBroker() {
+    owner.getLinks(route).stream()
+        .limit(PREFERRED_BROKER_COUNT)
+        .filter(broker -> broker.isConnected() && !sessions.containsKey(broker))
+        .findFirst()
+        .ifPresent(broker -> attachIfConnected(broker, eventLoop.getTimeNanos()));
+  }
+
+  boolean hasSessions() {
+    return !sessions.isEmpty();
+  }
+
   boolean isDormant() {
     return dormant;
   }
@@ -171,12 +184,6 @@ final class BrokerSelector {
         && demoted.isEmpty()
         && !route.isStale()
         && selected.equals(owner.getLinks(route).get(0));
-  }
-
-  /** Returns whether a session is selected, but the current route prefers a connected broker. */
-  boolean hasBetterBroker() {
-    BrokerLink best = owner.getLinks(route).get(0);
-    return selected != null && !route.isStale() && best.isConnected() && !best.equals(selected);
   }
 
   @Nullable BrokerLink getSelected() {
@@ -268,7 +275,7 @@ final class BrokerSelector {
     }
     selected = best;
     if (dormant) {
-      finishDormantUpdate(ranked.get(0), changed, nowNanos);
+      finishDormantUpdate(ranked, bestRank, changed, nowNanos);
       return;
     }
     if (best == null) {
@@ -288,9 +295,11 @@ final class BrokerSelector {
     route.refreshIfDue(nowNanos, best);
   }
 
-  private void finishDormantUpdate(BrokerLink first, boolean hasSelectionChanged, long nowNanos) {
-    if (sessions.isEmpty() && first.isConnected() && first.tryReserveSpareSession()) {
-      attachSession(first, nowNanos);
+  private void finishDormantUpdate(
+      List<BrokerLink> ranked, int selectedRank, boolean hasSelectionChanged, long nowNanos) {
+    attachIfConnected(ranked.get(0), nowNanos);
+    if (selectedRank >= 0 && sessions.size() > 1) {
+      detachBelow(ranked, selectedRank);
     }
     if (hasSelectionChanged) {
       owner.handleSelectionChange();
@@ -453,6 +462,12 @@ final class BrokerSelector {
   private void detachBelow(List<BrokerLink> ranked, int lastRank) {
     for (int rank = lastRank + 1; rank < ranked.size(); rank++) {
       detachSession(ranked.get(rank));
+    }
+  }
+
+  private void attachIfConnected(BrokerLink broker, long nowNanos) {
+    if (!sessions.containsKey(broker) && broker.isConnected() && broker.tryReserveSpareSession()) {
+      attachSession(broker, nowNanos);
     }
   }
 

@@ -227,9 +227,6 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     if (gate.isHaltingEnabled()) {
       sessions.recordCursorUse();
     }
-    if (sender.needsOtherSession(nowNanos)) {
-      recordEvent();
-    }
     updateAdmission(nowNanos);
     sender.handleTick(nowNanos, admission.getLatencyNanos());
     idleTimer.handleTick(nowNanos);

@@ -70,7 +70,6 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private int routeChangeCount;
   private boolean transmissionEnabled;
   private boolean resuming;
-  private boolean dormantSinceWrite;
   private RejectReason resumeCause = RejectReason.UNAVAILABLE;
   private long heartbeatNanos;
   private long waitingSinceNanos;
@@ -138,25 +137,17 @@ final class ProducerSender implements BrokerSelector.Sessions {
   }
 
   /**
-   * Lets a producer without a write or a session timeout {@link BrokerSelector#beginDormancy}. One
-   * that has lost its session soon after a write keeps searching, since it is likely to write
-   * again.
+   * Lets a producer without a write or a session timeout {@link BrokerSelector#beginDormancy},
+   * unless it is still trying the brokers that it can reach.
    */
   void beginDormancy() {
-    if (allowsStandby() && !hasSessionTimeout && (hasReadyBroker() || dormantSinceWrite)) {
-      dormantSinceWrite = true;
+    if (allowsStandby() && !hasSessionTimeout && (hasReadyBroker() || !selector.hasSessions())) {
       selector.beginDormancy();
     }
   }
 
   boolean isDormant() {
     return selector.isDormant();
-  }
-
-  /** Returns whether a dormant producer needs another session, for a heartbeat or after a move. */
-  boolean needsOtherSession(long nowNanos) {
-    return isDormant()
-        && (hasReadyBroker() ? selector.hasBetterBroker() : isHeartbeatDue(nowNanos));
   }
 
   /** Ends a period in which the producer has had few ticks, or has been dormant. */
@@ -276,7 +267,6 @@ final class ProducerSender implements BrokerSelector.Sessions {
   void handleTick(long nowNanos, long latencyNanos) {
     BrokerLink broker = selector.getSelected();
     boolean idle = transmissionEnabled && pipeline.isEmpty();
-    dormantSinceWrite &= idle && !ackedSinceTick;
     if (broker == null && !searchingBrokers.isEmpty()) {
       searchTickCount++;
     }
@@ -313,7 +303,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   @Override
   public void attach(BrokerLink broker) {
     searchingBrokers.remove(broker);
-    sendSessionChange(
+    sendSessionMessage(
         broker, route.createAttachment(producerName, pipeline.getTransmittedWrites()));
   }
 
@@ -321,7 +311,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   public void detach(BrokerLink broker) {
     overloadedBrokers.remove(broker);
     searchingBrokers.remove(broker);
-    sendSessionChange(
+    sendSessionMessage(
         broker, new ClientMessage.DetachProducer(route.getStreamId(), pipeline.getProducerEpoch()));
   }
 
@@ -339,7 +329,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
     requestTransmission();
   }
 
-  private void sendSessionChange(BrokerLink broker, ClientMessage message) {
+  private void sendSessionMessage(BrokerLink broker, ClientMessage message) {
     if (!isDormant()) {
       broker.send(message);
     } else if (broker.isConnected()) {
@@ -416,7 +406,10 @@ final class ProducerSender implements BrokerSelector.Sessions {
         new ClientMessage.ProducerHeartbeat(route.getStreamId(), pipeline.getProducerEpoch());
     BrokerLink selected = selector.getSelected();
     if (selected == null) {
-      selector.forEachAttached(broker -> broker.send(heartbeat));
+      if (isDormant()) {
+        selector.attachNextBroker();
+      }
+      selector.forEachAttached(broker -> sendSessionMessage(broker, heartbeat));
     } else if (hasSessionTimeout) {
       selected.send(heartbeat);
       renewal.handleHeartbeat(selected, pipeline.getProducerEpoch());

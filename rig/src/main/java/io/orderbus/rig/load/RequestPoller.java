@@ -1,5 +1,6 @@
 package io.orderbus.rig.load;
 
+import io.orderbus.rig.plan.WorkerPlan;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Queue;
@@ -51,7 +52,7 @@ final class RequestPoller {
         && System.nanoTime() - nextClientVisitNanoTime >= 0) {
       OrderProducer producer = producers.get(nextVisitIndex++);
       addProducer(producer);
-      if (producer.getGatewayIndex() >= Worker.MAX_CLIENTS_WITHOUT_DELAY
+      if (producer.getGatewayIndex() >= WorkerPlan.MAX_ORDINARY_CLIENT_COUNT
           && !producer.hasCompleted(phase)) {
         nextClientVisitNanoTime = System.nanoTime() + CLIENT_VISIT_INTERVAL_NANOS;
       }

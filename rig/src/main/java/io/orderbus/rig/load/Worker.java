@@ -44,7 +44,6 @@ final class Worker {
   private static final int MAX_STREAMS_PER_CLIENT = 10_000;
 
   // Thousands of clients stand for as many machines, whose handshakes would not share a few cores.
-  static final int MAX_CLIENTS_WITHOUT_DELAY = 64;
   private static final long CLIENT_START_DELAY_NANOS = 20_000_000;
 
   private final WorkerContext context;
@@ -176,7 +175,7 @@ final class Worker {
   }
 
   private BusClient startClient() {
-    if (clientsByPurpose.size() >= MAX_CLIENTS_WITHOUT_DELAY) {
+    if (clientsByPurpose.size() >= WorkerPlan.MAX_ORDINARY_CLIENT_COUNT) {
       LockSupport.parkNanos(CLIENT_START_DELAY_NANOS);
     }
     return connector.get();

@@ -103,7 +103,13 @@ final class LoadPlanner {
                 rate,
                 maxOrderCount,
                 random.nextLong(),
-                getWorker(workerKind, stream, zone)));
+                getWorker(
+                    gateway >= WorkerPlan.MAX_ORDINARY_CLIENT_COUNT
+                            && workerKind.equals(SHARED_WORKER)
+                        ? WorkerPlan.MANY_CLIENTS_KIND
+                        : workerKind,
+                    stream,
+                    zone)));
       }
     }
     return producers;
@@ -142,7 +148,7 @@ final class LoadPlanner {
         for (int i = 0; i < set.readerCounts().getOrDefault(zone, 0); i++) {
           WorkerPlan worker =
               getWorker(
-                  set.hasOwnClients() ? WorkerPlan.READERS_KIND : SHARED_WORKER, stream, zone);
+                  set.hasOwnClients() ? WorkerPlan.MANY_CLIENTS_KIND : SHARED_WORKER, stream, zone);
           String name = "reader-" + readers.size();
           readers.add(
               new ReaderPlan(

@@ -4,10 +4,13 @@ import io.orderbus.rig.workload.Zone;
 
 /** One load generator process. {@code index} is its position in {@link LoadPlan#workers()}. */
 public record WorkerPlan(int index, String name, Zone zone) {
-  static final String READERS_KIND = "readers";
+  /** A stream's further producers in a zone are in a worker that {@link #hasManyClients}. */
+  public static final int MAX_ORDINARY_CLIENT_COUNT = 64;
 
-  /** Returns whether it runs the readers that have their own clients, and nothing else. */
-  public boolean hasOnlyReaders() {
-    return name.startsWith(READERS_KIND);
+  static final String MANY_CLIENTS_KIND = "many-clients";
+
+  /** Returns whether its clients stand for as many machines. */
+  public boolean hasManyClients() {
+    return name.startsWith(MANY_CLIENTS_KIND);
   }
 }

@@ -276,9 +276,9 @@ final class WorkloadRun {
       jvmOptions.addAll(chooseHeapOptions(load.getPlan(), worker));
       jvmOptions.addAll(system.getClientJvmOptions(deployment));
       List<String> arguments = load.getWorkerArguments(worker, bootstrapAddresses);
-      // Hundreds of readers' threads stand for other machines, and must delay no other process.
+      // Hundreds of clients' threads stand for other machines, and must delay no other process.
       List<String> command =
-          new ArrayList<>(worker.hasOnlyReaders() ? IDLE_PRIORITY_COMMAND : List.of());
+          new ArrayList<>(worker.hasManyClients() ? IDLE_PRIORITY_COMMAND : List.of());
       command.addAll(JavaCommand.buildCommand(jvmOptions, arguments));
       testbed.getMachine(worker.name()).startProcess(command);
     }
@@ -341,7 +341,7 @@ final class WorkloadRun {
       testbed
           .getMachine(worker.name())
           .setCores(
-              worker.hasOnlyReaders()
+              worker.hasManyClients()
                   ? assignment.getZoneCores(worker.zone())
                   : assignment.getClientCores(worker.zone(), servers));
     }
