@@ -26,6 +26,9 @@ import org.jctools.queues.atomic.MpscUnboundedAtomicArrayQueue;
  * An {@link EventLoop} on one Netty thread. An iteration reads each ready socket up to its limit,
  * then runs the due timers, the tasks submitted so far and the deferred tasks, and then writes each
  * socket that has output once. Then the loop pauses, polls or sleeps; see {@link LoopPacer}.
+ *
+ * <p>A loop with prioritized sockets reads those first, and the others in a second pass. It runs
+ * the deferred tasks and writes after each pass, so an answer does not wait for unrelated input.
  */
 final class NettyEventLoop implements EventLoop {
   private static final Runnable END_OF_TASKS = () -> {};
@@ -87,7 +90,12 @@ final class NettyEventLoop implements EventLoop {
     List<SocketThread> threads = new ArrayList<>(List.of(ioLoop));
     for (int number = 1; number <= options.socketThreadCount(); number++) {
       String name = NettyRuntime.SOCKET_THREAD_PREFIX + number + "-" + threadName;
-      threads.add(new SocketThread(name, driver, allocator, error -> runOnLoop(() -> fail(error))));
+      threads.add(
+          new SocketThread(
+              name,
+              driver.createIoHandlerFactory(),
+              allocator,
+              error -> runOnLoop(() -> fail(error))));
     }
     this.socketThreads = new SocketThreads(threads, placement);
     threads.forEach(SocketThread::start);
@@ -225,6 +233,11 @@ final class NettyEventLoop implements EventLoop {
     return ioLoop.register(channel);
   }
 
+  /** Sets whether each iteration reads {@code channel} first. Reset it when the channel closes. */
+  void setPrioritized(Channel channel, boolean prioritized) {
+    ioLoop.getIoHandler().setPrioritized(channel, prioritized);
+  }
+
   /** Notes that this iteration has read {@code byteCount} bytes from a socket. */
   void recordInput(int byteCount) {
     markWorking();
@@ -272,8 +285,7 @@ final class NettyEventLoop implements EventLoop {
       requestStop();
       return;
     }
-    runAll(deferredTasks);
-    runAll(flushTasks);
+    flushOutput();
     if (socketThreads.hasOtherThreads()) {
       // A connection holds back its output until an earlier write is confirmed.
       socketThreads.waitForWrites();
@@ -308,8 +320,7 @@ final class NettyEventLoop implements EventLoop {
         runTask(task);
       }
     }
-    runAll(deferredTasks);
-    runAll(flushTasks);
+    flushOutput();
     if (readLimitReached && !previousReadLimitReached) {
       unreadSinceNanos = System.nanoTime();
     }
@@ -329,6 +340,11 @@ final class NettyEventLoop implements EventLoop {
     if (pacer.hasFullShare()) {
       busyPoll.yieldIfPolling();
     }
+  }
+
+  private void flushOutput() {
+    runAll(deferredTasks);
+    runAll(flushTasks);
   }
 
   private void markWorking() {
@@ -351,7 +367,18 @@ final class NettyEventLoop implements EventLoop {
 
   private final class IoLoop extends SocketThread {
     IoLoop(String threadName, SocketDriver driver) {
-      super(threadName, driver, allocator, NettyEventLoop.this::fail);
+      super(
+          threadName,
+          executor ->
+              new PrioritizingIoHandler(
+                  driver.createIoHandlerFactory().newHandler(executor),
+                  NettyEventLoop.this::flushOutput),
+          allocator,
+          NettyEventLoop.this::fail);
+    }
+
+    PrioritizingIoHandler getIoHandler() {
+      return (PrioritizingIoHandler) ioHandler();
     }
 
     @Override

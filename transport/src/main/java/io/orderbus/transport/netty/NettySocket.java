@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.util.concurrent.Future;
+import io.orderbus.transport.ReadLimits;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -78,7 +79,9 @@ final class NettySocket {
     return closed;
   }
 
+  /** With {@link ReadLimits#PRIORITIZED_BYTES}, the loop also reads this socket first. */
   void setReadLimit(int limitBytes) {
+    eventLoop.setPrioritized(channel, limitBytes == ReadLimits.PRIORITIZED_BYTES && !closed);
     readLimitBytes = limitBytes;
     handler.setReadLimit(limitBytes, thread.inEventLoop());
   }
@@ -156,6 +159,7 @@ final class NettySocket {
   /** Closes the socket after the writes submitted so far. */
   void close(boolean resets) {
     closed = true;
+    eventLoop.setPrioritized(channel, false);
     if (isOnLoop()) {
       closeChannel(resets);
     } else {

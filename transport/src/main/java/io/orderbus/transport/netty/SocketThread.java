@@ -1,6 +1,7 @@
 package io.orderbus.transport.netty;
 
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.channel.IoHandlerFactory;
 import io.netty.channel.SingleThreadIoEventLoop;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.util.concurrent.CompletableFuture;
@@ -20,10 +21,10 @@ class SocketThread extends SingleThreadIoEventLoop {
    */
   SocketThread(
       String name,
-      SocketDriver driver,
+      IoHandlerFactory ioHandlerFactory,
       ByteBufAllocator allocator,
       Consumer<Throwable> errorHandler) {
-    super(null, new DefaultThreadFactory(name), driver.createIoHandlerFactory());
+    super(null, new DefaultThreadFactory(name), ioHandlerFactory);
     this.buffers = new SocketBuffers(allocator);
     this.errorHandler = errorHandler;
   }

@@ -240,6 +240,44 @@ class ConnectionTest extends LoopbackTestBase {
   }
 
   @Test
+  void writesAnswerToPrioritizedInputBeforeReadingOtherConnections() throws Exception {
+    assumeTrue(driver == SocketDriver.EPOLL && !hasSocketThread);
+    var outputBytesAtRead = new CompletableFuture<Long>();
+    var serverLoop = (NettyEventLoop) server.eventLoop;
+    var prioritizedHandler =
+        new RecordingHandler() {
+          @Override
+          public void handleMessage(Connection connection, Message message) {
+            connection.send(message);
+          }
+        };
+    var otherHandler =
+        new RecordingHandler() {
+          @Override
+          public void handleMessage(Connection connection, Message message) {
+            outputBytesAtRead.complete(serverLoop.getOutputBytes());
+          }
+        };
+    Connection other = openConnection(server.listen(LONG_TIMEOUT, otherHandler));
+    Connection prioritized = openConnection(server.listen(LONG_TIMEOUT, prioritizedHandler));
+    otherHandler.takeOpened();
+    server.runOnLoop(prioritizedHandler.takeOpened()::prioritizeInput);
+    int answerBytes = 8 << 10;
+
+    // Both are ready at the server's next poll, and epoll reports the other one first.
+    server.runOnLoop(
+        () -> {
+          client.runOnLoop(() -> other.send(PING));
+          client.runOnLoop(() -> prioritized.send(createAppend(answerBytes)));
+          var written = new CompletableFuture<Void>();
+          client.runOnLoop(() -> client.eventLoop.schedule(0, () -> written.complete(null)));
+          written.join();
+        });
+
+    assertThat(outputBytesAtRead.get()).isGreaterThan(answerBytes);
+  }
+
+  @Test
   void readsSeveralReadLimitsAheadOfBlockedLoop() throws Exception {
     assumeTrue(hasSocketThread);
     Connection connection = openConnection(server.listen(LONG_TIMEOUT, serverHandler));
