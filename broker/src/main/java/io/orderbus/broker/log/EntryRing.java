@@ -32,8 +32,11 @@ final class EntryRing {
   private long firstIndex = 1;
   private long nextIndex = 1;
   private long chunkBytes;
+
+  // The first entry has long left the CPU cache, and each commit needs these fields of it.
+  private boolean hasFirstHeader;
   private long firstTimestampMicros;
-  private boolean hasFirstTimestamp;
+  private long firstBaseOffset;
 
   EntryRing(ByteBufAllocator allocator) {
     this.allocator = allocator;
@@ -54,13 +57,16 @@ final class EntryRing {
     return new Entry(chunks[slot].slice((int) (ranges[slot] >>> Integer.SIZE), (int) ranges[slot]));
   }
 
-  /** Returns the timestamp of the first entry, which must exist. Only the first call reads it. */
+  /** Returns the timestamp of the first entry, which must exist. */
   long getFirstTimestampMicros() {
-    if (!hasFirstTimestamp) {
-      hasFirstTimestamp = true;
-      firstTimestampMicros = get(firstIndex).getTimestampMicros();
-    }
+    loadFirstHeader();
     return firstTimestampMicros;
+  }
+
+  /** Returns the base offset of the first entry, which must exist. */
+  long getFirstBaseOffset() {
+    loadFirstHeader();
+    return firstBaseOffset;
   }
 
   long getMemoryBytes() {
@@ -85,13 +91,13 @@ final class EntryRing {
   }
 
   void removeFirst() {
-    hasFirstTimestamp = false;
+    hasFirstHeader = false;
     firstIndex++;
     releaseSlot(firstIndex - 1, firstIndex);
   }
 
   void removeLast() {
-    hasFirstTimestamp = false;
+    hasFirstHeader = false;
     nextIndex--;
     releaseSlot(nextIndex, nextIndex - 1);
   }
@@ -100,6 +106,15 @@ final class EntryRing {
   void restartAt(long index) {
     firstIndex = index;
     nextIndex = index;
+  }
+
+  private void loadFirstHeader() {
+    if (!hasFirstHeader) {
+      Entry first = get(firstIndex);
+      hasFirstHeader = true;
+      firstTimestampMicros = first.getTimestampMicros();
+      firstBaseOffset = first.getBaseOffset();
+    }
   }
 
   private ByteBuf retainChunk(int length) {

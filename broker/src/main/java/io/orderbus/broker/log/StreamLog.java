@@ -125,8 +125,7 @@ public final class StreamLog {
 
   /** Returns the first offset that can be read from memory. */
   public long getFirstCachedOffset() {
-    long firstIndex = entries.getFirstIndex();
-    return firstIndex > commitIndex ? commitOffset : entries.get(firstIndex).getBaseOffset();
+    return entries.getFirstIndex() > commitIndex ? commitOffset : entries.getFirstBaseOffset();
   }
 
   /** Returns a timestamp that no entry before the cached ones exceeds, except across a reset. */
@@ -235,16 +234,16 @@ public final class StreamLog {
       return;
     }
     boolean producersChanged = false;
+    long byteCount = 0;
     while (commitIndex < index) {
       Entry entry = entries.get(commitIndex + 1);
       producersChanged |= apply(entry);
       timestampResets = timestampResets.applyEntry(entry, commitTimestampMicros);
       setCommitted(entry);
-      updateFootprint(-entry.getLength());
+      byteCount += entry.getLength();
     }
-    if (entries.getFirstIndex() <= lastUnreadableIndex) {
-      evict(Long.MAX_VALUE, lastUnreadableIndex);
-    }
+    removeEntries(Long.MAX_VALUE, lastUnreadableIndex);
+    updateFootprint(-byteCount);
     listener.handleCommit(producersChanged);
     if (!nextCommitListeners.isEmpty()) {
       nextCommitListeners.forEach(Runnable::run);
@@ -340,12 +339,16 @@ public final class StreamLog {
   }
 
   private void evict(long byteCount, long lastIndex) {
+    removeEntries(byteCount, lastIndex);
+    updateFootprint(0);
+  }
+
+  private void removeEntries(long byteCount, long lastIndex) {
     long startBytes = entries.getMemoryBytes();
     while (startBytes - entries.getMemoryBytes() <= byteCount
         && entries.getFirstIndex() <= lastIndex) {
       entries.removeFirst();
     }
-    updateFootprint(0);
   }
 
   /** Reports a change of the entries, or of the commit index, to the cache. */
