@@ -25,10 +25,10 @@
 mtype = {
     MIRROR_COMPARES_ORIGINS, ORIGIN_HAS_IDENTITY, HANDOVER_FOLLOWS_FENCE, HANDOVER_NEEDS_ALL,
     HANDOVER_NEEDS_NEW_TERM, PROMOTION_ADDS_ORIGIN, PROMOTION_RAISES_TERM, STANDBY_REFUSES_QUERY, FAILBACK_EXPORTS,
-    FAILBACK_CUTS_AT_BOTH, ONLY_MIRROR_COPIES_ORIGIN,
+    FAILBACK_CUTS_AT_BOTH, ONLY_MIRROR_COPIES_ORIGIN, RESUME_NEEDS_CANCELLATION,
     MIRROR_IS_PREFIX, GENERATION_HAS_ONE_HISTORY, SWITCHOVER_LOSES_NOTHING, ONE_WRITER, MEETING_FENCES,
     REJECTION_IS_TRUE, NO_SILENT_DISCARD,
-    MIRROR_REPEATS_LOSS, SWITCHOVER_RETURNS, BOTH_WRITE, FAILBACK_KEEPS_PREFIX
+    MIRROR_REPEATS_LOSS, SWITCHOVER_RETURNS, BOTH_WRITE, FAILBACK_KEEPS_PREFIX, CANCELLED_PRIMARY_RESUMES
 }
 hidden byte MIRROR_IS_PREFIX_HOLDS, GENERATION_HAS_ONE_HISTORY_HOLDS, SWITCHOVER_LOSES_NOTHING_HOLDS, ONE_WRITER_HOLDS;
 hidden byte MEETING_FENCES_HOLDS, REJECTION_IS_TRUE_HOLDS, NO_SILENT_DISCARD_HOLDS;
@@ -39,7 +39,7 @@ hidden byte itemIndex, commonLength, writeSet, isPrefix, newItem, logIndex;
 #define FIRST_ORIGIN 16
 #define IS_ORIGIN(item) ((item) >= FIRST_ORIGIN)
 
-/* The roles in the metadata. HANDING_OVER is a standby that offers its peer the next term. */
+/* The roles in the metadata. HANDING_OVER neither writes nor copies, and offers its peer the next term. */
 #define PRIMARY 0
 #define STANDBY 1
 #define HANDING_OVER 2
@@ -51,7 +51,7 @@ typedef Cluster {
     byte role;
     /* The role in which its unfenced owner works. */
     byte ownerRole;
-    /* Twice the number of changes of the primary, plus the cluster that is to be the primary. */
+    /* Twice the term's number, plus the cluster that is to be the primary, which breaks ties. */
     byte term;
     byte length;
     /* Its copy of the peer's last offer of a handover, which can be stale. */
@@ -74,7 +74,7 @@ byte generation[2];
 #define PEER cluster[1 - c]
 #define IS_SETTLED(c) (cluster[c].ownerRole == cluster[c].role)
 #define CAN_WRITE(c) (cluster[c].ownerRole == PRIMARY)
-#define IS_MIRROR(role) (role == STANDBY || role == HANDING_OVER)
+#define IS_MIRROR(role) (role == STANDBY)
 #define NEXT_TERM(term, primary) (2 * ((term) / 2 + 1) + (primary))
 #define IS_SAME_ORIGIN(a, b) (IS_ORIGIN(a) && IS_ORIGIN(b) && ((a) == (b) || !ENFORCES(ORIGIN_HAS_IDENTITY)))
 
@@ -230,7 +230,7 @@ proctype runCluster(byte c) {
         truncateLog();
         newItem = FIRST_ORIGIN + promotionCount + lossCount; appendNewItem();
         checkInvariants() }
-    /* START_SWITCHOVER */
+    /* START_SWITCHOVER. The standby's request can arrive at any later time. */
     :: d_step { OWN.role == PRIMARY && switchoverCount < MAX_SWITCHOVERS ->
         switchoverCount++;
         OWN.role = HANDING_OVER;
@@ -246,11 +246,25 @@ proctype runCluster(byte c) {
             generation[c] == OWN.offeredGeneration &&
             (OWN.length == OWN.offeredLength || !ENFORCES(HANDOVER_NEEDS_ALL)) ->
         completeHandover() }
-    /* PROMOTE, which also ends a switchover whose peer is lost. */
-    :: d_step { IS_MIRROR(OWN.role) && promotionCount < MAX_PROMOTIONS ->
+    /* CANCEL_SWITCHOVER. The standby gives the term after the offered one back to its peer. */
+    :: d_step { OWN.role == STANDBY && OWN.offeredTerm > OWN.term ->
+        OWN.term = NEXT_TERM(OWN.offeredTerm, 1 - c) }
+    /* RESUME */
+    :: d_step { OWN.role == HANDING_OVER &&
+            ((PEER.role == STANDBY && PEER.term == NEXT_TERM(OWN.term, c)) || !ENFORCES(RESUME_NEEDS_CANCELLATION)) ->
+        OWN.role = PRIMARY;
+        OWN.term = NEXT_TERM(OWN.term, c);
+        REACH_GOAL(CANCELLED_PRIMARY_RESUMES, true) }
+    /* FOLLOW: the peer has accepted the offer. */
+    :: d_step { OWN.role == HANDING_OVER && PEER.role == PRIMARY && PEER.term == OWN.term -> OWN.role = STANDBY }
+    /* ADOPT_TERM */
+    :: d_step { (OWN.role == STANDBY || OWN.role == FENCED) && PEER.role != HANDING_OVER && PEER.term / 2 > OWN.term / 2 ->
+        OWN.term = PEER.term }
+    /* PROMOTE, which also ends a switchover whose peer is lost. It passes the term of an offer that it has not seen. */
+    :: d_step { OWN.role != PRIMARY && OWN.role != PROMOTING && promotionCount < MAX_PROMOTIONS ->
         promotionCount++;
         OWN.role = PROMOTING;
-        OWN.term = (ENFORCES(PROMOTION_RAISES_TERM) -> NEXT_TERM(OWN.term, c) : OWN.term) }
+        OWN.term = (ENFORCES(PROMOTION_RAISES_TERM) -> NEXT_TERM(OWN.term + 2, c) : OWN.term) }
     /* ADD_ORIGIN. Each origin has an id of its own. */
     :: d_step { OWN.role == PROMOTING && IS_SETTLED(c) ->
         if
@@ -260,9 +274,12 @@ proctype runCluster(byte c) {
         OWN.role = PRIMARY;
         checkInvariants() }
     /* MEET */
-    :: d_step { OWN.role == PRIMARY && PEER.role == PRIMARY ->
-        CHECK(MEETING_FENCES, OWN.term != PEER.term);
-        OWN.role = (OWN.term < PEER.term -> FENCED : PRIMARY) }
+    :: d_step { OWN.role == PRIMARY && PEER.role == PRIMARY -> CHECK(MEETING_FENCES, OWN.term != PEER.term) }
+    /* YIELD */
+    :: d_step { (OWN.role == PRIMARY || OWN.role == HANDING_OVER) && (PEER.role == PRIMARY || PEER.role == PROMOTING) &&
+            OWN.term < PEER.term ->
+        OWN.role = FENCED;
+        OWN.term = PEER.term }
     /* FAIL_BACK. It also repairs a standby that has diverged. */
     :: d_step { (OWN.role == FENCED || IS_MIRROR(OWN.role)) && IS_SETTLED(c) && PEER.role == PRIMARY && OWN.term <= PEER.term ->
         failBack();
