@@ -119,3 +119,7 @@ A model that wrote none of them read the changes of the existing tests' assertio
 
 **Forwarded entries of a segment that the receiver's metadata does not list.** Any target can send them. Within the fault model, a target forwards only an owner's entry, unchanged, to the members that this owner has named for that segment.
 The receiver still checks its boot id, its fence and the next index, and a segment id has one writer. So it stores only what the owner would have sent. Only a malicious target can do harm, which the fault model excludes, and `docs/security.md` now says so.
+
+## `PromotionTest.ignoresOldPrimaryThatReturns`
+
+The old primary appended, created a stream and deleted one after the link had returned. It is now fenced by then, so it makes the same changes before the link returns, and the test also waits for the fence. Its assertions are unchanged.

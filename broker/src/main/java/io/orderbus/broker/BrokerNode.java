@@ -14,6 +14,7 @@ import io.orderbus.broker.owner.ordering.SessionTimeouts;
 import io.orderbus.broker.primary.PrimaryCluster;
 import io.orderbus.broker.primary.SettingsSync;
 import io.orderbus.broker.primary.StandbyMonitor;
+import io.orderbus.broker.primary.TermSync;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.role.BrokerCounters;
 import io.orderbus.broker.role.OffloadPacer;
@@ -84,7 +85,6 @@ public final class BrokerNode implements Node {
   private final BrokerContext context;
   private final StreamRegistry streams;
   private final DeletionFences deletionFences;
-  private final SettingsSync settingsSync;
   private final FeedServer feeds;
   private final DeletedStreamCleaner deletedStreamCleaner;
   private final InboundConnections connections;
@@ -149,7 +149,6 @@ public final class BrokerNode implements Node {
             metadata,
             peers::getIncarnation,
             config.tuning().getFeedWindowBytes());
-    settingsSync = new SettingsSync(primary, eventLoop, metadata, controllers);
     context =
         new BrokerContext(
             node,
@@ -174,7 +173,12 @@ public final class BrokerNode implements Node {
             loopMonitor,
             new BrokerCounters(),
             new NodeProblems(),
-            new StandbyMonitor(primary, settingsSync, metadata, controllers.getClock()));
+            new StandbyMonitor(
+                primary,
+                new SettingsSync(primary, eventLoop, metadata, controllers),
+                new TermSync(primary, eventLoop, metadata, controllers),
+                metadata,
+                controllers.getClock()));
     streams =
         new StreamRegistry(
             context,
@@ -419,13 +423,13 @@ public final class BrokerNode implements Node {
     public void handleMetadataUpdate(MetadataUpdate update) {
       // An update names this broker if its status has changed, as in a partition or a drain.
       hasNewStatus |= update.nodes().stream().anyMatch(node -> node.info().equals(context.self()));
+      connections.announceNewTerm();
       streams.applyUpdate(update);
       update.quotas().forEach(connections.getRegistry()::putQuota);
       connections.resumeDeferredRequests(update);
       connections.reportBrokersChange(update);
       feeds.handleMetadataUpdate(update);
-      settingsSync.handleMetadataUpdate(update);
-      context.standby().handleMetadataUpdate();
+      context.standby().handleMetadataUpdate(update);
       deletionFences.handleMetadataUpdate(update);
       deletedStreamCleaner.handleMetadataUpdate(update);
       checkDrained();

@@ -223,7 +223,7 @@ final class BrokerStream implements ServedStream {
     }
     metadata = newMetadata;
     context.log().setOffloadedIndex(metadata.offloadedIndex());
-    clients.setGapRecorded(metadata.findAttribute(Gap.class).isPresent());
+    clients.setReadOnly(metadata.isMirror() || metadata.findAttribute(Gap.class).isPresent());
     context.reader().expireFetches();
     BrokerContext broker = context.broker();
     standby = isStandby;

@@ -3,6 +3,7 @@ package io.orderbus.broker;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.feed.FeedServer;
 import io.orderbus.broker.owner.Owner;
+import io.orderbus.broker.primary.PrimaryCluster;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.session.ClientConnection;
 import io.orderbus.broker.session.ClientRegistry;
@@ -10,6 +11,7 @@ import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
+import io.orderbus.protocol.message.ClientMessage.AnnounceTerm;
 import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.ClientMessage.ProducerHeartbeat;
 import io.orderbus.protocol.message.Command.OpenProducer;
@@ -19,6 +21,8 @@ import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.ReplicationMessage.AppendRefused;
 import io.orderbus.protocol.message.ReplicationMessage.Follow;
 import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
@@ -36,8 +40,11 @@ final class InboundConnections implements ConnectionHandler {
   private final FeedServer feeds;
   private final ClientRegistry registry;
   private final ControlMessageQueue controlMessages;
+  private final ClusterMetadata metadata;
+  private final PrimaryCluster peer;
   private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
   private final BatchReader batchReader = new BatchReader();
+  private ClusterTerm announcedTerm = ClusterTerm.NONE;
 
   InboundConnections(
       BrokerContext broker,
@@ -46,6 +53,8 @@ final class InboundConnections implements ConnectionHandler {
       FeedServer feeds,
       AccessPolicy policy) {
     this.feeds = feeds;
+    this.metadata = broker.metadata();
+    this.peer = broker.standby().getPrimary();
     this.authorizer = new ClientAuthorizer(broker.eventLoop(), broker.metadata(), policy);
     long timeoutNanos = broker.config().failureTimeout().toNanos();
     this.registry =
@@ -96,6 +105,20 @@ final class InboundConnections implements ConnectionHandler {
     }
   }
 
+  /** Tells the clients if the term has changed. Call it before the streams apply an update. */
+  void announceNewTerm() {
+    if (metadata.getTerm().version() != announcedTerm.version()) {
+      announcedTerm = metadata.getTerm();
+      clients.keySet().forEach(this::announceTerm);
+    }
+  }
+
+  private void announceTerm(Connection connection) {
+    if (announcedTerm.version() > 0 && connection.supports(AnnounceTerm.class)) {
+      connection.send(AnnounceTerm.of(announcedTerm, peer.listAddresses()));
+    }
+  }
+
   private void authorizeSessions(Connection connection) {
     Objects.requireNonNull(clients.get(connection))
         .retainSessions(request -> authorizer.authorizeMessage(connection, request));
@@ -106,6 +129,7 @@ final class InboundConnections implements ConnectionHandler {
     switch (connection.getPeer().role()) {
       case CLIENT -> {
         clients.put(connection, registry.addConnection(connection, streams::findStream));
+        announceTerm(connection);
       }
       case BROKER -> {}
       case STORAGE, CONTROLLER -> connection.close("this address belongs to a broker");

@@ -105,6 +105,8 @@ final class RequestRouter {
         streams.getPeers().handleTestRequest(test);
         callback.accept(new Result.Done());
       }
+      case Command.RequestSwitchover switchover ->
+          broker.standby().getTerms().requestSwitchover(switchover, callback);
       case ListBatches list -> callback.accept(listBatches(list));
       case LookupStream lookup -> lookUpStream(lookup, callback);
       case TargetCommand command -> throw MalformedDataException.createUnexpected(command);
@@ -126,8 +128,21 @@ final class RequestRouter {
           Failure.createUnavailable(
               "broker %s does not own streamId=%d".formatted(broker.self().nodeId(), streamId)));
     } else {
-      streams.getOrCreateStream(streamId).getRole().execute(command, callback);
+      streams
+          .getOrCreateStream(streamId)
+          .getRole()
+          .execute(command, result -> callback.accept(rejectResultOfMirror(result)));
     }
+  }
+
+  /** This broker has announced a primary to its clients, and the owner can know another term. */
+  private Result rejectResultOfMirror(Result result) {
+    return broker.metadata().getTerm().isPrimary()
+            && (result instanceof Result.EndOffset end
+                ? end.isOfMirror()
+                : result instanceof Failure && result.equals(Failure.createStandbyRefusal()))
+        ? Failure.createUnavailable("the stream's owner is changing its role")
+        : result;
   }
 
   /** Committed batches never change within a generation, so a deposed owner may answer too. */
@@ -160,14 +175,14 @@ final class RequestRouter {
     switch (adminCommand) {
       case ControllerCommand command -> controllerCommands.executeCommand(command, callback);
       case DescribeCluster command -> clusterReads.describeCluster(command, callback);
-      case Command.PromoteStandby _
-          when broker.metadata().isStandby() && broker.standby().getPrimary().isAnswering() ->
-          callback.accept(
-              new Failure(
-                  ErrorCode.PRECONDITION_FAILED,
-                  "the primary still answers broker %s: stop it first, or both clusters would take appends"
-                      .formatted(broker.self().nodeId())));
-      // Until the first mirror exists, the controllers do not know that the cluster is a standby.
+      case Command.PromoteStandby _ ->
+          broker
+              .standby()
+              .getTerms()
+              .findPromotionRefusal()
+              .ifPresentOrElse(callback, () -> broker.controllers().call(adminCommand, callback));
+      // Until a broker has reached the primary, the controllers do not know that the cluster is a
+      // standby.
       case Command.CreateStream _, Command.CreateStreamInOrder _
           when broker.standby().getPrimary().isConfigured() && broker.metadata().isUnused() ->
           callback.accept(Failure.createStandbyRefusal());
@@ -198,6 +213,10 @@ final class RequestRouter {
     if (stream == null) {
       return new Failure(
           ErrorCode.STREAM_NOT_FOUND, "stream %s does not exist".formatted(lookup.name()));
+    }
+    if (stream.isMirror() && metadata.getTerm().isPrimary()) {
+      return Failure.createUnavailable(
+          "stream %s has not ended its generation after the promotion".formatted(lookup.name()));
     }
     BrokerRanking.Ranking ranking = rankings.getRanking(stream, lookup.zone());
     return new StreamRoute(

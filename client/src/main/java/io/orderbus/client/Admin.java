@@ -131,6 +131,16 @@ public interface Admin {
   CompletableFuture<Void> promoteStandbyAsync();
 
   /**
+   * Makes this standby cluster the primary, and its primary the standby. No record is lost, and
+   * producers and readers continue. The client must have only the standby's addresses. Fails with
+   * {@code PRECONDITION_FAILED} if the cluster is no standby, is behind, or has cancelled the
+   * switchover. After {@code UNAVAILABLE}, the switchover can still complete.
+   */
+  void switchOver();
+
+  CompletableFuture<Void> switchOverAsync();
+
+  /**
    * Moves the work of a broker or target to other nodes, and keeps it away across restarts. Returns
    * at once; {@link #getClusterStatus} shows the progress. Fails with {@code PRECONDITION_FAILED}
    * unless two zones have another active node of the same role.

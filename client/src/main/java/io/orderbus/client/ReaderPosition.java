@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
  *
  * <p>{@link #toString} returns a stable text form of ASCII characters, which {@link #parse} reads.
  *
- * @param incarnation identifies the cluster. A restored cluster has a new one.
+ * @param incarnation identifies the history of a cluster and its standby. A restore and a promotion
+ *     start a new one.
  * @param streamId distinguishes the streams that have had one name
  * @param generation the number of restores and accepted losses of the stream
  * @param offset of the next record to read

@@ -67,6 +67,11 @@ class StandbyIT {
     assertThat(standby.runClient("admin", "", "cluster", "promote", "--force").stderr())
         .contains("the primary still answers");
 
+    standby.runClient("admin", "", "cluster", "switchover").assertSuccess();
+    primary.waitForStatus("HEALTHY", "[standby]");
+    primary.runClient("admin", "", "cluster", "switchover").assertSuccess();
+    standby.waitForStatus("HEALTHY", "[standby]");
+
     primary.killServers();
     standby.waitForStatus("DEGRADED", "[standby_lagging] orders");
     assertThat(standby.consumeRecords(3)).isEqualTo("1\n2\n3\n");

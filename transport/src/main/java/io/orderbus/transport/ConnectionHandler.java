@@ -15,6 +15,9 @@ public interface ConnectionHandler {
    */
   void handleMessage(Connection connection, Message message);
 
+  /** The peer has answered, but the connection must not be used yet. It may open at any time. */
+  default void handleDeferral(Connection connection, String reason) {}
+
   /** The connection is writable again. */
   default void handleWritable(Connection connection) {}
 

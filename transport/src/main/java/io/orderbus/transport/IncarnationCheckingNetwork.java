@@ -90,6 +90,19 @@ public final class IncarnationCheckingNetwork implements Network {
     return network.getTimeoutFactor();
   }
 
+  /** Returns why a process of {@code localRole} and {@code incarnation} refuses {@code peer}. */
+  public static String describeConflict(
+      Identity peer, long peerIncarnation, Role localRole, long incarnation) {
+    return ("%s %s has incarnation=%s, and this %s has incarnation=%s: they belong to different"
+            + " clusters, one of which was created or restored after the other")
+        .formatted(
+            peer.role().formatName(),
+            peer.nodeId(),
+            Incarnation.format(peerIncarnation),
+            localRole.formatName(),
+            Incarnation.format(incarnation));
+  }
+
   private void announceIncarnation(Connection connection, long peerIncarnation) {
     if (peerIncarnations.put(connection, peerIncarnation) == null) {
       connection.send(new AnnounceIncarnation(incarnation));
@@ -100,16 +113,7 @@ public final class IncarnationCheckingNetwork implements Network {
     if (!Incarnation.conflict(incarnation, peerIncarnation)) {
       return false;
     }
-    Identity peer = connection.getPeer();
-    String reason =
-        ("%s %s has incarnation=%s, and this %s has incarnation=%s: they belong to different"
-                + " clusters, one of which was created or restored after the other")
-            .formatted(
-                peer.role().formatName(),
-                peer.nodeId(),
-                Incarnation.format(peerIncarnation),
-                localRole.formatName(),
-                Incarnation.format(incarnation));
+    String reason = describeConflict(connection.getPeer(), peerIncarnation, localRole, incarnation);
     log.logWarning(reason);
     connection.close(reason);
     return true;

@@ -74,6 +74,7 @@ public final class Link {
   /** When the latest failed dial began; empty if a later one has succeeded. */
   private OptionalLong failedDialStartNanos = OptionalLong.empty();
 
+  private boolean deferred;
   private boolean closed;
   private boolean standby;
   private String disconnectReason = CONNECTING;
@@ -131,13 +132,15 @@ public final class Link {
   }
 
   /**
-   * Returns false only if this link's latest result is a failed dial that began during the current
-   * connection of {@code reference}. An earlier dial may have met an outage of the local host.
+   * Returns false only if this link's latest result is a deferral, or a failed dial that began
+   * during the current connection of {@code reference}. An earlier dial may have met an outage of
+   * the local host.
    */
   public boolean mayBeReachable(Link reference) {
-    return !reference.connected
-        || failedDialStartNanos.isEmpty()
-        || failedDialStartNanos.getAsLong() - reference.connectNanos < 0;
+    return !deferred
+        && (!reference.connected
+            || failedDialStartNanos.isEmpty()
+            || failedDialStartNanos.getAsLong() - reference.connectNanos < 0);
   }
 
   public int getPendingCallCount() {
@@ -299,6 +302,7 @@ public final class Link {
         return;
       }
       connected = true;
+      deferred = false;
       connectNanos = eventLoop.getTimeNanos();
       failedDialStartNanos = OptionalLong.empty();
       redialBackoff.reset();
@@ -316,6 +320,12 @@ public final class Link {
     }
 
     @Override
+    public void handleDeferral(Connection source, String reason) {
+      deferred = true;
+      disconnectReason = reason;
+    }
+
+    @Override
     public void handleWritable(Connection writable) {
       listener.handleWritable();
     }
@@ -323,6 +333,7 @@ public final class Link {
     @Override
     public void handleClose(Connection source, String reason, boolean timedOut) {
       boolean wasConnected = connected;
+      deferred = false;
       connected = false;
       if (!wasConnected) {
         failedDialStartNanos = OptionalLong.of(dialStartNanos);

@@ -4,23 +4,29 @@ import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.SnapshotPart;
+import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.DescribeCluster;
 import io.orderbus.protocol.message.Command.ReadSnapshotPart;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Link;
+import io.orderbus.transport.Link.Dialing;
 import io.orderbus.transport.Network;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -30,13 +36,16 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 
 /**
  * A standby broker's copy of the primary's metadata, and its links to the primary's brokers. Both
  * clusters have one {@code cluster_id} and one authority, so only the incarnation tells them apart.
+ * An old primary reads its successor in the same way, and a promoted cluster its old primary.
  */
 public final class PrimaryCluster {
   private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
+  private static final long HANDOVER_POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
   private static final long POLL_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(5);
   private static final long PART_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(1);
   private static final long ANSWER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
@@ -44,10 +53,10 @@ public final class PrimaryCluster {
   private final EventLoop eventLoop;
   private final ClusterMetadata localMetadata;
   private final LongSupplier localIncarnation;
-  private final IncarnationCheckingNetwork network;
-  private final List<Address> addresses;
+  private final Network baseNetwork;
+  private final List<Address> configuredAddresses;
   private final int windowBytes;
-  private final ClusterMetadata metadata = new ClusterMetadata();
+  private final List<Runnable> readListeners = new ArrayList<>();
   private final List<IntConsumer> streamListeners = new ArrayList<>();
 
   /** They carry no entries, which would delay the metadata on a slow path. */
@@ -58,13 +67,25 @@ public final class PrimaryCluster {
 
   private final Map<String, PrimaryLink> linksByBrokerId = new TreeMap<>();
 
+  private IncarnationCheckingNetwork network;
+  private ClusterMetadata metadata = new ClusterMetadata();
+
+  /** The timer or the request of the next read. */
+  private Cancellable poll = Cancellable.NONE;
+
+  private boolean polling;
+
+  /** The version of the last term of this promoted cluster to which the peer has yielded. */
+  private long yieldedTermVersion;
+
   private int metadataLinkIndex;
   private boolean snapshotCopyRunning;
   private long lastReadNanos;
   private String readFailure = "";
 
   /**
-   * Starts to read the primary's metadata, unless {@code addresses} is empty.
+   * Starts to read the primary's metadata, unless {@code addresses} is empty. A later term can name
+   * more.
    *
    * @param network checks no incarnation
    * @param windowBytes the credit of each link
@@ -76,22 +97,53 @@ public final class PrimaryCluster {
       ClusterMetadata localMetadata,
       LongSupplier localIncarnation,
       int windowBytes) {
-    this.addresses = addresses;
+    this.configuredAddresses = addresses;
     this.eventLoop = eventLoop;
     this.localMetadata = localMetadata;
     this.localIncarnation = localIncarnation;
+    this.baseNetwork = network;
     this.network =
         new IncarnationCheckingNetwork(network, eventLoop, Role.BROKER, this::checkIncarnation);
     this.windowBytes = windowBytes;
     this.lastReadNanos = eventLoop.getTimeNanos();
-    if (isConfigured()) {
-      schedulePoll();
-    }
+    startPolls();
   }
 
-  /** Returns whether this broker's configuration names a primary, which a promotion overrides. */
+  /**
+   * Returns whether this broker has addresses of a primary, which the cluster's term may ignore.
+   */
   public boolean isConfigured() {
-    return !addresses.isEmpty() && !localMetadata.isPromoted();
+    return !configuredAddresses.isEmpty() || !localMetadata.getTerm().peerAddresses().isEmpty();
+  }
+
+  /** Returns whether this cluster is a standby, and the copy of the metadata is of its term. */
+  public boolean isFollowed() {
+    ClusterTerm term = localMetadata.getTerm();
+    return term.role() == ClusterRole.STANDBY
+        && network.getIncarnation() == term.peerIncarnation()
+        && metadata.getTerm().number() >= term.number();
+  }
+
+  /** Returns the primary's term, if that is an offer which this standby has not answered. */
+  public Optional<ClusterTerm> findOffer() {
+    return Optional.of(metadata.getTerm())
+        .filter(
+            term -> isFollowed() && term.isOfferTo(getLocalIncarnation(), localMetadata.getTerm()));
+  }
+
+  /** Starts or ends the reads, after this cluster's term has changed. */
+  public void handleTermChange() {
+    if (Incarnation.conflict(network.getIncarnation(), localMetadata.getTerm().peerIncarnation())
+        || !needsPolls()
+        || !listAddresses().stream().allMatch(this::hasMetadataLink)) {
+      closeLinks();
+    }
+    startPolls();
+  }
+
+  /** Calls {@code listener} after each successful read of the metadata. */
+  public void addReadListener(Runnable listener) {
+    readListeners.add(listener);
   }
 
   /** Returns whether the last read of the primary's metadata has succeeded, and is recent. */
@@ -106,7 +158,7 @@ public final class PrimaryCluster {
 
   /** Returns the primary's stream. It is committed state, and may be stale. */
   public Optional<StreamMetadata> findStream(int streamId) {
-    return metadata.findStream(streamId).filter(_ -> findMismatch().isEmpty());
+    return metadata.findStream(streamId).filter(_ -> isFollowed());
   }
 
   /** Starts a feed from the owner of {@code stream}, unless that has left the primary. */
@@ -126,7 +178,7 @@ public final class PrimaryCluster {
    */
   public boolean tryStartSnapshotCopy() {
     if (snapshotLinks.isEmpty()) {
-      addresses.forEach(address -> snapshotLinks.add(createLink(address)));
+      metadataLinks.forEach(link -> snapshotLinks.add(createLink(link.getLink().getAddress())));
     }
     if (snapshotCopyRunning
         || snapshotLinks.stream().noneMatch(link -> link.getLink().isConnected())) {
@@ -144,6 +196,10 @@ public final class PrimaryCluster {
    * Makes one attempt of the running copy, at the broker that answers the reads of the metadata.
    */
   public void readSnapshotPart(SnapshotPart part, Consumer<Result> callback) {
+    if (snapshotLinks.isEmpty()) {
+      eventLoop.execute(() -> callback.accept(Failure.createUnavailable("the term has changed")));
+      return;
+    }
     snapshotLinks
         .get(metadataLinkIndex)
         .getLink()
@@ -163,11 +219,8 @@ public final class PrimaryCluster {
     if (!isConfigured()) {
       return Optional.of("the broker's configuration has no key \"primary\"");
     }
-    if (!localMetadata.isStandby() && !localMetadata.isUnused()) {
+    if (localMetadata.getTerm().version() == 0 && !localMetadata.isUnused()) {
       return Optional.of("this cluster has streams of its own, so it cannot follow a primary");
-    }
-    if (Incarnation.conflict(network.getIncarnation(), localMetadata.getPrimaryIncarnation())) {
-      return Optional.of(describeOtherPrimary(network.getIncarnation()));
     }
     return Optional.empty();
   }
@@ -194,39 +247,94 @@ public final class PrimaryCluster {
     return network.getIncarnation();
   }
 
-  boolean hasDeletedStream(int streamId) {
-    return metadata.findDeletedStream(streamId).isPresent();
+  long getLocalIncarnation() {
+    return localIncarnation.getAsLong();
+  }
+
+  /** Returns the live copy, which is empty until a read succeeds. */
+  ClusterMetadata getMetadata() {
+    return metadata;
+  }
+
+  /** Sends {@code command} to the broker that answers the reads. Requires {@link #hasMetadata}. */
+  void sendCommand(AdminCommand command, Consumer<Result> callback) {
+    getMetadataLink().call(command, POLL_TIMEOUT_NANOS, callback);
   }
 
   private void checkIncarnation(long incarnation) {
-    if (incarnation == localIncarnation.getAsLong()) {
+    if (incarnation == getLocalIncarnation()) {
       throw new MalformedDataException("\"primary\" names a broker of the standby cluster itself");
     }
-    if (Incarnation.conflict(incarnation, localMetadata.getPrimaryIncarnation())) {
-      throw new MalformedDataException(describeOtherPrimary(incarnation));
+    long peerIncarnation = localMetadata.getTerm().peerIncarnation();
+    if (Incarnation.conflict(incarnation, peerIncarnation)) {
+      throw new MalformedDataException(
+          "the cluster at \"primary\" has incarnation=%s, but the streams are from incarnation=%s"
+              .formatted(Incarnation.format(incarnation), Incarnation.format(peerIncarnation)));
     }
   }
 
-  private String describeOtherPrimary(long incarnation) {
-    return "the cluster at \"primary\" has incarnation=%s, but the streams are from incarnation=%s"
-        .formatted(
-            Incarnation.format(incarnation),
-            Incarnation.format(localMetadata.getPrimaryIncarnation()));
+  /** A primary reads its peer only until that has yielded to its promotion. */
+  private boolean needsPolls() {
+    ClusterTerm term = localMetadata.getTerm();
+    return isConfigured()
+        && switch (term.role()) {
+          case PRIMARY -> localMetadata.isUnused();
+          case PROMOTED -> term.version() != yieldedTermVersion;
+          case HANDING_OVER, STANDBY, FENCED -> true;
+        };
+  }
+
+  /** Returns the configured addresses, and those that the peer has reported. */
+  public List<Address> listAddresses() {
+    return Stream.concat(
+            configuredAddresses.stream(), localMetadata.getTerm().peerAddresses().stream())
+        .distinct()
+        .toList();
+  }
+
+  private boolean hasMetadataLink(Address address) {
+    return metadataLinks.stream().anyMatch(link -> link.getLink().getAddress().equals(address));
   }
 
   private PrimaryLink createLink(Address address) {
     return new PrimaryLink(eventLoop, network, address, windowBytes);
   }
 
+  private void startPolls() {
+    if (!polling && needsPolls()) {
+      polling = true;
+      lastReadNanos = eventLoop.getTimeNanos();
+      poll = eventLoop.schedule(0, this::pollMetadata);
+    }
+  }
+
   private void schedulePoll() {
-    eventLoop.schedule(POLL_INTERVAL_NANOS, this::pollMetadata);
+    boolean isHandover =
+        findOffer().isPresent() || localMetadata.getTerm().role() == ClusterRole.HANDING_OVER;
+    poll =
+        eventLoop.schedule(
+            isHandover ? HANDOVER_POLL_INTERVAL_NANOS : POLL_INTERVAL_NANOS, this::pollMetadata);
+  }
+
+  /** Forgets the peer, since the next one can be another cluster. */
+  private void closeLinks() {
+    polling = false;
+    poll.cancel();
+    metadata = new ClusterMetadata();
+    network =
+        new IncarnationCheckingNetwork(baseNetwork, eventLoop, Role.BROKER, this::checkIncarnation);
+    metadataLinkIndex = 0;
+    for (Collection<PrimaryLink> links :
+        List.of(metadataLinks, snapshotLinks, linksByBrokerId.values())) {
+      List<PrimaryLink> closing = List.copyOf(links);
+      links.clear();
+      closing.forEach(PrimaryLink::close);
+    }
   }
 
   private void pollMetadata() {
-    if (!isConfigured()) {
-      metadataLinks.forEach(PrimaryLink::close);
-      snapshotLinks.forEach(PrimaryLink::close);
-      linksByBrokerId.values().forEach(PrimaryLink::close);
+    if (!needsPolls()) {
+      closeLinks();
       return;
     }
     // The check of the primary's incarnation needs this cluster's metadata.
@@ -236,13 +344,21 @@ public final class PrimaryCluster {
       return;
     }
     if (metadataLinks.isEmpty()) {
-      addresses.forEach(address -> metadataLinks.add(createLink(address)));
+      listAddresses().forEach(address -> metadataLinks.add(createLink(address)));
     }
-    for (int count = 0; count < addresses.size() && !getMetadataLink().isConnected(); count++) {
+    // The old primary can be gone for good. Of all brokers' dials, one suffices to fence it.
+    Dialing dialing =
+        localMetadata.getTerm().role() == ClusterRole.PROMOTED ? Dialing.SLOWLY : Dialing.PROMPTLY;
+    metadataLinks.forEach(link -> link.getLink().setDialing(dialing));
+    for (int count = 0; count < metadataLinks.size() && !getMetadataLink().isConnected(); count++) {
       selectNextMetadataLink();
     }
-    getMetadataLink()
-        .call(new DescribeCluster(metadata.getVersion()), POLL_TIMEOUT_NANOS, this::handleMetadata);
+    poll =
+        getMetadataLink()
+            .call(
+                new DescribeCluster(metadata.getVersion()),
+                POLL_TIMEOUT_NANOS,
+                this::handleMetadata);
   }
 
   private Link getMetadataLink() {
@@ -250,19 +366,24 @@ public final class PrimaryCluster {
   }
 
   private void selectNextMetadataLink() {
-    metadataLinkIndex = (metadataLinkIndex + 1) % addresses.size();
+    metadataLinkIndex = (metadataLinkIndex + 1) % metadataLinks.size();
   }
 
   private void handleMetadata(Result result) {
-    schedulePoll();
     if (result instanceof ClusterDescribed described) {
       lastReadNanos = eventLoop.getTimeNanos();
       readFailure = "";
       applyUpdate(described.update());
+      ClusterTerm term = localMetadata.getTerm();
+      if (!metadata.getTerm().isPrimary() && metadata.getTerm().number() >= term.number()) {
+        yieldedTermVersion = term.version();
+      }
+      readListeners.forEach(Runnable::run);
     } else {
       readFailure = result instanceof Failure failure ? failure.message() : "unexpected result";
       selectNextMetadataLink();
     }
+    schedulePoll();
   }
 
   private void applyUpdate(MetadataUpdate update) {

@@ -7,6 +7,7 @@ import io.orderbus.protocol.message.Command.PutMirror;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
@@ -21,6 +22,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /**
  * Repeats the primary's creations, deletions and settings of streams in the standby. Every broker
@@ -59,9 +61,15 @@ public final class SettingsSync {
   }
 
   public void handleMetadataUpdate(MetadataUpdate update) {
-    if (primary.isConfigured()) {
+    if (localMetadata.getTerm().role() == ClusterRole.STANDBY) {
       update.streams().forEach(stream -> compareStream(stream.streamId()));
     }
+  }
+
+  /** Compares all streams, whose changes it has ignored while the clusters' terms differed. */
+  void compareAllStreams() {
+    Stream.concat(localMetadata.getStreams().stream(), primary.getMetadata().getStreams().stream())
+        .forEach(stream -> compareStream(stream.streamId()));
   }
 
   /** Returns why a change of the primary has not been repeated for {@code timeoutNanos}. */
@@ -111,12 +119,12 @@ public final class SettingsSync {
 
   private Optional<AdminCommand> findCommand(int streamId) {
     StreamMetadata local = localMetadata.findStream(streamId).orElse(null);
-    if (primary.findMismatch().isPresent()
+    if (!primary.isFollowed()
         || localMetadata.findDeletedStream(streamId).isPresent()
         || (local != null && local.isDeleting())) {
       return Optional.empty();
     }
-    if (local != null && primary.hasDeletedStream(streamId)) {
+    if (local != null && primary.getMetadata().findDeletedStream(streamId).isPresent()) {
       return Optional.of(new DeleteMirror(localMetadata.getVersion(), streamId));
     }
     return primary
@@ -128,14 +136,15 @@ public final class SettingsSync {
                     /* baseVersion= */ 0,
                     streamId,
                     source.name(),
-                    primary.getIncarnation(),
+                    localMetadata.getTerm().number(),
                     source.version(),
                     source.getRetention().maxAgeMillis(),
                     source.getPreferredZone(),
                     Origin.countSkips(source.getOrigins())));
   }
 
-  private static boolean hasNewerSettings(StreamMetadata source, StreamMetadata local) {
+  /** Returns whether the mirror {@code local} has yet to get settings of {@code source}. */
+  public static boolean hasNewerSettings(StreamMetadata source, StreamMetadata local) {
     Mirror mirror = local.findAttribute(Mirror.class).orElseThrow();
     return source.version() > mirror.settingsVersion()
         && (source.getRetention().maxAgeMillis() != local.getRetention().maxAgeMillis()

@@ -4,6 +4,7 @@ import io.orderbus.node.ClusterClock;
 import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.statistics.StreamStatistics.Lag;
 import java.time.Duration;
 import java.util.HashMap;
@@ -21,7 +22,7 @@ import java.util.function.Consumer;
 public final class StandbyMonitor {
   /** A mirror that this broker owns. */
   public interface Member {
-    /** The stream's metadata has changed in the primary, or this cluster was promoted. */
+    /** The stream's metadata has changed in the primary, or the term of either cluster. */
     void handlePrimaryChange();
 
     Lag computeLag();
@@ -38,19 +39,28 @@ public final class StandbyMonitor {
 
   private final PrimaryCluster primary;
   private final SettingsSync settings;
+  private final TermSync terms;
   private final ClusterMetadata metadata;
   private final ClusterClock clock;
   private final Map<Integer, Member> membersByStreamId = new HashMap<>();
   private final Set<Member> laggingMembers = new LinkedHashSet<>();
 
-  private boolean promotionAnnounced;
+  // The versions of both clusters' terms that the members have seen.
+  private long termVersion;
+  private long peerTermVersion;
 
   public StandbyMonitor(
-      PrimaryCluster primary, SettingsSync settings, ClusterMetadata metadata, ClusterClock clock) {
+      PrimaryCluster primary,
+      SettingsSync settings,
+      TermSync terms,
+      ClusterMetadata metadata,
+      ClusterClock clock) {
     this.primary = primary;
     this.settings = settings;
     this.metadata = metadata;
     this.clock = clock;
+    this.terms = terms;
+    primary.addReadListener(this::handleTerms);
     primary.addStreamListener(
         streamId ->
             Optional.ofNullable(membersByStreamId.get(streamId))
@@ -70,9 +80,25 @@ public final class StandbyMonitor {
     return primary;
   }
 
-  public void handleMetadataUpdate() {
-    if (metadata.isPromoted() && !promotionAnnounced) {
-      promotionAnnounced = true;
+  public TermSync getTerms() {
+    return terms;
+  }
+
+  public void handleMetadataUpdate(MetadataUpdate update) {
+    if (metadata.getTerm().version() != termVersion) {
+      primary.handleTermChange();
+      handleTerms();
+    }
+    settings.handleMetadataUpdate(update);
+    terms.handleMetadataUpdate();
+  }
+
+  private void handleTerms() {
+    long newPeerVersion = primary.getMetadata().getTerm().version();
+    if (metadata.getTerm().version() != termVersion || newPeerVersion != peerTermVersion) {
+      termVersion = metadata.getTerm().version();
+      peerTermVersion = newPeerVersion;
+      settings.compareAllStreams();
       membersByStreamId.values().forEach(Member::handlePrimaryChange);
     }
   }
@@ -111,9 +137,30 @@ public final class StandbyMonitor {
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
-    if (!primary.isConfigured() && !metadata.isStandby()) {
-      return;
+    switch (metadata.getTerm().role()) {
+      case PRIMARY -> {
+        if (metadata.getTerm().version() == 0 && primary.isConfigured()) {
+          reportReplication(sink);
+        }
+      }
+      case PROMOTED -> {}
+      case STANDBY -> reportReplication(sink);
+      case HANDING_OVER ->
+          sink.accept(
+              ReportedProblem.ofNode(
+                  Kind.STANDBY_STOPPED,
+                  "takes no appends until the standby has accepted or cancelled the switchover.",
+                  "Check the standby, and the network to it. If it is lost, run here: orderbus cluster promote"));
+      case FENCED ->
+          sink.accept(
+              ReportedProblem.ofNode(
+                  Kind.STANDBY_STOPPED,
+                  "part of a fenced cluster: the other one was promoted. This one may have acknowledged records that the other lacks.",
+                  "Read those records from this cluster, and then replace it with an empty standby."));
     }
+  }
+
+  private void reportReplication(Consumer<ReportedProblem> sink) {
     Optional<String> mismatch = primary.findMismatch();
     if (mismatch.isPresent()) {
       sink.accept(
@@ -154,8 +201,10 @@ public final class StandbyMonitor {
           "gets the primary's entries over %d s late, or the clusters' clocks differ by that much."
               .formatted(MAX_LAG.toSeconds()));
     }
-    return settings
-        .findLastingFailure(MAX_LAG.toNanos())
+    return terms
+        .findRefusal()
+        .filter(_ -> metadata.isUnused())
+        .or(() -> settings.findLastingFailure(MAX_LAG.toNanos()))
         .map("cannot repeat a change of the primary's streams: %s."::formatted);
   }
 

@@ -250,7 +250,7 @@ final class ProducerSession implements Producer.Observer {
           case OVERLOADED -> SuspendReason.OVERLOADED;
           case AVAILABLE -> throttleTimer == null ? null : SuspendReason.OVERLOADED;
         };
-    if (stream.getClients().isGapRecorded()) {
+    if (stream.getClients().isReadOnly()) {
       reason = SuspendReason.UNAVAILABLE;
     }
     if (!caughtUp || log.getProducers().findOpen(producerEpoch) == null) {

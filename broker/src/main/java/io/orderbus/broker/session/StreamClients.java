@@ -35,7 +35,7 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
   private final Runnable onStateChange;
   private @Nullable SpreadDeliveries spreadDeliveries;
   private Availability availability = Availability.UNAVAILABLE;
-  private boolean gapRecorded;
+  private boolean readOnly;
 
   /**
    * Changes with {@link #sessionsByEpoch}, and so invalidates the observers in the producer table.
@@ -113,16 +113,16 @@ public final class StreamClients implements StreamLog.Listener, StreamRole.Liste
     updateSubscriptions();
   }
 
-  /** Suspends the producers while the stream's metadata has a gap. */
-  public void setGapRecorded(boolean recorded) {
-    if (gapRecorded != recorded) {
-      gapRecorded = recorded;
+  /** Suspends the producers while the stream is a mirror, or its metadata has a gap. */
+  public void setReadOnly(boolean isReadOnly) {
+    if (readOnly != isReadOnly) {
+      readOnly = isReadOnly;
       updateSessions();
     }
   }
 
-  boolean isGapRecorded() {
-    return gapRecorded;
+  boolean isReadOnly() {
+    return readOnly;
   }
 
   /** Reports to each reader whether this broker can deliver to it. */

@@ -14,6 +14,7 @@ import picocli.CommandLine.Command;
       CertificateCommand.class,
       StatusCommand.class,
       FinalizeUpgradeCommand.class,
+      SwitchoverCommand.class,
       PromoteCommand.class,
     },
     footer = "%nExample:%n  ./orderbus cluster status --local /tmp/bus")

@@ -36,7 +36,7 @@ final class PromoteCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     force.requireConfirmation(
         "The records that this standby has not copied would be lost, and new records would reuse their offsets."
-            + " Nothing stops the old primary from taking appends too, so it must never start again as it is.");
+            + " The old primary takes appends too until this cluster reaches it, so stop it first.");
     try (OrderbusClient client = cluster.createClient()) {
       Admin admin = client.getAdmin();
       admin.promoteStandby();
@@ -65,7 +65,7 @@ final class PromoteCommand implements Callable<Integer> {
     return stream.mirror() || !stream.takeoverComplete();
   }
 
-  private static Optional<String> findPendingWork(List<StreamDescription> streams) {
+  static Optional<String> findPendingWork(List<StreamDescription> streams) {
     long pendingCount = streams.stream().filter(PromoteCommand::isPending).count();
     return pendingCount == 0
         ? Optional.empty()

@@ -472,8 +472,11 @@ final class BrokerSelector {
   }
 
   private void attachSession(BrokerLink broker, long nowNanos) {
-    sessions.put(broker, new Session(nowNanos));
-    owner.attach(broker);
+    // In another history, the route's generation can have other records.
+    if (route.findEnd() == null) {
+      sessions.put(broker, new Session(nowNanos));
+      owner.attach(broker);
+    }
   }
 
   private void detachSession(BrokerLink broker) {

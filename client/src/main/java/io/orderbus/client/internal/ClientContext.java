@@ -5,10 +5,7 @@ import io.orderbus.client.internal.snapshot.DefaultSnapshotStore;
 import io.orderbus.client.internal.write.MemoryBudget;
 import io.orderbus.client.internal.write.WriteRing;
 import io.orderbus.protocol.Limits;
-import io.orderbus.protocol.metadata.Incarnation;
-import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.EventLoop;
-import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Network;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -26,14 +23,12 @@ final class ClientContext {
   private final OperationRunner operations;
   private final OpenQueue opens;
   private final SessionTable sessions = new SessionTable();
+  private final ClusterSelectingNetwork peers;
   private final BrokerPool brokers;
   private final RouteTable routes;
   private final DefaultSnapshotStore snapshots;
   private @Nullable WriteRing writeRing;
   private MemoryBudget.@Nullable ClientBuffers buffers;
-
-  /** A broker announces it before any route. */
-  private long incarnation = Incarnation.UNKNOWN;
 
   ClientContext(
       ClientConfig config, EventLoop eventLoop, Network network, MemoryBudget memoryBudget) {
@@ -42,13 +37,13 @@ final class ClientContext {
     this.eventLoop = eventLoop;
     this.operations = new OperationRunner(eventLoop, config.requestTimeout().toNanos());
     this.opens = new OpenQueue(eventLoop);
-    Network peers =
-        new IncarnationCheckingNetwork(
-            network, eventLoop, Role.CLIENT, adopted -> incarnation = adopted);
+    this.peers =
+        new ClusterSelectingNetwork(
+            network, eventLoop, config.bootstrap(), this::handleSelectionChange);
     this.brokers = new BrokerPool(eventLoop, peers, config.bootstrap(), sessions);
     this.routes =
         new RouteTable(
-            eventLoop, brokers, sessions.getRouteChanges(), config.zone(), () -> incarnation);
+            eventLoop, brokers, sessions.getRouteChanges(), config.zone(), peers::getHistoryId);
     this.snapshots =
         new DefaultSnapshotStore(
             eventLoop, peers, new SnapshotServices(operations, routes), config.requestTimeout());
@@ -60,7 +55,8 @@ final class ClientContext {
 
   /** Returns the position of {@code offset} in the history to which {@code route} is bound. */
   ReaderPosition createPosition(Route route, long offset) {
-    return new ReaderPosition(incarnation, route.getStreamId(), route.getGeneration(), offset);
+    return new ReaderPosition(
+        peers.getHistoryId(), route.getStreamId(), route.getGeneration(), offset);
   }
 
   EventLoop getEventLoop() {
@@ -121,6 +117,18 @@ final class ClientContext {
   void releaseMemory() {
     if (buffers != null) {
       memoryBudget.removeClient(buffers);
+    }
+  }
+
+  private void handleSelectionChange(boolean isOtherCluster, boolean isOtherHistory) {
+    routes.handleSelectionChange(isOtherHistory);
+    sessions.resumeAllTicks();
+    if (isOtherHistory) {
+      // The producers and readers end before a broker of that history can answer them.
+      sessions.handleTick(eventLoop.getTimeNanos());
+    }
+    if (isOtherCluster) {
+      operations.failClusterOperations();
     }
   }
 

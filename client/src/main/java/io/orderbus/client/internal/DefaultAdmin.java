@@ -6,6 +6,7 @@ import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.StreamDescription;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.InspectCluster.Requirement;
 import io.orderbus.protocol.message.ErrorCode;
@@ -57,7 +58,7 @@ final class DefaultAdmin implements Admin {
   @Override
   public CompletableFuture<Void> createStreamAsync(String streamName) {
     Limits.checkName("stream name", streamName);
-    return operations.submit(
+    return operations.submitToCluster(
         operation ->
             operation.callWithin(
                 operation.getRemainingNanos(),
@@ -129,7 +130,7 @@ final class DefaultAdmin implements Admin {
 
   @Override
   public CompletableFuture<ClusterStatus> getClusterStatusAsync() {
-    return operations.submit(operation -> inspectCluster(operation, Requirement.LEADER));
+    return operations.submitToCluster(operation -> inspectCluster(operation, Requirement.LEADER));
   }
 
   @Override
@@ -288,6 +289,37 @@ final class DefaultAdmin implements Admin {
   }
 
   @Override
+  public void switchOver() {
+    operations.awaitResult(this::switchOverAsync);
+  }
+
+  @Override
+  public CompletableFuture<Void> switchOverAsync() {
+    return operations.submitToCluster(
+        operation ->
+            operation.call(
+                context.getBrokers()::getBrokers,
+                new Command.InspectCluster(0, Requirement.LEADER),
+                Result.ClusterInspected.class,
+                inspected -> requestSwitchover(operation, inspected.report())));
+  }
+
+  /** A standby that is behind would stall the appends, and then cancel the switchover. */
+  private void requestSwitchover(Operation<Void> operation, ClusterReport report) {
+    ClusterStatuses.toStatus(report).problems().stream()
+        .filter(problem -> problem.kind().startsWith("standby_"))
+        .findFirst()
+        .ifPresentOrElse(
+            problem ->
+                operation.fail(
+                    Code.PRECONDITION_FAILED,
+                    "the cluster cannot take over while its status shows " + problem.kind()),
+            () ->
+                executeCommand(
+                    operation, new Command.RequestSwitchover(report.metadata().version())));
+  }
+
+  @Override
   public void drainNode(String nodeId) {
     operations.awaitResult(() -> drainNodeAsync(nodeId));
   }
@@ -337,7 +369,7 @@ final class DefaultAdmin implements Admin {
       String controllerId, boolean acceptDataLoss) {
     Limits.checkName("controller id", controllerId);
     Command command = new Command.DeclareControllerLost(controllerId, acceptDataLoss);
-    return operations.submit(operation -> executeCommand(operation, command));
+    return operations.submitToCluster(operation -> executeCommand(operation, command));
   }
 
   @Override
@@ -430,7 +462,7 @@ final class DefaultAdmin implements Admin {
 
   private <T> CompletableFuture<T> readCluster(
       BiConsumer<Operation<T>, ClusterDescription> action) {
-    return operations.submit(
+    return operations.submitToCluster(
         operation ->
             readPages(operation, 0, new TreeMap<>(), cluster -> action.accept(operation, cluster)));
   }
@@ -464,7 +496,7 @@ final class DefaultAdmin implements Admin {
 
   private <T> CompletableFuture<T> readMetadata(
       Command.DescribeCluster command, BiConsumer<Operation<T>, Result.ClusterDescribed> action) {
-    return operations.submit(
+    return operations.submitToCluster(
         operation ->
             operation.call(
                 context.getBrokers()::getBrokers,

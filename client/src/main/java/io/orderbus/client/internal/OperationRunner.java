@@ -25,6 +25,7 @@ final class OperationRunner {
   private final long timeoutNanos;
   private final Queue<Runnable> submitted = new ConcurrentLinkedQueue<>();
   private final Set<Operation<?>> running = new LinkedHashSet<>();
+  private final Set<Operation<?>> clusterOperations = new LinkedHashSet<>();
   private volatile @Nullable String closeMessage;
 
   /** Call this on the event loop's thread. */
@@ -42,7 +43,10 @@ final class OperationRunner {
   <T> CompletableFuture<T> submit(Consumer<Operation<T>> action) {
     Operation<T> operation =
         new Operation<>(
-            eventLoop, createFuture(), eventLoop.getTimeNanos() + timeoutNanos, running::remove);
+            eventLoop,
+            createFuture(),
+            eventLoop.getTimeNanos() + timeoutNanos,
+            this::removeOperation);
     submitted.add(() -> startOperation(operation, action));
     // A stopped loop drops tasks. Either close() sees the queued operation, or this sees the
     // message.
@@ -52,6 +56,24 @@ final class OperationRunner {
       startSubmitted();
     }
     return operation.getFuture();
+  }
+
+  /** The same for an operation that must not continue in another cluster. */
+  <T> CompletableFuture<T> submitToCluster(Consumer<Operation<T>> action) {
+    return submit(
+        operation -> {
+          clusterOperations.add(operation);
+          action.accept(operation);
+        });
+  }
+
+  /** Fails those operations, after the client has moved to another cluster. */
+  void failClusterOperations() {
+    for (Operation<?> operation : List.copyOf(clusterOperations)) {
+      operation.fail(
+          Code.UNAVAILABLE,
+          "another cluster has become the primary; the command may have taken effect");
+    }
   }
 
   /** Starts an operation and returns its result, or throws its exception. */
@@ -124,6 +146,11 @@ final class OperationRunner {
     closeMessage = message;
     startSubmitted();
     List.copyOf(running).forEach(operation -> operation.fail(Code.CLOSED, message));
+  }
+
+  private void removeOperation(Operation<?> operation) {
+    running.remove(operation);
+    clusterOperations.remove(operation);
   }
 
   private void startSubmitted() {

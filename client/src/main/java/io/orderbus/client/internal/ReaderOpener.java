@@ -129,7 +129,7 @@ final class ReaderOpener {
         saved.streamId() != current.streamId()
             ? "belongs to another stream, such as a deleted one of this name"
             : saved.incarnation() != current.incarnation()
-                ? "belongs to another cluster, such as the one before a restore"
+                ? "belongs to another cluster, such as the one before a restore or a promotion"
                 : "belongs to another generation, such as the one before a restore or an accepted loss";
     return ("position %s %s, so its offset can name another record of stream \"%s\", which has"
             + " start_offset=%d and resumed_offsets=%s")

@@ -135,6 +135,25 @@ final class Route {
     end = new End(Code.STREAM_NOT_FOUND, "stream \"%s\" was deleted".formatted(lookup.name()));
   }
 
+  void markHistoryEnded() {
+    if (end == null) {
+      end =
+          new End(
+              Code.DATA_LOST,
+              "stream \"%s\" continues after a promotion or a standby's accepted loss, so its offsets can name other records"
+                  .formatted(lookup.name()));
+    }
+  }
+
+  /** Makes a refresh due, at a cluster that has other brokers and metadata versions. */
+  void forgetVersions() {
+    metadataVersion = 0;
+    changedVersion = 0;
+    changeCount++;
+    lastRefreshNanos = eventLoop.getTimeNanos() - MAX_DELAY_FACTOR * REFRESH_INTERVAL_NANOS;
+    markStale();
+  }
+
   /** Takes the result of a lookup. One from a broker with older metadata is ignored. */
   void applyLookup(Result result) {
     if (result instanceof Result.StreamRoute route) {

@@ -26,6 +26,11 @@ final class RouteChanges {
         && route.equals(routesByStreamId.get(route.getStreamId()));
   }
 
+  /** Each cluster has metadata versions of its own. */
+  void forgetVersions() {
+    brokersVersion = 0;
+  }
+
   void handleRouteChange(RouteChanged change) {
     Route route = routesByStreamId.get(change.streamId());
     if (route != null) {

@@ -23,7 +23,7 @@ final class RouteTable {
   private final RouteChanges changes;
   private final BrokerPool brokers;
   private final String zone;
-  private final LongSupplier incarnation;
+  private final LongSupplier historyId;
   private final Map<String, Route> routes = new LinkedHashMap<>();
   private long lastSweepNanos;
 
@@ -32,13 +32,13 @@ final class RouteTable {
       BrokerPool brokers,
       RouteChanges changes,
       String zone,
-      LongSupplier incarnation) {
+      LongSupplier historyId) {
     this.eventLoop = eventLoop;
     this.brokers = brokers;
     this.changes = changes;
     this.lastSweepNanos = eventLoop.getTimeNanos();
     this.zone = zone;
-    this.incarnation = incarnation;
+    this.historyId = historyId;
   }
 
   /**
@@ -95,12 +95,18 @@ final class RouteTable {
           }
           var start =
               new ReaderPosition(
-                  incarnation.getAsLong(),
+                  historyId.getAsLong(),
                   result.streamId(),
                   result.generation(),
                   result.startOffset());
           callback.accept(route, new StreamHistory(start, result.resumedOffsets()));
         });
+  }
+
+  /** The client now uses another cluster, or its cluster has started another history. */
+  void handleSelectionChange(boolean isOtherHistory) {
+    changes.forgetVersions();
+    routes.values().forEach(isOtherHistory ? Route::markHistoryEnded : Route::forgetVersions);
   }
 
   /** Drops unused routes, whose number would lengthen the delays of every failover. */

@@ -6,11 +6,12 @@ import io.orderbus.controller.state.Change.AssignOwner;
 import io.orderbus.controller.state.Change.UpdateNode;
 import io.orderbus.controller.state.Change.UpdateStream;
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.Command.AcceptLoss;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Command.CreateStreamInOrder;
 import io.orderbus.protocol.message.Command.OperatorCommand;
-import io.orderbus.protocol.message.Command.PromoteStandby;
 import io.orderbus.protocol.message.Command.PutMirror;
+import io.orderbus.protocol.message.Command.TermCommand;
 import io.orderbus.protocol.message.ControllerMessage.ProposeChange;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
@@ -18,6 +19,7 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.StreamCreated;
 import io.orderbus.protocol.metadata.ClientQuota;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeMetadata;
@@ -43,7 +45,7 @@ public final class ClusterState {
           this::decideCreation,
           this::getStreamLimit,
           this::isBudgetExhaustedSince,
-          () -> creations.getLastStreamId() + 1);
+          this::createTermTransitions);
 
   private long incarnation = Incarnation.UNKNOWN;
   private long lastCommandVersion;
@@ -105,7 +107,7 @@ public final class ClusterState {
         metadata.raiseFeatureLevel(initialize.featureLevel());
       }
     }
-    computeUpdate(change).ifPresent(update -> applyUpdate(change, update));
+    computeUpdate(change).ifPresent(update -> applyUpdate(change, separateHistory(change, update)));
   }
 
   private void applyUpdate(Change change, MetadataUpdate update) {
@@ -138,7 +140,7 @@ public final class ClusterState {
     switch (command) {
       case CreateStreamInOrder create -> creations.addCreation(create.creation().nonce());
       case PutMirror put -> creations.raiseLastStreamId(put.streamId());
-      case PromoteStandby _ -> creations.addCreation(/* nonce= */ 0);
+      case TermCommand _ -> creations.raiseLastStreamId(metadata.getTerm().lastStreamId());
       default -> {}
     }
   }
@@ -171,7 +173,7 @@ public final class ClusterState {
    * success is final in a stale state, since a deletion frees a name.
    */
   public Optional<Result> findResult(CreateStream command) {
-    if (metadata.isStandby()) {
+    if (!metadata.getTerm().isPrimary()) {
       return Optional.of(Failure.createStandbyRefusal());
     }
     Optional<StreamMetadata> existing = metadata.findStream(command.name());
@@ -232,6 +234,25 @@ public final class ClusterState {
   /** Returns the limit at {@code version}, so that a refused creation stays refused. */
   private int getStreamLimit(long version) {
     return hadLevel4(version) ? Limits.MAX_STREAMS : Limits.MAX_STREAMS_AT_LEVEL_3;
+  }
+
+  private TermTransitions createTermTransitions(long version) {
+    return new TermTransitions(metadata, incarnation, creations.getLastStreamId(), version);
+  }
+
+  /** A standby's own loss starts a generation that its primary does not have. */
+  private MetadataUpdate separateHistory(Change change, MetadataUpdate update) {
+    if (metadata.getTerm().isPrimary()) {
+      return update;
+    }
+    boolean isLoss =
+        change instanceof Change.AcceptMetadataLoss
+            || (change instanceof ApplyCommandInOrder(AcceptLoss _)
+                && update.streams().getFirst().isLossAccepted());
+    return isLoss
+        ? update.withTerm(
+            TermTransitions.startHistory(metadata.getTerm(), incarnation, update.version()))
+        : update;
   }
 
   /** Precedes the update of the metadata to {@code node}. */
@@ -332,6 +353,10 @@ public final class ClusterState {
       case Decision.PutStream(StreamMetadata stream) -> Optional.of(toUpdate(stream));
       case Decision.PutNode(NodeMetadata node) -> Optional.of(toUpdate(node));
       case Decision.PutQuota(ClientQuota quota) -> Optional.of(toUpdate(quota));
+      case Decision.PutTerm(ClusterTerm term, List<StreamMetadata> streams) ->
+          Optional.of(
+              new MetadataUpdate(metadata.getVersion(), term.version(), List.of(), streams)
+                  .withTerm(term));
     };
   }
 

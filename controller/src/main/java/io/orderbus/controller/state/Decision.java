@@ -3,8 +3,10 @@ package io.orderbus.controller.state;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClientQuota;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.List;
 
 /** What an operator's command does in one state of the cluster. */
 sealed interface Decision {
@@ -15,6 +17,9 @@ sealed interface Decision {
 
   /** The command replaces a stream. */
   record PutStream(StreamMetadata stream) implements Decision {}
+
+  /** The command replaces the cluster's term, and {@code streams} in the same change. */
+  record PutTerm(ClusterTerm term, List<StreamMetadata> streams) implements Decision {}
 
   /** The command replaces a node. */
   record PutNode(NodeMetadata node) implements Decision {}

@@ -6,14 +6,18 @@ import io.orderbus.protocol.message.Command.PutMirror;
 import io.orderbus.protocol.message.StreamChange.AdvanceMirrorPhase;
 import io.orderbus.protocol.message.StreamChange.AdvanceRetainedStart;
 import io.orderbus.protocol.message.StreamChange.CommitCopiedSnapshot;
+import io.orderbus.protocol.message.StreamChange.ConfirmHandover;
 import io.orderbus.protocol.message.StreamChange.EndGeneration;
 import io.orderbus.protocol.message.StreamChange.FollowSnapshots;
 import io.orderbus.protocol.message.StreamChange.MirrorChange;
 import io.orderbus.protocol.message.StreamChange.RestartMirror;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.StreamAttribute;
+import io.orderbus.protocol.metadata.StreamAttribute.ConfirmedHandover;
 import io.orderbus.protocol.metadata.StreamAttribute.GenerationEnd;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror.Phase;
@@ -28,20 +32,19 @@ import java.util.Optional;
 
 /** Decides the changes of the streams of a standby cluster. See journal/standby.md. */
 final class MirrorTransitions {
-  private static final int FEATURE_LEVEL = 4;
-
   /** A promotion passes the old primary's known generations, and this many further ones. */
   private static final int PROMOTION_SKIP_COUNT = 64;
 
+  /** The old primary may have assigned ids that the promoted stream has not seen. */
+  private static final long SKIPPED_SNAPSHOT_ID_COUNT = 1_000_000;
+
   private MirrorTransitions() {}
 
-  /** The first stream of a cluster decides whether it is a standby, and of which primary. */
   static Decision putMirror(ClusterMetadata metadata, PutMirror command, long version) {
-    if (metadata.getFeatureLevel() < FEATURE_LEVEL) {
-      return Decision.createRefusal("this cluster's upgrade is not finalized");
-    }
-    if (!metadata.isUnused() && metadata.getPrimaryIncarnation() != command.primaryIncarnation()) {
-      return Decision.createRefusal("this cluster has streams that are not from that primary");
+    ClusterTerm term = metadata.getTerm();
+    if (term.role() != ClusterRole.STANDBY || term.number() != command.termNumber()) {
+      return Decision.createRefusal(
+          "this cluster is not a standby in term %d".formatted(command.termNumber()));
     }
     StreamMetadata stream = metadata.findStream(command.streamId()).orElse(null);
     if (stream != null) {
@@ -65,7 +68,6 @@ final class MirrorTransitions {
         metadata,
         new StreamMetadata(command.streamId(), command.name(), 0, "", 0, List.of(), 0, 0, version),
         new Mirror(
-            command.primaryIncarnation(),
             /* settingsVersion= */ 0,
             /* primaryZone= */ "",
             /* primarySkipCount= */ 0,
@@ -74,19 +76,33 @@ final class MirrorTransitions {
         version);
   }
 
-  /** The tombstone takes the next stream id, so one record changes the whole cluster. */
-  static Decision promoteStandby(ClusterMetadata metadata, int nextStreamId, long nextVersion) {
-    if (metadata.isPromoted()) {
-      return Decision.DONE;
+  /** Makes a stream of a primary a mirror. The caller grants the next epoch. */
+  static StreamMetadata startMirror(StreamMetadata stream, long version) {
+    if (stream.isMirror()) {
+      return stream;
     }
-    if (!metadata.isStandby()) {
-      return Decision.createRefusal("this cluster is not a standby, or has not copied any stream");
-    }
-    long version = MetadataLossTransitions.getCreationVersion(nextStreamId, nextVersion);
-    return new Decision.PutStream(
-        new StreamMetadata(nextStreamId, "promotion", 0, "", 0, List.of(), 0, 0, version)
-            .withAttribute(new StreamAttribute.Deleted(/* objectDeletionPending= */ true), version)
-            .withAttribute(new StreamAttribute.Promotion(), version));
+    return SnapshotTransitions.abortUploads(stream, version)
+        .withAttribute(
+            new Mirror(
+                /* settingsVersion= */ 0,
+                stream.getPreferredZone(),
+                Origin.countSkips(stream.getOrigins()),
+                Phase.FOLLOWING),
+            version);
+  }
+
+  /** The reverse. The mirror may have expired records beyond some marks of its retention. */
+  static StreamMetadata endMirror(StreamMetadata stream, long version) {
+    Retention retention = stream.getRetention();
+    List<Retention.Mark> marks =
+        retention.marks().stream()
+            .filter(mark -> mark.checkpoint().index() > stream.getRetainedStart().index())
+            .toList();
+    return SnapshotTransitions.abortUploads(stream, version)
+        .withoutAttribute(Mirror.class, version)
+        .withoutAttribute(ConfirmedHandover.class, version)
+        .withAttribute(
+            new Retention(retention.maxAgeMillis(), retention.clockMillis(), marks), version);
   }
 
   static Decision skipExpiredRecords(StreamMetadata stream, long version) {
@@ -133,35 +149,59 @@ final class MirrorTransitions {
               .map(snapshots -> SnapshotTransitions.withSnapshots(stream, snapshots, version));
       case CommitCopiedSnapshot(Snapshot snapshot) -> commitSnapshot(stream, snapshot, version);
       // Without a promotion, the uploads stay: an id that has left them is never copied.
-      case EndGeneration(LogPosition end, int skipCount) ->
+      case EndGeneration(LogPosition end, int skipCount, long historyId) ->
           Optional.of(
-              metadata.isPromoted()
-                  ? endGeneration(
-                      endMirror(stream, version), end, computePromotionSkipCount(stream), version)
-                  : endGeneration(stream, end, skipCount, version));
+              metadata.getTerm().isPrimary()
+                  ? promoteStream(metadata.getTerm(), stream, end, version)
+                  : endGeneration(stream, end, skipCount, historyId, version));
+      case ConfirmHandover confirmation ->
+          confirmHandover(metadata.getTerm(), stream, confirmation, version);
     };
   }
 
+  private static Optional<StreamMetadata> confirmHandover(
+      ClusterTerm term, StreamMetadata stream, ConfirmHandover change, long version) {
+    if (term.role() != ClusterRole.STANDBY
+        || change.termNumber() != term.number() + 1
+        || stream.hasConfirmedHandover(change.termNumber())) {
+      return Optional.empty();
+    }
+    Mirror old = getMirror(stream);
+    // With that version, no delayed command applies earlier settings.
+    var mirror =
+        new Mirror(
+            change.settingsVersion(), old.primaryZone(), old.primarySkipCount(), old.phase());
+    return Optional.of(
+        stream
+            .withAttribute(mirror, version)
+            .withAttribute(change.retention(), version)
+            .withAttribute(new ConfirmedHandover(change.termNumber()), version));
+  }
+
   private static StreamMetadata endGeneration(
-      StreamMetadata stream, LogPosition end, int skipCount, long version) {
+      StreamMetadata stream, LogPosition end, int skipCount, long historyId, long version) {
     return OperatorTransitions.startLoss(stream, version)
-        .withAttribute(new GenerationEnd(end, skipCount), version);
+        .withAttribute(new GenerationEnd(end, skipCount, historyId), version);
   }
 
   /**
    * A deposed owner's restart can still store a checkpoint and a descriptor of any known generation
    * of the primary. The keys of the promoted stream must sort after them.
    */
-  private static int computePromotionSkipCount(StreamMetadata stream) {
+  private static StreamMetadata promoteStream(
+      ClusterTerm term, StreamMetadata stream, LogPosition end, long version) {
     int missingCount =
         getMirror(stream).primarySkipCount() - Origin.countSkips(stream.getOrigins());
-    return Math.max(missingCount, 0) + PROMOTION_SKIP_COUNT;
-  }
-
-  private static StreamMetadata endMirror(StreamMetadata stream, long version) {
-    return SnapshotTransitions.abortUploads(stream, version)
-        .withoutAttribute(Mirror.class, version)
-        .withAttribute(new StreamAttribute.FormerMirror(stream.getOrigins().size()), version);
+    int skipCount = Math.max(missingCount, 0) + PROMOTION_SKIP_COUNT;
+    StreamMetadata promoted = endMirror(stream, version);
+    Snapshots snapshots = promoted.getSnapshots();
+    var skipped =
+        new Snapshots(
+            snapshots.lastSnapshotId() + SKIPPED_SNAPSHOT_ID_COUNT,
+            List.of(),
+            snapshots.committed());
+    return endGeneration(
+        promoted.withAttribute(skipped, version), end, skipCount, term.historyId(), version);
   }
 
   private static Optional<StreamMetadata> commitSnapshot(
@@ -203,7 +243,6 @@ final class MirrorTransitions {
         stream
             .withAttribute(
                 new Mirror(
-                    old.primaryIncarnation(),
                     command.settingsVersion(),
                     zone,
                     Math.max(old.primarySkipCount(), command.primarySkipCount()),

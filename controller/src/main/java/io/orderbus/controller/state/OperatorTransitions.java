@@ -13,7 +13,6 @@ import io.orderbus.protocol.message.Command.DeleteMirror;
 import io.orderbus.protocol.message.Command.DeleteStream;
 import io.orderbus.protocol.message.Command.MoveStream;
 import io.orderbus.protocol.message.Command.OperatorCommand;
-import io.orderbus.protocol.message.Command.PromoteStandby;
 import io.orderbus.protocol.message.Command.PutMirror;
 import io.orderbus.protocol.message.Command.SetNodeMode;
 import io.orderbus.protocol.message.Command.SetPreferredZone;
@@ -21,9 +20,11 @@ import io.orderbus.protocol.message.Command.SetRetention;
 import io.orderbus.protocol.message.Command.SkipExpiredRecords;
 import io.orderbus.protocol.message.Command.SnapshotChange;
 import io.orderbus.protocol.message.Command.StreamOperatorCommand;
+import io.orderbus.protocol.message.Command.TermCommand;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Placement;
@@ -34,7 +35,6 @@ import io.orderbus.protocol.metadata.StreamAttribute.BucketGeneration;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleted;
 import io.orderbus.protocol.metadata.StreamAttribute.Deleting;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
-import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamAttribute.OperatorVersion;
 import io.orderbus.protocol.metadata.StreamAttribute.PinnedOwner;
 import io.orderbus.protocol.metadata.StreamAttribute.PreferredZone;
@@ -44,7 +44,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiFunction;
-import java.util.function.IntSupplier;
+import java.util.function.LongFunction;
 import java.util.function.LongPredicate;
 import java.util.function.LongToIntFunction;
 
@@ -65,16 +65,17 @@ final class OperatorTransitions {
   /** Returns whether the metadata has had its maximum size at or after a version. */
   private final LongPredicate isBudgetExhaustedSince;
 
-  private final IntSupplier nextStreamId;
+  /** Returns the transitions for a metadata version. */
+  private final LongFunction<TermTransitions> termTransitions;
 
   OperatorTransitions(
       ClusterMetadata metadata,
       BiFunction<CreateStream, Long, Decision> creationDecider,
       LongToIntFunction streamLimits,
       LongPredicate isBudgetExhaustedSince,
-      IntSupplier nextStreamId) {
+      LongFunction<TermTransitions> termTransitions) {
     this.isBudgetExhaustedSince = isBudgetExhaustedSince;
-    this.nextStreamId = nextStreamId;
+    this.termTransitions = termTransitions;
     this.streamLimits = streamLimits;
     this.metadata = metadata;
     this.creationDecider = creationDecider;
@@ -101,8 +102,7 @@ final class OperatorTransitions {
   Decision decideCommand(OperatorCommand command, long version) {
     return switch (command) {
       case CreateStreamInOrder create -> createStream(create, version);
-      case PromoteStandby _ ->
-          MirrorTransitions.promoteStandby(metadata, nextStreamId.getAsInt(), version);
+      case TermCommand change -> termTransitions.apply(version).decideCommand(change);
       case PutMirror put -> MirrorTransitions.putMirror(metadata, put, version);
       case SetQuota set -> QuotaTransitions.setQuota(metadata.getQuotas(), set, version);
       case SetNodeMode change -> new NodeTransitions(metadata).setMode(change, version);
@@ -117,7 +117,7 @@ final class OperatorTransitions {
   /** A stream that is being deleted needs no version, since it refuses every command. */
   private Optional<Decision> recordCommandVersion(OperatorCommand command, long version) {
     return switch (command) {
-      case CreateStreamInOrder _, SetQuota _, SnapshotChange _, PutMirror _, PromoteStandby _ ->
+      case CreateStreamInOrder _, SetQuota _, SnapshotChange _, PutMirror _, TermCommand _ ->
           Optional.empty();
       case SetNodeMode change ->
           new NodeTransitions(metadata).recordCommandVersion(change, version);
@@ -206,7 +206,7 @@ final class OperatorTransitions {
           new Decision.Answer(Result.Failure.createStandbyRefusal());
       case DeleteStream delete -> startDeletion(stream, delete.deleteObjects(), version);
       case DeleteMirror _ ->
-          metadata.isStandby()
+          metadata.getTerm().role() == ClusterRole.STANDBY
               ? startDeletion(stream, /* deleteObjects= */ true, version)
               : Decision.createRefusal("this cluster is not a standby");
       case SkipExpiredRecords _ -> MirrorTransitions.skipExpiredRecords(stream, version);
@@ -313,7 +313,6 @@ final class OperatorTransitions {
             List.of(new Deleted(command.deleteObjects()), new OperatorVersion(version)));
     stream.findAttribute(RecordedBucket.class).ifPresent(attributes::add);
     stream.findAttribute(BucketGeneration.class).ifPresent(attributes::add);
-    stream.findAttribute(Mirror.class).ifPresent(attributes::add);
 
     return new PutStream(
         new StreamMetadata(

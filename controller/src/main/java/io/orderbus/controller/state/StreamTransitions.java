@@ -23,6 +23,7 @@ import io.orderbus.protocol.message.StreamChange.ReplaceSegmentIfCovered;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Segment;
+import io.orderbus.protocol.metadata.StreamAttribute.ConfirmedHandover;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamAttribute.GenerationEnd;
 import io.orderbus.protocol.metadata.StreamAttribute.Origins;
@@ -139,15 +140,21 @@ final class StreamTransitions {
       return Optional.empty();
     }
     List<Origin> origins = new ArrayList<>(stream.getOrigins());
-    int skipCount =
-        stream.findAttribute(GenerationEnd.class).map(GenerationEnd::skipCount).orElse(1);
-    origins.add(new Origin(change.origin().clusterId(), end, skipCount));
+    origins.add(
+        stream
+            .findAttribute(GenerationEnd.class)
+            .map(
+                mark ->
+                    new Origin(
+                        change.origin().clusterId(), end, mark.skipCount(), mark.historyId()))
+            .orElse(change.origin()));
     return Optional.of(
         stream
             .withLog(List.of(), end.index() - 1, end.offset(), version)
             .withNextEpoch(stream.ownerId(), stream.ownerBootId(), version)
             .withoutAttribute(Gap.class, version)
             .withoutAttribute(GenerationEnd.class, version)
+            .withoutAttribute(ConfirmedHandover.class, version)
             .withAttribute(new Origins(List.copyOf(origins)), version));
   }
 

@@ -2,6 +2,7 @@ package io.orderbus.controller.state;
 
 import io.orderbus.protocol.metadata.BucketIndex;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamAttribute.OperatorVersion;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
@@ -54,7 +55,8 @@ final class TombstoneTransitions {
             List.of(),
             metadata.getFeatureLevel(),
             metadata.getDroppedTombstones().withTombstones(dropped, version),
-            /* quotas= */ List.of()));
+            /* quotas= */ List.of(),
+            ClusterTerm.NONE));
   }
 
   /** Returns the ids of the tombstones that hold state of the whole cluster. */
@@ -71,7 +73,7 @@ final class TombstoneTransitions {
             .filter(
                 tombstone ->
                     tombstone.attributes().contains(metadata.getBucketGeneration())
-                        // No deletion has added it: it marks an accepted loss or a promotion.
+                        // No deletion has added it: it marks an accepted loss.
                         || tombstone.findAttribute(OperatorVersion.class).isEmpty());
     return Stream.concat(Stream.concat(highest.stream(), lastOffloaded.stream()), others)
         .map(StreamMetadata::streamId)

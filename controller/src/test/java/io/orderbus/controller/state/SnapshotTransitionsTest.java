@@ -83,7 +83,11 @@ final class SnapshotTransitionsTest {
     stream =
         ((Decision.PutStream)
                 new OperatorTransitions(
-                        metadata, (_, _) -> Decision.DONE, _ -> 0, _ -> false, () -> 1)
+                        metadata,
+                        (_, _) -> Decision.DONE,
+                        _ -> 0,
+                        _ -> false,
+                        version -> new TermTransitions(metadata, 1, 1, version))
                     .decideCommand(new AcceptLoss(10, 1, stream.getOpenSegmentId()), 11))
             .stream();
 

@@ -47,7 +47,10 @@ public final class Permissions {
       case ClientCommands.SetQuota _, ClientCommands.DisconnectClient _ -> Right.ADMINISTER_CLUSTER;
       case ClientCommands.ListQuotas _, ClientCommands.ListClients _ -> Right.MONITOR;
       case ClientCommands.ChargeQuotas _ -> Sender.BROKER;
+      case Command.RequestSwitchover _ -> Right.ADMINISTER_CLUSTER;
       case Command.PutMirror _, Command.DeleteMirror _ -> Sender.BROKER;
+      case Command.JoinPrimary _, Command.ReportPeerTerm _ -> Sender.BROKER;
+      case Command.StartHandover _, Command.EndHandover _ -> Sender.BROKER;
       case Command.SkipExpiredRecords skip -> new RightById(Action.ADMINISTER, skip.streamId());
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());
       case Command.ResetTimestamps reset -> new RightById(Action.ADMINISTER, reset.streamId());
@@ -113,6 +116,7 @@ public final class Permissions {
       case ClientMessage.SubscriptionExpired _, ClientMessage.ProducerExpired _ -> Sender.BROKER;
       case ClientMessage.SubscriptionUnreadable _, ClientMessage.AppendProgress _ -> Sender.BROKER;
       case ClientMessage.FairShare _, ClientMessage.AppendQuota _ -> Sender.BROKER;
+      case ClientMessage.AnnounceTerm _ -> Sender.BROKER;
       case ClientMessage.RouteChanged _, ClientMessage.BrokersChanged _ -> Sender.BROKER;
       case ClientMessage.ProducerEnded _, ClientMessage.Acks _ -> Sender.BROKER;
       case ClientMessage.Deliver _, ClientMessage.SubscriptionStatus _ -> Sender.BROKER;

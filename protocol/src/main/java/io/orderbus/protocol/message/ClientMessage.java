@@ -1,12 +1,14 @@
 package io.orderbus.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.UnreadableRange;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import java.util.List;
 
 /**
@@ -328,6 +330,37 @@ public sealed interface ClientMessage extends Message {
   @Since(4)
   @TypeId(172)
   record BrokersChanged(long metadataVersion) implements ClientMessage {}
+
+  /**
+   * Broker to client, in a cluster that has changed its role: first on each connection, and after
+   * each change, before any message that depends on it. Without it, the cluster is a primary in
+   * term 0, and both ids are its incarnation.
+   *
+   * @param version orders the announcements of one cluster
+   * @param lineage equal in a primary and its standby
+   * @param historyId takes the place of the incarnation in a reader's position
+   * @param peerAddresses brokers of the other cluster. A client that lists one uses only a primary.
+   */
+  @Since(4)
+  @TypeId(248)
+  record AnnounceTerm(
+      long version,
+      long number,
+      boolean isPrimary,
+      long lineage,
+      long historyId,
+      List<Address> peerAddresses)
+      implements ClientMessage {
+    public static AnnounceTerm of(ClusterTerm term, List<Address> peerAddresses) {
+      return new AnnounceTerm(
+          term.version(),
+          term.number(),
+          term.isPrimary(),
+          term.lineage(),
+          term.historyId(),
+          peerAddresses);
+    }
+  }
 
   /** Whether a broker can deliver a subscription. */
   enum SubscriptionState {

@@ -1,14 +1,17 @@
 package io.orderbus.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 
 /** The body of a request. Every command is idempotent, and any can end in a failure result. */
@@ -603,6 +606,7 @@ public sealed interface Command {
    * From a broker of a standby cluster: creates a mirror, or gives it the primary's settings,
    * unless it has later ones.
    *
+   * @param termNumber the standby's, which the command requires
    * @param settingsVersion the stream's metadata version in the primary
    */
   @Since(4)
@@ -611,7 +615,7 @@ public sealed interface Command {
       long baseVersion,
       int streamId,
       String name,
-      long primaryIncarnation,
+      long termNumber,
       long settingsVersion,
       long maxAgeMillis,
       String primaryZone,
@@ -629,10 +633,63 @@ public sealed interface Command {
   record SkipExpiredRecords(long baseVersion, int streamId) implements StreamOperatorCommand {}
 
   /**
-   * Makes a standby cluster a primary. Its streams take appends once each has ended its generation.
-   * A broker refuses it while the primary answers.
+   * Makes a cluster that takes no appends a primary. Its streams take appends once each has ended
+   * its generation. A broker refuses it while the primary answers.
    */
   @Since(4)
   @TypeId(244)
-  record PromoteStandby(long baseVersion) implements OperatorCommand {}
+  record PromoteStandby(long baseVersion) implements TermCommand {}
+
+  /** Changes the cluster's {@link ClusterTerm}. */
+  sealed interface TermCommand extends OperatorCommand {
+    /** Each command but a promotion names the term that it applies to. */
+    @Override
+    default long baseVersion() {
+      return 0;
+    }
+  }
+
+  /** From a broker with the key {@code primary}: makes an unused cluster a standby. */
+  @Since(4)
+  @TypeId(248)
+  record JoinPrimary(long primaryIncarnation, ClusterTerm primaryTerm) implements TermCommand {}
+
+  /**
+   * From a broker of either cluster: states a committed term of the other one. The receiver yields
+   * to it, follows it, or resumes after a cancelled switchover.
+   *
+   * @param peerAddresses the other cluster's brokers
+   */
+  @Since(4)
+  @TypeId(249)
+  record ReportPeerTerm(long peerIncarnation, ClusterTerm peerTerm, List<Address> peerAddresses)
+      implements TermCommand {}
+
+  /**
+   * From a standby's broker to its primary: ends the appends of the term {@code termNumber}, and
+   * offers the next term to that standby.
+   */
+  @Since(4)
+  @TypeId(250)
+  record StartHandover(long termNumber, long standbyIncarnation, List<Address> standbyAddresses)
+      implements TermCommand {}
+
+  /**
+   * From a standby's broker: accepts the primary's {@code offer}, or else cancels it. The first
+   * such command decides. An acceptance requires that each stream has confirmed the handover.
+   *
+   * @param streamCount the number of the primary's streams
+   */
+  @Since(4)
+  @TypeId(251)
+  record EndHandover(ClusterTerm offer, int streamCount, boolean isAccepted)
+      implements TermCommand {}
+
+  /**
+   * Makes a standby the primary, without a loss. Its broker answers with {@code UNAVAILABLE} until
+   * the term has changed after {@code baseVersion}.
+   */
+  @Since(4)
+  @TypeId(252)
+  record RequestSwitchover(long baseVersion) implements Command {}
 }

@@ -166,10 +166,20 @@ public sealed interface Result {
    * @param generation as in {@link StreamRoute}
    * @param timestampMicros that of the last committed entry. No later one has an earlier timestamp,
    *     except after a reset.
+   * @param isOfMirror whether it is a standby's end, which can be below the primary's
    */
   @TypeId(13)
-  record EndOffset(long endOffset, long endIndex, int generation, @Since(4) long timestampMicros)
-      implements Result {}
+  record EndOffset(
+      long endOffset,
+      long endIndex,
+      int generation,
+      @Since(4) long timestampMicros,
+      @Since(4) boolean isOfMirror)
+      implements Result {
+    public EndOffset(long endOffset, long endIndex, int generation, long timestampMicros) {
+      this(endOffset, endIndex, generation, timestampMicros, /* isOfMirror= */ false);
+    }
+  }
 
   /** The answer never changes. */
   @Since(4)

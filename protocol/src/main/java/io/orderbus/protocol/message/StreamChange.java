@@ -173,11 +173,24 @@ public sealed interface StreamChange {
    * mirror afterwards.
    *
    * @param end all entries before it are committed, and the owner appends no other
-   * @param skipCount that of the repeated origin. For a promotion, the controllers choose it.
+   * @param skipCount that of the repeated origin, like {@code historyId}. For a promotion, the
+   *     controllers choose both.
    */
   @Since(4)
   @TypeId(244)
-  record EndGeneration(LogPosition end, int skipCount) implements MirrorChange {}
+  record EndGeneration(LogPosition end, int skipCount, long historyId) implements MirrorChange {}
+
+  /**
+   * States that the mirror has the primary's final entries, snapshots and settings. Requires that
+   * the offered {@code termNumber} is the cluster's next.
+   *
+   * @param settingsVersion the stream's metadata version in the primary
+   * @param retention the primary's, with the marks that the mirror's bucket allows
+   */
+  @Since(4)
+  @TypeId(248)
+  record ConfirmHandover(long termNumber, long settingsVersion, StreamAttribute.Retention retention)
+      implements MirrorChange {}
 
   /** Adds the primary's new snapshots as uploads, and removes what it has removed. */
   @Since(4)

@@ -56,8 +56,7 @@ public final class ClusterMetadata {
   private long version;
   private int featureLevel = SchemaVersions.OLDEST;
   private BucketGeneration bucketGeneration = BucketGeneration.NONE;
-  private long primaryIncarnation = Incarnation.UNKNOWN;
-  private boolean promoted;
+  private ClusterTerm term = ClusterTerm.NONE;
 
   /** Applies {@code update}, unless it is outdated or leaves a gap. Returns whether it did. */
   public boolean apply(MetadataUpdate update) {
@@ -76,6 +75,9 @@ public final class ClusterMetadata {
     }
     version = update.version();
     raiseFeatureLevel(update.featureLevel());
+    if (update.term().version() > term.version()) {
+      term = update.term();
+    }
     return true;
   }
 
@@ -119,7 +121,8 @@ public final class ClusterMetadata {
         streams,
         featureLevel,
         droppedTombstones.version() > baseVersion ? droppedTombstones : DroppedTombstones.NONE,
-        quotas.listChanges(baseVersion));
+        quotas.listChanges(baseVersion),
+        term.version() > baseVersion ? term : ClusterTerm.NONE);
   }
 
   /** Returns whether over {@code count} streams have changed after {@code baseVersion}. */
@@ -156,24 +159,16 @@ public final class ClusterMetadata {
     return bucketIndex;
   }
 
-  /** Returns whether the cluster's streams are mirrors of another cluster's. */
-  public boolean isStandby() {
-    return getPrimaryIncarnation() != Incarnation.UNKNOWN;
+  public ClusterTerm getTerm() {
+    return term;
   }
 
-  /** Returns whether the cluster was a standby. Some of its streams may still be mirrors. */
-  public boolean isPromoted() {
-    return promoted;
-  }
-
-  /** Returns the cluster that a standby follows, or else {@link Incarnation#UNKNOWN}. */
-  public long getPrimaryIncarnation() {
-    return promoted ? Incarnation.UNKNOWN : primaryIncarnation;
-  }
-
-  /** Returns whether the cluster has never had a stream, so that it can still become a standby. */
+  /**
+   * Returns whether the cluster has never had a stream or a peer, so that it can still become a
+   * standby.
+   */
   public boolean isUnused() {
-    return streamsByVersion.isEmpty();
+    return streamsByVersion.isEmpty() && term.version() == 0;
   }
 
   public BucketGeneration getBucketGeneration() {
@@ -404,16 +399,12 @@ public final class ClusterMetadata {
         .findAttribute(BucketGeneration.class)
         .filter(generation -> generation.number() > bucketGeneration.number())
         .ifPresent(generation -> bucketGeneration = generation);
-    stream
-        .findAttribute(StreamAttribute.Mirror.class)
-        .ifPresent(mirror -> primaryIncarnation = mirror.primaryIncarnation());
     if (stream.isDeleting()) {
       deletingStreamIds.add(stream.streamId());
     } else {
       deletingStreamIds.remove(stream.streamId());
     }
     if (stream.isDeleted()) {
-      promoted |= stream.findAttribute(StreamAttribute.Promotion.class).isPresent();
       tombstones.putTombstone(stream);
       hashedStreamsById.remove(stream.streamId());
       // The name may belong to a newer stream already.

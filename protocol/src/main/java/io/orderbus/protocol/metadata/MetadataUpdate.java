@@ -12,6 +12,7 @@ import java.util.List;
  * @param featureLevel at most the cluster's feature level, and equal to it in an update that a node
  *     publishes
  * @param droppedTombstones all of them if one was dropped after {@code baseVersion}, or else none
+ * @param term the cluster's if that has changed after {@code baseVersion}, or else NONE
  */
 public record MetadataUpdate(
     long baseVersion,
@@ -20,16 +21,25 @@ public record MetadataUpdate(
     List<StreamMetadata> streams,
     @Since(value = 4, fallback = "3") int featureLevel,
     @Since(value = 4, fallback = "NONE") DroppedTombstones droppedTombstones,
-    @Since(4) List<ClientQuota> quotas) {
+    @Since(4) List<ClientQuota> quotas,
+    @Since(value = 4, fallback = "NONE") ClusterTerm term) {
 
-  /** Creates an update that drops no tombstone, and changes no quota. */
+  /** Creates an update that drops no tombstone, and changes no quota and no term. */
   public MetadataUpdate(
       long baseVersion,
       long version,
       List<NodeMetadata> nodes,
       List<StreamMetadata> streams,
       int featureLevel) {
-    this(baseVersion, version, nodes, streams, featureLevel, DroppedTombstones.NONE, List.of());
+    this(
+        baseVersion,
+        version,
+        nodes,
+        streams,
+        featureLevel,
+        DroppedTombstones.NONE,
+        List.of(),
+        ClusterTerm.NONE);
   }
 
   /** Creates an update that does not change the feature level. */
@@ -40,16 +50,21 @@ public record MetadataUpdate(
 
   public MetadataUpdate withStreams(List<StreamMetadata> newStreams) {
     return new MetadataUpdate(
-        baseVersion, version, nodes, newStreams, featureLevel, droppedTombstones, quotas);
+        baseVersion, version, nodes, newStreams, featureLevel, droppedTombstones, quotas, term);
   }
 
   public MetadataUpdate withQuotas(List<ClientQuota> newQuotas) {
     return new MetadataUpdate(
-        baseVersion, version, nodes, streams, featureLevel, droppedTombstones, newQuotas);
+        baseVersion, version, nodes, streams, featureLevel, droppedTombstones, newQuotas, term);
+  }
+
+  public MetadataUpdate withTerm(ClusterTerm newTerm) {
+    return new MetadataUpdate(
+        baseVersion, version, nodes, streams, featureLevel, droppedTombstones, quotas, newTerm);
   }
 
   public MetadataUpdate withNodes(List<NodeMetadata> newNodes) {
     return new MetadataUpdate(
-        baseVersion, version, newNodes, streams, featureLevel, droppedTombstones, quotas);
+        baseVersion, version, newNodes, streams, featureLevel, droppedTombstones, quotas, term);
   }
 }

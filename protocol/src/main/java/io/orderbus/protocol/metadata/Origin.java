@@ -12,9 +12,14 @@ import java.util.List;
  *
  * @param skipCount the stream skips {@link #SKIPPED_INDEX_COUNT} indexes this many times after
  *     {@code end}. Only a promotion skips more than once, to pass the old primary's generations.
+ * @param historyId that of the promotion's {@link ClusterTerm}, which tells two promotions at one
+ *     end apart; otherwise 0
  */
 public record Origin(
-    String clusterId, LogPosition end, @Since(value = 4, fallback = "1") int skipCount) {
+    String clusterId,
+    LogPosition end,
+    @Since(value = 4, fallback = "1") int skipCount,
+    @Since(4) long historyId) {
   /**
    * The indexes that the stream skips at least after an origin. A producer epoch is a shifted
    * index, so none that was granted after {@code end} is ever granted again.
@@ -26,12 +31,21 @@ public record Origin(
   }
 
   public Origin(String clusterId, LogPosition end) {
-    this(clusterId, end, /* skipCount= */ 1);
+    this(clusterId, end, /* skipCount= */ 1, /* historyId= */ 0);
+  }
+
+  public Origin withClusterId(String newClusterId) {
+    return new Origin(newClusterId, end, skipCount, historyId);
   }
 
   /** Returns the sum of the skip counts, which orders the generations of a stream. */
   public static int countSkips(List<Origin> origins) {
     return origins.stream().mapToInt(Origin::skipCount).sum();
+  }
+
+  /** Returns whether the old primary may have committed entries from {@code end} on. */
+  public boolean isPromotion() {
+    return historyId != 0;
   }
 
   /** Returns the position of the entry that follows this origin's last. */

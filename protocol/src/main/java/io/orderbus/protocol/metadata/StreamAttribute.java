@@ -214,9 +214,8 @@ public sealed interface StreamAttribute {
 
   /**
    * The stream is a copy of the one with the same id in another cluster, and takes entries only
-   * from that. A cluster with such a stream is a standby, and has no other kind of stream.
+   * from that, if from any.
    *
-   * @param primaryIncarnation identifies that cluster
    * @param settingsVersion the primary's metadata version of the settings that were applied last
    * @param primaryZone the stream's preferred zone in the primary at that version, or empty
    * @param primarySkipCount the highest {@link Origin#countSkips} that the stream is known to have
@@ -224,12 +223,7 @@ public sealed interface StreamAttribute {
    */
   @Since(4)
   @TypeId(241)
-  record Mirror(
-      long primaryIncarnation,
-      long settingsVersion,
-      String primaryZone,
-      int primarySkipCount,
-      Phase phase)
+  record Mirror(long settingsVersion, String primaryZone, int primarySkipCount, Phase phase)
       implements StreamAttribute {
     /** Decides what happens when the next entry has expired in the primary. */
     public enum Phase {
@@ -242,34 +236,22 @@ public sealed interface StreamAttribute {
     }
 
     public Mirror withPhase(Phase newPhase) {
-      return new Mirror(
-          primaryIncarnation, settingsVersion, primaryZone, primarySkipCount, newPhase);
+      return new Mirror(settingsVersion, primaryZone, primarySkipCount, newPhase);
     }
   }
 
-  /**
-   * Marks the tombstone that the promotion of a standby cluster adds. The cluster is a primary from
-   * then on, and the owner of each mirror ends its generation.
-   */
+  /** The mirror has all that its primary had when that offered the term {@code termNumber}. */
   @Since(4)
-  @TypeId(242)
-  record Promotion() implements StreamAttribute {}
-
-  /**
-   * The stream was a mirror until the origin at {@code originIndex}. Its primary may have committed
-   * any write of an earlier epoch that it lacks.
-   */
-  @Since(4)
-  @TypeId(243)
-  record FormerMirror(int originIndex) implements StreamAttribute {}
+  @TypeId(249)
+  record ConfirmedHandover(long termNumber) implements StreamAttribute {}
 
   /**
    * The {@link AcceptedLoss} ends a mirror's generation, and loses nothing: the log's entries are
    * all committed, and end at {@code end}.
    *
-   * @param skipCount that of the resulting origin
+   * @param skipCount that of the resulting origin, like {@code historyId}
    */
   @Since(4)
   @TypeId(248)
-  record GenerationEnd(LogPosition end, int skipCount) implements StreamAttribute {}
+  record GenerationEnd(LogPosition end, int skipCount, long historyId) implements StreamAttribute {}
 }

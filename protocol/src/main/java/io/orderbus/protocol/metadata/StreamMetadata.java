@@ -212,6 +212,13 @@ public record StreamMetadata(
     return findAttribute(StreamAttribute.Mirror.class).isPresent();
   }
 
+  /** Returns whether this mirror may take appends in the offered term {@code termNumber}. */
+  public boolean hasConfirmedHandover(long termNumber) {
+    return attributes.contains(new StreamAttribute.ConfirmedHandover(termNumber))
+        && !isLossAccepted()
+        && !isDeleting();
+  }
+
   /** Returns whether any segment of the chain has {@code targetId} as a member. */
   public boolean isStoredOn(String targetId) {
     return chain.stream()

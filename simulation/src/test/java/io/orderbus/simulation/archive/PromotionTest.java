@@ -13,6 +13,7 @@ import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.StreamDescription;
 import io.orderbus.client.WriteId;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.Host;
@@ -177,11 +178,12 @@ final class PromotionTest {
   void ignoresOldPrimaryThatReturns() {
     Cancellable cut = regions.cutLink();
     regions.promoteStandby();
-    cut.cancel();
     primary.appendRecords(producer, 5);
     primary.createStream("quotes");
-    standby.restartBrokers();
     primary.waitForResult(primary.client.getAdmin().deleteStreamAsync(STREAM));
+    cut.cancel();
+    standby.restartBrokers();
+    regions.waitForRole(primary.cluster, ClusterRole.FENCED);
     primary.cluster.runFor(Duration.ofSeconds(3));
 
     standby.waitForResult(standby.client.getAdmin().promoteStandbyAsync());

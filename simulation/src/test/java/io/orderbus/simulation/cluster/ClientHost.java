@@ -27,9 +27,11 @@ public final class ClientHost extends Host {
   private OrderbusClient client;
   private ServerHost bootstrapBroker;
   private Identity identity = DefaultClient.IDENTITY;
+  private final List<SimulatedCluster> regions;
 
-  ClientHost(SimulatedCluster cluster, String name, String zone) {
+  ClientHost(SimulatedCluster cluster, String name, String zone, List<SimulatedCluster> regions) {
     super(cluster, name, zone, Role.CLIENT);
+    this.regions = regions;
   }
 
   /** Restarts the client with the address of only {@code broker}, instead of all brokers'. */
@@ -129,7 +131,10 @@ public final class ClientHost extends Host {
   void startProcess() {
     List<Address> bootstrap =
         bootstrapBroker == null
-            ? cluster.getServers(Role.BROKER).stream().map(ServerHost::getAddress).toList()
+            ? regions.stream()
+                .flatMap(region -> region.getServers(Role.BROKER).stream())
+                .map(ServerHost::getAddress)
+                .toList()
             : List.of(bootstrapBroker.getAddress());
     client =
         new DefaultClient(

@@ -65,6 +65,7 @@ public final class SimulatedCluster {
   private final String namePrefix;
 
   private List<Address> primaryAddresses = List.of();
+  private List<SimulatedCluster> clientRegions = List.of(this);
   private String clusterId = ServerHost.CLUSTER_ID;
   private Duration failureTimeout = NodeConfig.DEFAULT_FAILURE_TIMEOUT;
   private ClusterMetadata newestMetadata = new ClusterMetadata();
@@ -242,8 +243,21 @@ public final class SimulatedCluster {
     return duplicate;
   }
 
+  /** Makes {@link #startClient(String)} list the brokers of {@code peer} too. */
+  public void addClientRegion(SimulatedCluster peer) {
+    clientRegions = List.of(this, peer);
+  }
+
   public ClientHost startClient(String zone) {
-    ClientHost client = addHost(new ClientHost(this, createHostName("client", zone), zone));
+    return startClient(zone, clientRegions);
+  }
+
+  /**
+   * Starts a client in this cluster's region, with the addresses of all brokers of {@code regions}.
+   */
+  public ClientHost startClient(String zone, List<SimulatedCluster> regions) {
+    ClientHost client =
+        addHost(new ClientHost(this, createHostName("client", zone), zone, regions));
     client.start();
     return client;
   }

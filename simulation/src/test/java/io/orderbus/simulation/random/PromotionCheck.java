@@ -6,6 +6,7 @@ import io.orderbus.client.AppendResult;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.RecordingReader;
@@ -13,6 +14,8 @@ import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.history.Write;
 import io.orderbus.simulation.standby.Regions;
+import io.orderbus.transport.Cancellable;
+import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -20,8 +23,8 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
- * Cuts the link for good, and promotes the standby during its faults. The old primary continues, so
- * its history has the true outcome of each write.
+ * Cuts the link, and promotes the standby during its faults. The old primary continues, so its
+ * history has the true outcome of each write.
  */
 final class PromotionCheck {
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
@@ -29,13 +32,14 @@ final class PromotionCheck {
 
   private final Regions regions;
   private final Sampler sampler;
+  private final Cancellable cut;
   private final List<RecordingReader> standbyReaders;
 
   PromotionCheck(Regions regions, Sampler sampler, List<RecordingReader> standbyReaders) {
     this.regions = regions;
     this.sampler = sampler;
     this.standbyReaders = standbyReaders;
-    regions.cutLink();
+    this.cut = regions.cutLink();
     standbyReaders.forEach(RecordingReader::expectFailure);
     requestPromotion(regions.standby.startClient(sampler.drawElement(SimulatedCluster.ZONES)));
   }
@@ -59,6 +63,21 @@ final class PromotionCheck {
       selectWrites(stream, cutOffset)
           .forEach(write -> verifyOutcome(client, stream, write, cutOffset));
     }
+    verifyFence();
+  }
+
+  /** Lets the clusters meet during further faults. */
+  private void verifyFence() {
+    var faults = new RegionFaults(regions, sampler);
+    faults.replaceLinkFault();
+    cut.cancel();
+    regions.primary.runFor(Duration.ofSeconds(sampler.drawInt(1, 3)));
+    faults.healLink();
+    faults.healClusters();
+    faults.correctAllClocks();
+    regions.waitForRole(regions.primary, ClusterRole.FENCED);
+    assertThat(regions.primary.getMetadata().getStreams()).allMatch(StreamMetadata::isMirror);
+    assertThat(regions.standby.getMetadata().getTerm().role()).isEqualTo(ClusterRole.PROMOTED);
   }
 
   private void requestPromotion(ClientHost client) {

@@ -14,4 +14,14 @@ final class RandomStandbyTest {
             LongStream.rangeClosed(1, SEED_COUNT).parallel().mapToObj(StandbyRun::runSeed).toList())
         .allMatch(summary -> summary.recordCount() > 0);
   }
+
+  @Test
+  void clientsKeepOneHistoryAcrossSwitchoversDuringRandomFaults() {
+    assertThat(
+            LongStream.rangeClosed(1, SEED_COUNT)
+                .parallel()
+                .mapToObj(SwitchoverRun::runSeed)
+                .toList())
+        .allMatch(summary -> summary.recordCount() > 0);
+  }
 }

@@ -22,7 +22,7 @@ public final class SeedRunner {
 
   private final boolean upgrades = "previous".equals(System.getProperty("simulation.level"));
 
-  private final boolean hasStandby = Integer.getInteger("simulation.clusters", 1) == 2;
+  private final String clusters = System.getProperty("simulation.clusters", "1");
 
   private SeedRunner() {}
 
@@ -71,7 +71,11 @@ public final class SeedRunner {
     runCount.increment();
     try {
       RandomRun.Summary summary =
-          hasStandby ? StandbyRun.runSeed(seed) : RandomRun.runSeed(seed, upgrades);
+          switch (clusters) {
+            case "2" -> StandbyRun.runSeed(seed);
+            case "switchover" -> SwitchoverRun.runSeed(seed);
+            default -> RandomRun.runSeed(seed, upgrades);
+          };
       simulatedNanos.add(summary.simulatedNanos());
       recordCount.add(summary.recordCount());
       epochCount.add(summary.epochCount());

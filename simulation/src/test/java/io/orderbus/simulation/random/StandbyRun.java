@@ -5,14 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.ClientHost;
-import io.orderbus.simulation.cluster.Host;
-import io.orderbus.simulation.cluster.NetworkFaults;
 import io.orderbus.simulation.cluster.RecordingReader;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.simulation.scenario.Operator;
 import io.orderbus.simulation.standby.Regions;
-import io.orderbus.transport.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +17,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,9 +34,6 @@ final class StandbyRun {
   private final Workload workload;
   private final Regions regions;
   private final List<RecordingReader> standbyReaders = new ArrayList<>();
-
-  private Cancellable linkFault = Cancellable.NONE;
-  private Cancellable linkTimer = Cancellable.NONE;
 
   private StandbyRun(long seed) {
     sampler = new Sampler(new SplittableRandom(seed).split());
@@ -73,30 +66,23 @@ final class StandbyRun {
       regions.waitForMirror(stream.getStreamName());
       standby.addMirroredStream(stream);
     }
-    List<FaultInjector> injectors = new ArrayList<>();
-    List<FaultSchedule> schedules = new ArrayList<>();
-    for (SimulatedCluster cluster : List.of(primary, standby)) {
-      List<Host> hosts = cluster.getHosts().stream().filter(Host::isRunning).toList();
-      injectors.add(new FaultInjector(cluster, sampler, hosts));
-      schedules.add(new FaultSchedule(cluster, sampler, injectors.getLast(), hosts));
-    }
+    var faults = new RegionFaults(regions, sampler);
     openStandbyReaders();
-    replaceLinkFault();
+    faults.replaceLinkFault();
     primary.runFor(Duration.ofSeconds(sampler.drawInt(3, 9)));
 
-    linkTimer.cancel();
-    linkFault.cancel();
+    faults.healLink();
     Optional<PromotionCheck> promotion = Optional.empty();
     if (sampler.drawBoolean(PROMOTION_PROBABILITY)) {
       promotion = Optional.of(new PromotionCheck(regions, sampler, standbyReaders));
       primary.runFor(Duration.ofSeconds(sampler.drawInt(3, 6)));
     }
     workload.stopProducerChanges();
-    schedules.forEach(FaultSchedule::healAllFaults);
+    faults.healClusters();
     primary.runFor(Duration.ofSeconds(5));
     workload.stopRequests();
     primary.verifyHistories();
-    injectors.forEach(injector -> injector.getClockFaults().correctAllClocks());
+    faults.correctAllClocks();
     promotion.ifPresentOrElse(PromotionCheck::verifyPromotion, this::verifyStandby);
     return new RandomRun.Summary(
         /* traceHash= */ 0,
@@ -109,26 +95,6 @@ final class StandbyRun {
   private void openStandbyReaders() {
     ClientHost client = regions.standby.startClient(sampler.drawElement(SimulatedCluster.ZONES));
     primary.getStreams().forEach(stream -> standbyReaders.add(client.openReader(stream, 0)));
-  }
-
-  private void replaceLinkFault() {
-    NetworkFaults network = primary.getNetworkFaults();
-    Predicate<Host> local = primary::hasHost;
-    Predicate<Host> remote = regions.standby::hasHost;
-    linkFault.cancel();
-    linkFault =
-        switch (sampler.drawInt(0, 7)) {
-          case 0 -> regions.cutLink();
-          case 1 -> network.cutOneWay(local, remote);
-          case 2 -> network.cutOneWay(remote, local);
-          case 3 -> network.addDelay(local, remote, () -> sampler.drawNanos(1, 300));
-          case 4 -> {
-            network.resetConnections(local, remote);
-            yield Cancellable.NONE;
-          }
-          default -> Cancellable.NONE;
-        };
-    linkTimer = primary.schedule(sampler.drawNanos(50, 4000), this::replaceLinkFault);
   }
 
   private void verifyStandby() {

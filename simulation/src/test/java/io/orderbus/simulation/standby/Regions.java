@@ -12,8 +12,10 @@ import io.orderbus.broker.BrokerNode;
 import io.orderbus.broker.offline.MapBucket;
 import io.orderbus.client.Admin;
 import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics;
+import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
@@ -67,12 +69,38 @@ public final class Regions {
     waitForPromotedStreams();
   }
 
+  /** Starts a client in the primary's region that lists both clusters. */
+  public ClientHost startClientOfBoth(String zone) {
+    return primary.startClient(zone, List.of(primary, standby));
+  }
+
+  /** Requests that {@code cluster} become the primary. */
+  public CompletableFuture<Void> startSwitchover(SimulatedCluster cluster) {
+    return cluster.startClient("a", List.of(cluster)).getClient().getAdmin().switchOverAsync();
+  }
+
+  /** Makes {@code cluster} the primary, and waits until the other one follows it. */
+  public void switchOver(SimulatedCluster cluster) {
+    primary.waitForResult("the switchover", TIMEOUT, startSwitchover(cluster));
+    waitForRole(cluster.equals(primary) ? standby : primary, ClusterRole.STANDBY);
+    waitForWritableStreams(cluster);
+  }
+
+  public void waitForRole(SimulatedCluster cluster, ClusterRole role) {
+    primary.waitUntil(
+        "role=" + role, TIMEOUT, () -> cluster.getMetadata().getTerm().role() == role);
+  }
+
   public void waitForPromotedStreams() {
+    waitForWritableStreams(standby);
+  }
+
+  public void waitForWritableStreams(SimulatedCluster cluster) {
     primary.waitUntil(
         "every stream takes appends",
         TIMEOUT,
         () ->
-            standby.getMetadata().getStreams().stream()
+            cluster.getMetadata().getStreams().stream()
                 .allMatch(stream -> !stream.isMirror() && stream.isTakeoverComplete()));
   }
 

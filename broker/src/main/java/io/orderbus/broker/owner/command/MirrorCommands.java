@@ -11,6 +11,7 @@ import io.orderbus.protocol.message.ReaderCommands.ListReaders;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.function.Consumer;
@@ -45,6 +46,10 @@ public final class MirrorCommands {
   }
 
   public void execute(StreamCommand command, Consumer<Result> callback) {
+    if (isHandingOver()) {
+      callback.accept(Failure.createUnavailable("the cluster is handing over to its standby"));
+      return;
+    }
     switch (command) {
       case GetEndOffset _ -> awaitCurrentLog(() -> callback.accept(createEndOffset()), callback);
       case FindOffset find -> awaitCurrentLog(() -> times.findOffset(find, callback), callback);
@@ -70,12 +75,18 @@ public final class MirrorCommands {
     names.close();
   }
 
+  /** The peer may be the primary already, and a cancellation would make a refusal false. */
+  private boolean isHandingOver() {
+    return stream.broker().metadata().getTerm().role() == ClusterRole.HANDING_OVER;
+  }
+
   private EndOffset createEndOffset() {
     return new EndOffset(
         log.getCommitOffset(),
         log.getCommitIndex() + 1,
         stream.getMetadata().getGeneration(),
-        log.getCommitTimestampMicros());
+        log.getCommitTimestampMicros(),
+        /* isOfMirror= */ true);
   }
 
   /**

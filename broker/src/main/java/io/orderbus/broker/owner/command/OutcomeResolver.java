@@ -12,8 +12,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.WriteCommitted;
 import io.orderbus.protocol.message.Result.WriteNotCommitted;
-import io.orderbus.protocol.metadata.StreamAttribute;
-import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.protocol.metadata.Origin;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -72,10 +71,10 @@ final class OutcomeResolver {
    * A producer epoch is at least its index, so those of the promoted cluster are above its origin.
    */
   private boolean mayBeLostByPromotion(QueryOutcome query, Optional<EpochSummary> found) {
-    StreamMetadata metadata = stream.getMetadata();
-    return metadata
-        .findAttribute(StreamAttribute.FormerMirror.class)
-        .map(former -> metadata.getOrigins().get(former.originIndex()).getNextStart().index())
+    return stream.getMetadata().getOrigins().reversed().stream()
+        .filter(Origin::isPromotion)
+        .findFirst()
+        .map(origin -> origin.getNextStart().index())
         .filter(
             startIndex ->
                 found.isEmpty()

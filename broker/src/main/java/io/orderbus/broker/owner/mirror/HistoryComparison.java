@@ -19,8 +19,10 @@ record HistoryComparison(StreamMetadata mirror, StreamMetadata source, LogPositi
     List<Origin> sourceOrigins = source.getOrigins();
     for (int index = 0; index < origins.size(); index++) {
       if (index == sourceOrigins.size()
-          || !origins.get(index).end().equals(sourceOrigins.get(index).end())
-          || origins.get(index).skipCount() != sourceOrigins.get(index).skipCount()) {
+          || !origins
+              .get(index)
+              .withClusterId(sourceOrigins.get(index).clusterId())
+              .equals(sourceOrigins.get(index))) {
         return true;
       }
     }

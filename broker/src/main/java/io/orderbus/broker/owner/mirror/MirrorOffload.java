@@ -5,7 +5,9 @@ import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.StreamChange.AdvanceRetainedStart;
+import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,12 @@ final class MirrorOffload {
 
   /** The state of the primary whose retained start is to be adopted next. */
   private @Nullable StreamMetadata pendingExpiry;
+
+  /** The state of the primary whose watermark the mirror is to reach next. */
+  private @Nullable StreamMetadata pendingMarks;
+
+  /** The retention of the last such state that it has reached. */
+  private @Nullable Retention reachedRetention;
 
   MirrorOffload(StreamContext stream, ChangeProposer proposer) {
     this.stream = stream;
@@ -60,6 +68,13 @@ final class MirrorOffload {
    */
   void followRetention(StreamMetadata source) {
     StreamMetadata metadata = stream.getMetadata();
+    if (pendingMarks == null) {
+      pendingMarks = source;
+    }
+    if (metadata.offloadedIndex() >= pendingMarks.offloadedIndex()) {
+      reachedRetention = pendingMarks.getRetention();
+      pendingMarks = source;
+    }
     long startIndex = metadata.getRetainedStart().index();
     if (pendingExpiry == null || pendingExpiry.getRetainedStart().index() <= startIndex) {
       pendingExpiry = source.getRetainedStart().index() > startIndex ? source : null;
@@ -69,6 +84,20 @@ final class MirrorOffload {
         && metadata.getSnapshots().allowsStart(pendingExpiry.getRetainedStart())) {
       proposer.propose(new AdvanceRetainedStart(pendingExpiry.getRetainedStart()));
     }
+  }
+
+  /**
+   * Returns the retention with which the stream continues as a primary, so that its records keep
+   * their age. The primary's marks are subject to the same rule as its expiries.
+   */
+  Retention selectRetention(StreamMetadata source) {
+    long maxAgeMillis = source.getRetention().maxAgeMillis();
+    Retention known =
+        reachedRetention == null ? stream.getMetadata().getRetention() : reachedRetention;
+    return new Retention(
+        maxAgeMillis,
+        known.clockMillis(),
+        maxAgeMillis == Retention.FOREVER ? List.of() : known.marks());
   }
 
   private void endObject() {

@@ -113,9 +113,7 @@ final class MirrorRestart implements Feed.Listener, Cancellable {
   private List<Origin> listEarlierOrigins(StreamMetadata source) {
     return source.getOrigins().stream()
         .filter(origin -> origin.end().index() < source.getRetainedStart().index())
-        .map(
-            origin ->
-                new Origin(stream.broker().config().clusterId(), origin.end(), origin.skipCount()))
+        .map(origin -> origin.withClusterId(stream.broker().config().clusterId()))
         .toList();
   }
 

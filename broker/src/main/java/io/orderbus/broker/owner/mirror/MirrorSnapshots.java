@@ -66,6 +66,16 @@ final class MirrorSnapshots {
     }
   }
 
+  boolean hasUploads() {
+    return !stream.getMetadata().getSnapshots().uploads().isEmpty();
+  }
+
+  /** Returns whether the mirror has exactly the snapshots of {@code source}, and its last id. */
+  boolean hasAllOf(StreamMetadata source) {
+    Snapshots local = stream.getMetadata().getSnapshots();
+    return !hasUploads() && local.followPrimary(source.getSnapshots()).equals(local);
+  }
+
   boolean hasCopies() {
     return !copiesById.isEmpty();
   }

@@ -4,6 +4,7 @@ import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.primary.Feed;
 import io.orderbus.broker.primary.PrimaryCluster;
+import io.orderbus.broker.primary.SettingsSync;
 import io.orderbus.broker.primary.StandbyMonitor;
 import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
@@ -12,7 +13,10 @@ import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.AdvanceMirrorPhase;
+import io.orderbus.protocol.message.StreamChange.ConfirmHandover;
 import io.orderbus.protocol.message.StreamChange.EndGeneration;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
+import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror;
 import io.orderbus.protocol.metadata.StreamAttribute.Mirror.Phase;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -99,14 +103,18 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   /** Call it at each tick. {@code needsSpace} is whether a member of the ensemble is full. */
   public void update(Availability availability, boolean needsSpace) {
     canStore = availability == Availability.AVAILABLE;
-    offload.endObjectIfDue(needsSpace);
+    // A handover waits for the snapshots, which are copied only after their records' offload.
+    offload.endObjectIfDue(
+        needsSpace || (primary.findOffer().isPresent() && snapshots.hasUploads()));
     stopProblem = null;
     StreamMetadata source = primary.findStream(stream.getStreamId()).orElse(null);
-    if (stream.broker().metadata().isPromoted()) {
+    if (stream.broker().metadata().getTerm().role() == ClusterRole.PROMOTED) {
       completePromotion();
     } else if (source == null) {
       stopFeed(
-          primary.hasMetadata() ? "the primary has no such stream" : "its metadata is unknown");
+          primary.hasMetadata() && primary.isFollowed()
+              ? "the primary has no such stream"
+              : "its metadata is unknown");
     } else if (restart != null) {
       restart.update(source);
     } else {
@@ -216,7 +224,8 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     snapshots.update(source);
     if (history.isAtOriginEnd()) {
       stopFeed("it repeats a restore or an accepted loss of the primary");
-      endGeneration(history.findNextOrigin().orElseThrow().skipCount());
+      Origin origin = history.findNextOrigin().orElseThrow();
+      endGeneration(origin.skipCount(), origin.historyId());
     } else if (!canStore) {
       // Its entries would hold the credit that other streams need.
       stopFeed("this cluster cannot store its entries");
@@ -224,10 +233,25 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
       if (lag.isWithinLimit() && getPhase() == Phase.COPYING) {
         proposer.propose(new AdvanceMirrorPhase(Phase.FOLLOWING));
       }
+      if (history.findNextOrigin().isEmpty()) {
+        primary.findOffer().ifPresent(offer -> confirmHandover(offer.number(), source));
+      }
     } else if (history.isNextEntryExpired()) {
       handleExpiry(source);
     } else {
       startFeed(source, history);
+    }
+  }
+
+  /** The feed is of an epoch that orders nothing, so the end in its status is final. */
+  private void confirmHandover(long termNumber, StreamMetadata source) {
+    StreamMetadata metadata = stream.getMetadata();
+    if (lag.isCaughtUp()
+        && snapshots.hasAllOf(source)
+        && !SettingsSync.hasNewerSettings(source, metadata)
+        && !metadata.hasConfirmedHandover(termNumber)) {
+      proposer.propose(
+          new ConfirmHandover(termNumber, source.version(), offload.selectRetention(source)));
     }
   }
 
@@ -237,12 +261,12 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     if (restart != null) {
       restart.cancel();
     }
-    endGeneration(/* skipCount= */ 0);
+    endGeneration(/* skipCount= */ 1, /* historyId= */ 0);
   }
 
-  private void endGeneration(int skipCount) {
+  private void endGeneration(int skipCount, long historyId) {
     if (log.getCommitIndex() == log.getLastIndex()) {
-      proposer.propose(new EndGeneration(getNextPosition(), skipCount));
+      proposer.propose(new EndGeneration(getNextPosition(), skipCount, historyId));
     }
   }
 

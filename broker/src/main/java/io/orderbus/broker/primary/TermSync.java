@@ -1,0 +1,192 @@
+package io.orderbus.broker.primary;
+
+import io.orderbus.node.ControllerClient;
+import io.orderbus.protocol.Address;
+import io.orderbus.protocol.message.Command.AdminCommand;
+import io.orderbus.protocol.message.Command.EndHandover;
+import io.orderbus.protocol.message.Command.JoinPrimary;
+import io.orderbus.protocol.message.Command.ReportPeerTerm;
+import io.orderbus.protocol.message.Command.RequestSwitchover;
+import io.orderbus.protocol.message.Command.StartHandover;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import io.orderbus.transport.EventLoop;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * Compares the terms of this cluster and its peer, and sends the command that follows to whichever
+ * of them must change. Every broker does so, and the controllers apply the first command.
+ */
+public final class TermSync {
+  /** A standby cancels a handover in which no stream has confirmed for this long. */
+  private static final Duration HANDOVER_TIMEOUT = Duration.ofSeconds(3);
+
+  private final PrimaryCluster peer;
+  private final EventLoop eventLoop;
+  private final ClusterMetadata metadata;
+  private final ControllerClient controllers;
+
+  private boolean hasLocalCommand;
+  private boolean hasPeerCommand;
+  private String localFailure = "";
+
+  // The last progress of a handover.
+  private long offeredNumber;
+  private int confirmedCount;
+  private long progressNanos;
+  private String unconfirmedStreamName = "";
+
+  public TermSync(
+      PrimaryCluster peer,
+      EventLoop eventLoop,
+      ClusterMetadata metadata,
+      ControllerClient controllers) {
+    this.peer = peer;
+    this.eventLoop = eventLoop;
+    this.metadata = metadata;
+    this.controllers = controllers;
+    peer.addReadListener(this::compareTerms);
+  }
+
+  public void handleMetadataUpdate() {
+    // The last confirmation must not wait for a read of the peer.
+    if (peer.findOffer().isPresent()) {
+      compareTerms();
+    }
+  }
+
+  /** Makes one attempt. The client repeats it while the result is {@code UNAVAILABLE}. */
+  public void requestSwitchover(RequestSwitchover request, Consumer<Result> callback) {
+    ClusterTerm term = metadata.getTerm();
+    if (metadata.getVersion() < request.baseVersion()) {
+      callback.accept(Failure.createUnavailable("the broker's metadata is outdated"));
+    } else if (term.version() > request.baseVersion()) {
+      callback.accept(
+          term.role() == ClusterRole.PRIMARY ? new Result.Done() : describeCancellation());
+    } else if (term.role() != ClusterRole.STANDBY) {
+      callback.accept(
+          createRefusal(
+              "this cluster is not a standby: use only the addresses of the cluster that is to become the primary"));
+    } else if (!peer.isFollowed() || !peer.isAnswering()) {
+      callback.accept(Failure.createUnavailable("the broker does not reach the primary"));
+    } else {
+      peer.sendCommand(
+          new StartHandover(
+              term.number(), peer.getLocalIncarnation(), listBrokerAddresses(metadata)),
+          result ->
+              callback.accept(
+                  result instanceof Failure
+                      ? result
+                      : Failure.createUnavailable("the switchover is in progress")));
+    }
+  }
+
+  /** Returns why a promotion would leave two primaries, as far as this broker knows. */
+  public Optional<Failure> findPromotionRefusal() {
+    ClusterTerm term = metadata.getTerm();
+    ClusterTerm peerTerm = peer.getMetadata().getTerm();
+    boolean hasPeerYielded =
+        term.role() != ClusterRole.HANDING_OVER
+            && (peerTerm.role() == ClusterRole.STANDBY || peerTerm.role() == ClusterRole.FENCED)
+            && peerTerm.peerIncarnation() == peer.getLocalIncarnation();
+    return term.isPrimary() || !peer.isAnswering() || hasPeerYielded
+        ? Optional.empty()
+        : Optional.of(
+            createRefusal(
+                "the primary still answers: use a switchover, or stop it first, or both clusters would take appends"));
+  }
+
+  /** Returns why the controllers have refused this broker's last command, if they have. */
+  Optional<String> findRefusal() {
+    return Optional.of(localFailure).filter(message -> !message.isEmpty());
+  }
+
+  private Failure describeCancellation() {
+    return createRefusal(
+        "the switchover was cancelled, and the primary continues: %s did not catch up within %d s"
+            .formatted(
+                unconfirmedStreamName.isEmpty() ? "a stream" : "stream " + unconfirmedStreamName,
+                HANDOVER_TIMEOUT.toSeconds()));
+  }
+
+  private void compareTerms() {
+    ClusterTerm term = metadata.getTerm();
+    ClusterTerm peerTerm = peer.getMetadata().getTerm();
+    long incarnation = peer.getLocalIncarnation();
+    long peerIncarnation = peer.getIncarnation();
+    if (metadata.isUnused()) {
+      sendLocalCommand(new JoinPrimary(peerIncarnation, peerTerm));
+    } else if (peer.findOffer().isPresent()) {
+      answerOffer(peerTerm);
+    } else if (term.findTransition(incarnation, peerIncarnation, peerTerm).isPresent()) {
+      sendLocalCommand(
+          new ReportPeerTerm(peerIncarnation, peerTerm, listBrokerAddresses(peer.getMetadata())));
+    } else if (!hasPeerCommand
+        && peerTerm.findTransition(peerIncarnation, incarnation, term).isPresent()) {
+      hasPeerCommand = true;
+      peer.sendCommand(
+          new ReportPeerTerm(incarnation, term, listBrokerAddresses(metadata)),
+          _ -> hasPeerCommand = false);
+    }
+  }
+
+  private void answerOffer(ClusterTerm offer) {
+    List<StreamMetadata> unconfirmed =
+        peer.getMetadata().getStreams().stream()
+            .filter(
+                source ->
+                    metadata
+                        .findStream(source.streamId())
+                        .filter(mirror -> mirror.hasConfirmedHandover(offer.number()))
+                        .isEmpty())
+            .toList();
+    int streamCount = peer.getMetadata().getStreams().size();
+    long nowNanos = eventLoop.getTimeNanos();
+    if (offeredNumber != offer.number() || streamCount - unconfirmed.size() > confirmedCount) {
+      offeredNumber = offer.number();
+      confirmedCount = streamCount - unconfirmed.size();
+      progressNanos = nowNanos;
+    }
+    unconfirmedStreamName = unconfirmed.isEmpty() ? "" : unconfirmed.getFirst().name();
+    if (unconfirmed.isEmpty() && metadata.getStreams().size() == streamCount) {
+      sendLocalCommand(new EndHandover(offer, streamCount, /* isAccepted= */ true));
+    } else if (nowNanos - progressNanos >= HANDOVER_TIMEOUT.toNanos()) {
+      sendLocalCommand(new EndHandover(offer, streamCount, /* isAccepted= */ false));
+    }
+  }
+
+  private void sendLocalCommand(AdminCommand command) {
+    if (!hasLocalCommand) {
+      hasLocalCommand = true;
+      controllers.call(
+          command,
+          result -> {
+            hasLocalCommand = false;
+            localFailure =
+                result instanceof Failure failure && failure.code() != ErrorCode.UNAVAILABLE
+                    ? failure.message()
+                    : "";
+          });
+    }
+  }
+
+  private static List<Address> listBrokerAddresses(ClusterMetadata cluster) {
+    return cluster.getNodes().stream()
+        .filter(node -> node.info().role() == Role.BROKER)
+        .map(node -> node.info().address())
+        .toList();
+  }
+
+  private static Failure createRefusal(String message) {
+    return new Failure(ErrorCode.PRECONDITION_FAILED, message);
+  }
+}

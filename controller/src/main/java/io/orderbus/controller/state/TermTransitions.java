@@ -1,0 +1,158 @@
+package io.orderbus.controller.state;
+
+import io.orderbus.controller.state.Decision.PutTerm;
+import io.orderbus.protocol.message.Command.EndHandover;
+import io.orderbus.protocol.message.Command.JoinPrimary;
+import io.orderbus.protocol.message.Command.PromoteStandby;
+import io.orderbus.protocol.message.Command.ReportPeerTerm;
+import io.orderbus.protocol.message.Command.StartHandover;
+import io.orderbus.protocol.message.Command.TermCommand;
+import io.orderbus.protocol.message.ErrorCode;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.ClusterTerm;
+import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
+import io.orderbus.protocol.metadata.ClusterTerm.Transition;
+import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.BiFunction;
+
+/**
+ * Decides one change of the cluster's term, which gets {@code version}. If that starts or ends the
+ * appends, all streams get their next epoch in the same change. See spec/standby.pml.
+ *
+ * @param lastStreamId the highest id that the cluster has assigned or copied
+ */
+record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStreamId, long version) {
+  private static final int FEATURE_LEVEL = 4;
+
+  /** The old primary may have assigned ids that the promoted cluster has not seen. */
+  private static final int SKIPPED_STREAM_ID_COUNT = 10_000;
+
+  /** Returns {@code term} with a history id that no other cluster or version has. */
+  static ClusterTerm startHistory(ClusterTerm term, long incarnation, long version) {
+    return term.withRole(term.number(), term.role(), version)
+        .withHistoryId((incarnation + version) & Long.MAX_VALUE);
+  }
+
+  Decision decideCommand(TermCommand command) {
+    if (metadata.getFeatureLevel() < FEATURE_LEVEL) {
+      return Decision.createRefusal("the cluster's upgrade is not finalized");
+    }
+    ClusterTerm term = metadata.getTerm().resolveIds(incarnation);
+    return switch (command) {
+      case JoinPrimary join -> joinPrimary(term, join);
+      case ReportPeerTerm report ->
+          term.findTransition(incarnation, report.peerIncarnation(), report.peerTerm())
+              .map(transition -> followPeer(term, report, transition))
+              .orElse(Decision.DONE);
+      case StartHandover start -> startHandover(term, start);
+      case EndHandover end -> endHandover(term, end);
+      case PromoteStandby promote -> promoteStandby(term, promote);
+    };
+  }
+
+  private Decision joinPrimary(ClusterTerm term, JoinPrimary command) {
+    if (!metadata.isUnused()) {
+      return term.peerIncarnation() == command.primaryIncarnation()
+          ? Decision.DONE
+          : Decision.createRefusal("this cluster has streams of its own, or another primary");
+    }
+    ClusterTerm primary = command.primaryTerm().resolveIds(command.primaryIncarnation());
+    return new PutTerm(
+        primary
+            .withRole(primary.number(), ClusterRole.STANDBY, version)
+            .withPeer(command.primaryIncarnation(), List.of()),
+        List.of());
+  }
+
+  private Decision followPeer(ClusterTerm term, ReportPeerTerm report, Transition transition) {
+    ClusterTerm next =
+        term.withRole(transition.number(), transition.role(), version)
+            .withPeer(report.peerIncarnation(), report.peerAddresses());
+    if (next.role() == ClusterRole.STANDBY && report.peerTerm().role() == ClusterRole.PROMOTED) {
+      next = next.withHistoryId(report.peerTerm().historyId());
+    }
+    return changeRole(term, next);
+  }
+
+  private Decision startHandover(ClusterTerm term, StartHandover command) {
+    if (term.number() > command.termNumber()) {
+      return Decision.DONE;
+    }
+    if (!term.isPrimary() || term.number() != command.termNumber()) {
+      return Decision.createRefusal("the cluster that the standby follows is not the primary");
+    }
+    Optional<StreamMetadata> pending =
+        metadata.getStreams().stream()
+            .filter(stream -> stream.isMirror() || stream.isLossAccepted() || stream.isDeleting())
+            .findFirst();
+    if (pending.isPresent()) {
+      return Decision.createFailure(
+          ErrorCode.UNAVAILABLE,
+          "the primary has not completed the promotion, accepted loss or deletion of stream \"%s\""
+              .formatted(pending.get().name()));
+    }
+    return changeRole(
+        term,
+        term.withRole(term.number() + 1, ClusterRole.HANDING_OVER, version)
+            .withPeer(command.standbyIncarnation(), command.standbyAddresses())
+            .withLastStreamId(lastStreamId));
+  }
+
+  private Decision endHandover(ClusterTerm term, EndHandover command) {
+    ClusterTerm offer = command.offer();
+    if (!offer.isOfferTo(incarnation, term)) {
+      return Decision.DONE;
+    }
+    if (!command.isAccepted()) {
+      return changeRole(term, term.withRole(offer.number() + 1, ClusterRole.STANDBY, version));
+    }
+    if (metadata.getStreams().size() != command.streamCount()
+        || !metadata.getStreams().stream()
+            .allMatch(stream -> stream.hasConfirmedHandover(offer.number()))) {
+      return Decision.createRefusal("not every stream has confirmed the handover");
+    }
+    return changeRole(
+        term,
+        term.withRole(offer.number(), ClusterRole.PRIMARY, version)
+            .withHistoryId(offer.historyId())
+            .withLastStreamId(offer.lastStreamId()));
+  }
+
+  /** It passes the number of an offer that it has not seen. The owners end the mirrors. */
+  private Decision promoteStandby(ClusterTerm term, PromoteStandby command) {
+    if (term.role() == ClusterRole.PROMOTED) {
+      return Decision.DONE;
+    }
+    if (term.isPrimary()) {
+      return Decision.createRefusal(
+          "this cluster is not a standby, or has never reached its primary");
+    }
+    if (term.version() > command.baseVersion()) {
+      return Decision.createRefusal("the cluster's term has changed during this command");
+    }
+    return new PutTerm(
+        startHistory(
+                term.withRole(term.number() + 2, ClusterRole.PROMOTED, version),
+                incarnation,
+                version)
+            .withLastStreamId(lastStreamId + SKIPPED_STREAM_ID_COUNT),
+        List.of());
+  }
+
+  private Decision changeRole(ClusterTerm term, ClusterTerm next) {
+    if (term.isPrimary() == next.isPrimary()) {
+      return new PutTerm(next, List.of());
+    }
+    BiFunction<StreamMetadata, Long, StreamMetadata> change =
+        next.isPrimary() ? MirrorTransitions::endMirror : MirrorTransitions::startMirror;
+    return new PutTerm(
+        next,
+        metadata.getStreams().stream()
+            .filter(stream -> !stream.isDeleting())
+            .map(stream -> change.apply(stream, version))
+            .map(stream -> stream.withNextEpoch(stream.ownerId(), stream.ownerBootId(), version))
+            .toList());
+  }
+}
