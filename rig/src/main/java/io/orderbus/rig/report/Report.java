@@ -11,14 +11,17 @@ import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import tools.jackson.databind.JsonNode;
+import tools.jackson.databind.node.ObjectNode;
 
 /** The verdict and figures of a run. The text and the HTML page are both views of the JSON. */
 public final class Report {
@@ -98,6 +101,12 @@ public final class Report {
   /** Returns whether the run had no error, no safety violation and no missed limit. */
   public boolean hasPassed() {
     return json.get("passed").booleanValue();
+  }
+
+  /** Adds the figures of a second region, in milliseconds. */
+  public void addStandbyFigures(Map<String, Duration> figures) {
+    ObjectNode standby = ((ObjectNode) json).putObject("standby_ms");
+    figures.forEach((name, value) -> standby.put(name, value.toMillis()));
   }
 
   /** Returns a copy of the JSON report. */

@@ -60,6 +60,15 @@ final class ReportSummary {
         addLine(key.replace('_', ' '), formatMillis(report.get(key + "_ms"), 1));
       }
     }
+    if (report.hasNonNull("standby_ms")) {
+      List<String> values =
+          report.get("standby_ms").properties().stream()
+              .map(
+                  figure ->
+                      "%s %s ms".formatted(figure.getKey().replace('_', ' '), figure.getValue()))
+              .toList();
+      addLine("standby", String.join(", ", values));
+    }
     if (report.hasNonNull("owner_changes")) {
       addLine("owner changes", report.get("owner_changes").asString());
     }

@@ -17,6 +17,12 @@ record CoreAssignment(CoreSet cores, int delayLineCoreCount) {
 
   private static final int MIN_SHARED_CORE_COUNT = 2;
 
+  /** Returns how many of {@code cores} a second region gets for itself: a quarter, or none. */
+  static int countRemoteCores(CoreSet cores) {
+    int count = cores.getCount() / 4;
+    return cores.getCount() - count >= MIN_CORE_COUNT ? count : 0;
+  }
+
   CoreSet getDelayLineCores() {
     return getRange(0, delayLineCoreCount);
   }

@@ -24,7 +24,10 @@ import java.util.function.Function;
 import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
-/** The named machines of one run, in their zones, and the faults on them. Not thread-safe. */
+/**
+ * The named machines of one run, in their zones, and the faults on them. Only changes of the links
+ * are thread-safe.
+ */
 final class Testbed {
 
   private final Topology topology;
@@ -34,6 +37,13 @@ final class Testbed {
   private final Map<String, FaultableProcess> processesByName = new LinkedHashMap<>();
   private final Map<Host, Zone> probeZones = new HashMap<>();
   private final List<ActiveFault> networkFaults = new ArrayList<>();
+
+  // The machines of the second region, and its distance.
+  private Set<String> remoteNames = Set.of();
+  private long regionRoundTripNanos;
+
+  /** The machines that reach only each other. */
+  private Set<String> isolatedNames = Set.of();
 
   Testbed(Topology topology, Path runDirectory, Path logDirectory, RunLog log) {
     this.topology = topology;
@@ -84,15 +94,31 @@ final class Testbed {
     return host;
   }
 
+  /** Puts these machines in a second region. Call it before {@link #updateLinks()}. */
+  void setRemoteRegion(Set<String> names, long roundTripNanos) {
+    remoteNames = names;
+    regionRoundTripNanos = roundTripNanos;
+  }
+
+  /** Cuts every link between these machines and the others, in place of the last such cut. */
+  synchronized void isolateMachines(Set<String> names) {
+    isolatedNames = names;
+    updateLinks();
+  }
+
   /** Applies a {@link CoreAssignment}. Call it after adding the last machine, before any starts. */
   CoreAssignment assignCores() {
+    CoreSet cores = CoreSet.readAllowedCores().sortByDiskInterrupts();
+    int remoteCount = remoteNames.isEmpty() ? 0 : CoreAssignment.countRemoteCores(cores);
     var assignment =
         new CoreAssignment(
-            CoreSet.readAllowedCores().sortByDiskInterrupts(), network.getDelayLineThreadCount());
+            cores.getRange(remoteCount, cores.getCount()), network.getDelayLineThreadCount());
     assignment.getDelayLineCores().spreadThreads(network.getDelayLineProcessId());
     for (FaultableProcess process : getProcesses()) {
       process.getMachine().setCores(assignment.getZoneCores(process.getZone()));
     }
+    CoreSet remoteCores = remoteCount == 0 ? cores : cores.getRange(0, remoteCount);
+    remoteNames.forEach(name -> getMachine(name).setCores(remoteCores));
     return assignment;
   }
 
@@ -113,7 +139,7 @@ final class Testbed {
   }
 
   /** Starts {@code active}. The future completes once it is in effect everywhere. */
-  CompletableFuture<Void> beginFault(ActiveFault active) {
+  synchronized CompletableFuture<Void> beginFault(ActiveFault active) {
     Fault fault = active.fault();
     if (!fault.action().isNetworkAction()) {
       return applyToTargets(active, process -> process.beginFault(fault));
@@ -124,7 +150,7 @@ final class Testbed {
   }
 
   /** Heals {@code active}. The future completes once its processes are restarted or resumed. */
-  CompletableFuture<Void> healFault(ActiveFault active) {
+  synchronized CompletableFuture<Void> healFault(ActiveFault active) {
     Fault fault = active.fault();
     if (!fault.action().isNetworkAction()) {
       return applyToTargets(active, process -> process.healFault(fault));
@@ -140,12 +166,18 @@ final class Testbed {
   }
 
   private LinkCondition getLinkCondition(Host source, Host destination) {
+    if (isolatedNames.contains(source.name()) != isolatedNames.contains(destination.name())) {
+      return LinkCondition.CUT;
+    }
     Zone sourceZone = getZone(source);
     Zone destinationZone = getZone(destination);
     long roundTripNanos =
         sourceZone == null || destinationZone == null
             ? 0
             : topology.getRoundTripNanos(sourceZone, destinationZone);
+    if (remoteNames.contains(source.name()) != remoteNames.contains(destination.name())) {
+      roundTripNanos = regionRoundTripNanos;
+    }
     return networkFaults.stream()
         .map(fault -> fault.getLinkCondition(source.name(), destination.name()))
         .reduce(

@@ -18,11 +18,14 @@ import io.orderbus.rig.report.FloorSample;
 import io.orderbus.rig.report.Report;
 import io.orderbus.rig.report.ResourceUsage;
 import io.orderbus.rig.report.ServerObservations;
+import io.orderbus.rig.standby.RegionOperator;
 import io.orderbus.rig.system.ClusterState;
 import io.orderbus.rig.system.Deployment;
+import io.orderbus.rig.system.OrderbusSystem;
 import io.orderbus.rig.system.ServerPlan;
 import io.orderbus.rig.system.SystemUnderTest;
 import io.orderbus.rig.system.SystemUnderTest.ClusterAdmin;
+import io.orderbus.rig.workload.Standby;
 import io.orderbus.rig.workload.Workload;
 import io.orderbus.rig.workload.Zone;
 import java.io.IOException;
@@ -32,11 +35,13 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a workload, from an empty sandbox to the report. */
 final class WorkloadRun {
@@ -114,15 +119,24 @@ final class WorkloadRun {
       FloorSampler floorSampler =
           new FloorSampler(testbed, serverDirectory, options.getEmulatedSyncLatency());
       Deployment deployment = buildTopology(load);
+      StandbyCluster standby = addStandby(deployment);
+      Deployment allRegions = standby == null ? deployment : standby.combineDeployments();
+      prepareMachines();
       CoreAssignment assignment = testbed.assignCores();
       if (options.tls) {
-        system.enableTls(deployment);
+        system.enableTls(allRegions);
       }
       Report report;
       try (ClusterAdmin admin = system.connectAdmin(deployment)) {
         ClusterState state = startCluster(deployment, admin, load.getStreamNames(), assignment);
-        startWorkers(load, deployment);
-        report = runTraffic(load, admin, state, floorSampler, assignment);
+        try (RegionOperator operator =
+                standby == null ? null : startStandby(standby, load, assignment);
+            ClusterAdmin adminOfBoth = standby == null ? null : system.connectAdmin(allRegions)) {
+          startWorkers(load, allRegions);
+          ClusterAdmin primaryAdmin = Objects.requireNonNullElse(adminOfBoth, admin);
+          report =
+              runTraffic(load, allRegions, primaryAdmin, operator, state, floorSampler, assignment);
+        }
       }
       report.writeFiles(options.report.file);
       passed = report.hasPassed();
@@ -142,27 +156,8 @@ final class WorkloadRun {
 
   private Deployment buildTopology(LoadSession load) throws IOException {
     Path storeParent = chooseObjectStoreDirectory();
-    Machine store =
-        testbed.addMachine(
-            SelectorResolver.OBJECT_STORE_NAME,
-            null,
-            storeParent,
-            DiskRequirements.NONE,
-            _ -> false);
-    List<Deployment.Server> deployed = new ArrayList<>();
-    for (ServerPlan server : servers) {
-      DiskRequirements requirements = DiskRequirements.of(server, workload.faults());
-      Machine machine =
-          testbed.addMachine(
-              server.name(), server.zone(), serverDirectory, requirements, _ -> false);
-      Duration syncLatency = options.getEmulatedSyncLatency();
-      if (syncLatency != null && server.usesDisk()) {
-        machine.getDisk().emulateSyncLatency(syncLatency);
-      }
-      deployed.add(
-          new Deployment.Server(
-              server, machine.getHost().getAddress(), machine.getDisk().getDataDirectory()));
-    }
+    URI storeEndpoint = addObjectStore(SelectorResolver.OBJECT_STORE_NAME, storeParent);
+    List<Deployment.Server> deployed = servers.stream().map(this::addServer).toList();
     for (WorkerPlan worker : load.getWorkers()) {
       testbed.addMachine(
           worker.name(),
@@ -171,18 +166,56 @@ final class WorkloadRun {
           DiskRequirements.NONE,
           exitCode -> isFinishing && exitCode == 0);
     }
+    return new Deployment(
+        deployed,
+        logDirectory,
+        memoryDirectory,
+        storeEndpoint,
+        ObjectStoreServer.BUCKET_NAME,
+        chooseWalCapacityBytes(storeParent));
+  }
+
+  private @Nullable StandbyCluster addStandby(Deployment primary) throws IOException {
+    Standby plan = workload.standby();
+    if (plan == null) {
+      return null;
+    }
+    if (!(system instanceof OrderbusSystem orderbus)) {
+      throw new EnvironmentException(system.getName() + " runs only without the key standby");
+    }
+    Deployment deployment =
+        primary.withServers(
+            servers.stream().map(StandbyCluster::planServer).map(this::addServer).toList(),
+            addObjectStore(StandbyCluster.OBJECT_STORE_NAME, chooseObjectStoreDirectory()));
+    var standby = new StandbyCluster(plan, orderbus, primary, deployment);
+    standby.placeMachines(testbed);
+    return standby;
+  }
+
+  private URI addObjectStore(String name, Path parentDirectory) {
+    Machine store =
+        testbed.addMachine(name, null, parentDirectory, DiskRequirements.NONE, _ -> false);
+    return URI.create("http://" + store.getHost().getAddress() + ":" + OBJECT_STORE_PORT);
+  }
+
+  private Deployment.Server addServer(ServerPlan server) {
+    DiskRequirements requirements = DiskRequirements.of(server, workload.faults());
+    Machine machine =
+        testbed.addMachine(server.name(), server.zone(), serverDirectory, requirements, _ -> false);
+    Duration syncLatency = options.getEmulatedSyncLatency();
+    if (syncLatency != null && server.usesDisk()) {
+      machine.getDisk().emulateSyncLatency(syncLatency);
+    }
+    return new Deployment.Server(
+        server, machine.getHost().getAddress(), machine.getDisk().getDataDirectory());
+  }
+
+  private void prepareMachines() throws IOException {
     testbed.updateLinks();
     Files.createDirectories(logDirectory);
     for (Path logFile : getLogFiles()) {
       Files.write(logFile, new byte[0]);
     }
-    return new Deployment(
-        deployed,
-        logDirectory,
-        memoryDirectory,
-        URI.create("http://" + store.getHost().getAddress() + ":" + OBJECT_STORE_PORT),
-        ObjectStoreServer.BUCKET_NAME,
-        chooseWalCapacityBytes(storeParent));
   }
 
   /**
@@ -198,7 +231,7 @@ final class WorkloadRun {
     if (!storeParent.equals(memoryDirectory)) {
       freeBytes += workload.getPayloadBytes(options.workload.rateFactor);
     }
-    long limitBytes = Math.max(0, freeBytes / 2 / Zone.values().length);
+    long limitBytes = Math.max(0, freeBytes / 2 / Zone.values().length / getRegionCount());
     if (limitBytes < capacityBytes) {
       log.printProgress(
           "wal_capacity does not fit in memory, so each zone gets %d MiB of WAL instead of %d MiB"
@@ -218,7 +251,12 @@ final class WorkloadRun {
 
   private long estimateMemoryBytes() {
     return (long)
-        (workload.getPayloadBytes(options.workload.rateFactor) * MEMORY_BYTES_PER_PAYLOAD_BYTE);
+        (workload.getPayloadBytes(options.workload.rateFactor)
+            * (MEMORY_BYTES_PER_PAYLOAD_BYTE + getRegionCount() - 1));
+  }
+
+  private int getRegionCount() {
+    return workload.standby() == null ? 1 : 2;
   }
 
   private ClusterState startCluster(
@@ -227,7 +265,7 @@ final class WorkloadRun {
       List<String> streamNames,
       CoreAssignment assignment) {
     log.printProgress("starting the object store and " + servers.size() + " servers");
-    startObjectStore(assignment);
+    startObjectStore(SelectorResolver.OBJECT_STORE_NAME, assignment);
     for (Deployment.Server server : deployment.servers()) {
       Machine machine = testbed.getMachine(server.plan().name());
       machine.setCores(assignment.getServerCores(server.plan(), servers));
@@ -249,8 +287,21 @@ final class WorkloadRun {
     return states.getLast();
   }
 
-  private void startObjectStore(CoreAssignment assignment) {
-    Machine store = testbed.getMachine(SelectorResolver.OBJECT_STORE_NAME);
+  private RegionOperator startStandby(
+      StandbyCluster standby, LoadSession load, CoreAssignment assignment) {
+    log.printProgress("starting the standby");
+    startObjectStore(StandbyCluster.OBJECT_STORE_NAME, assignment);
+    standby.startServers(testbed);
+    try (ClusterAdmin admin = system.connectAdmin(standby.standby())) {
+      waitDuringStartup(
+          "every mirror to be in three zones",
+          () -> getHealthyState(admin, load.getStreamNames().size()).isPresent());
+    }
+    return standby.createOperator(load.getStreamNames(), testbed, log);
+  }
+
+  private void startObjectStore(String name, CoreAssignment assignment) {
+    Machine store = testbed.getMachine(name);
     List<String> arguments =
         List.of(
             ObjectStoreServer.class.getName(),
@@ -328,12 +379,16 @@ final class WorkloadRun {
 
   private Report runTraffic(
       LoadSession load,
+      Deployment allRegions,
       ClusterAdmin admin,
+      @Nullable RegionOperator operator,
       ClusterState initialState,
       FloorSampler floorSampler,
       CoreAssignment assignment)
       throws InterruptedException {
-    SelectorResolver resolver = SelectorResolver.create(servers, load);
+    List<ServerPlan> allServers =
+        allRegions.servers().stream().map(Deployment.Server::plan).toList();
+    SelectorResolver resolver = SelectorResolver.create(allServers, load);
     List<Machine> machines = servers.stream().map(s -> testbed.getMachine(s.name())).toList();
     MemoryBallast.start(estimateMemoryBytes());
     assignment.getZoneCores(null).confineProcess(ProcessHandle.current().pid());
@@ -346,9 +401,12 @@ final class WorkloadRun {
                   : assignment.getClientCores(worker.zone(), servers));
     }
     long timeZeroNanos =
-        load.startTraffic(servers.stream().collect(toMap(ServerPlan::name, ServerPlan::zone)));
+        load.startTraffic(allServers.stream().collect(toMap(ServerPlan::name, ServerPlan::zone)));
     log.setTimeZero(timeZeroNanos);
     log.printProgress("traffic started");
+    if (operator != null) {
+      operator.startSchedule(timeZeroNanos, workload.durationNanos());
+    }
     ClusterMonitor monitor =
         new ClusterMonitor(admin, initialState, resolver, machines, timeZeroNanos, log);
     CompletableFuture<Double> serverCores = monitor.measureServerCores(workload.durationNanos());
@@ -374,16 +432,23 @@ final class WorkloadRun {
     }
     RunHistory history = load.finishRun();
     log.printProgress("checking the history");
-    return Report.create(
-        history,
-        new ServerObservations(
-            monitor.getOwnershipSamples(),
-            serverCores.join(),
-            floorSamples.join(),
-            options.emulatedSyncMicros,
-            null,
-            usage,
-            log.getErrors()));
+    Map<String, Duration> standbyFigures =
+        operator == null ? Map.of() : operator.checkHistory(history);
+    Report report =
+        Report.create(
+            history,
+            new ServerObservations(
+                monitor.getOwnershipSamples(),
+                serverCores.join(),
+                floorSamples.join(),
+                options.emulatedSyncMicros,
+                null,
+                usage,
+                log.getErrors()));
+    if (!standbyFigures.isEmpty()) {
+      report.addStandbyFigures(standbyFigures);
+    }
+    return report;
   }
 
   private static Optional<ClusterState> getHealthyState(ClusterAdmin admin, int streamCount) {

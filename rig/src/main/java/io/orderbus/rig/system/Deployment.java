@@ -22,6 +22,16 @@ public record Deployment(
   /** A planned server on its own host, where every port is free. */
   public record Server(ServerPlan plan, String address, Path dataDirectory) {}
 
+  public Deployment withServers(List<Server> newServers, URI newEndpoint) {
+    return new Deployment(
+        newServers,
+        configurationDirectory,
+        memoryDirectory,
+        newEndpoint,
+        bucketName,
+        walCapacityBytes);
+  }
+
   public List<Server> getServers(ServerPlan.Kind kind) {
     return servers.stream().filter(server -> server.plan().kind() == kind).toList();
   }

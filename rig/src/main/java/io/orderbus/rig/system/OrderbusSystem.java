@@ -67,8 +67,25 @@ public final class OrderbusSystem implements SystemUnderTest {
 
   @Override
   public List<String> configureServer(Deployment deployment, Server server) {
+    return configureServer(deployment, server, buildConfiguration(deployment, server));
+  }
+
+  /** The same for a server of the standby of {@code primary}. */
+  public List<String> configureStandbyServer(
+      Deployment standby, Server server, Deployment primary) {
+    Map<String, Object> configuration = buildConfiguration(standby, server);
+    if (server.plan().kind() == Kind.BROKER) {
+      configuration.put(
+          "primary",
+          primary.getServers(Kind.BROKER).stream().map(OrderbusSystem::getEndpoint).toList());
+    }
+    return configureServer(standby, server, configuration);
+  }
+
+  private static List<String> configureServer(
+      Deployment deployment, Server server, Map<String, Object> configuration) {
     Path file = deployment.configurationDirectory().resolve(server.plan().name() + ".yaml");
-    new YAMLMapper().writeValue(file, buildConfiguration(deployment, server));
+    new YAMLMapper().writeValue(file, configuration);
     // The product's default for this machine. A restarted server sees only its share of the cores.
     boolean warmsUp = Runtime.getRuntime().availableProcessors() > MAX_CORES_WITHOUT_WARM_UP;
     return buildCommand(

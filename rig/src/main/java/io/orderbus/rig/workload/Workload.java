@@ -2,12 +2,14 @@ package io.orderbus.rig.workload;
 
 import java.util.Collections;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A parsed workload file. {@link WorkloadParser} has applied all defaults.
  *
  * @param warmupNanos the time of traffic before time 0: the lead-in, and then the file's warm-up
  * @param leadInNanos the time in which the rate rises to that of the file's warm-up
+ * @param standby null without a second region
  */
 public record Workload(
     long seed,
@@ -17,7 +19,8 @@ public record Workload(
     Topology topology,
     List<StreamGroup> streamGroups,
     List<Fault> faults,
-    List<Window> windows) {
+    List<Window> windows,
+    @Nullable Standby standby) {
 
   private static final double INITIAL_LEAD_IN_MULTIPLIER = 0.01;
   private static final long INTEGRATION_STEP_NANOS = 10_000_000;

@@ -42,7 +42,15 @@ public final class WorkloadParser {
   public static Workload parseText(String text) {
     YamlValue root =
         readYaml(text)
-            .checkKeys("seed", "warmup", "duration", "topology", "streams", "faults", "expected");
+            .checkKeys(
+                "seed",
+                "warmup",
+                "duration",
+                "topology",
+                "streams",
+                "faults",
+                "expected",
+                "standby");
     Workload workload = parseWorkload(root, 0);
     double ordersPerSecond =
         workload.streamGroups().stream().mapToDouble(StreamGroup::ordersPerSecond).sum();
@@ -74,7 +82,27 @@ public final class WorkloadParser {
             .toList(),
         root.find("expected").map(YamlValue::toList).orElse(List.of()).stream()
             .map(window -> parseWindow(window, durationNanos))
-            .toList());
+            .toList(),
+        root.find("standby").map(standby -> parseStandby(standby, durationNanos)).orElse(null));
+  }
+
+  private static Standby parseStandby(YamlValue value, long durationNanos) {
+    value.checkKeys("rtt", "switchovers", "promotion", "max_lag");
+    List<Long> switchoverNanos =
+        value.find("switchovers").map(YamlValue::toList).orElse(List.of()).stream()
+            .map(YamlValue::toDurationNanos)
+            .sorted()
+            .toList();
+    Long promotionNanos = value.find("promotion").map(YamlValue::toDurationNanos).orElse(null);
+    long endNanos = promotionNanos == null ? durationNanos : promotionNanos;
+    value.check(
+        endNanos <= durationNanos && switchoverNanos.stream().allMatch(time -> time < endNanos),
+        "switchovers before the promotion, and both within duration");
+    return new Standby(
+        value.find("rtt").map(YamlValue::toDurationNanos).orElse(60 * MILLISECOND),
+        switchoverNanos,
+        promotionNanos,
+        value.find("max_lag").map(YamlValue::toPositiveDurationNanos).orElse(SECOND));
   }
 
   private static YamlValue readYaml(String text) {
