@@ -169,7 +169,7 @@ This is `venue-peak.yaml` with its hot stream, which the earlier cluster could n
 | Run | Most steal time of a server, cores | Rejected before the cut | On the majority side, during it | From 5 s after the heal | Ack p50, ms | Floor p50, p99, ms |
 |---|---|---|---|---|---|---|
 | 1 | 4.3, on one machine throughout | 28,283 in 15 s | About 15,000 a second | 176,733 in 25 s | 15.5 | 9.1, 36 |
-| 2 | 4.4, on another, until the cut removed it | 71,976 in 15 s | 0, with a stall of 0.45 s | 120,520 in 25 s | 13.3 | 8.9, 37 |
+| 2 | 4.4, on another, until the cut removed it | 71,976 in 15 s | 0 from 0.3 s after its start. The window before that also has the starved machine. | 120,520 in 25 s | 13.3 | 8.9, 37 |
 
 Outside the cut, the rejections coincide with two gray failures. A broker whose machine has lost half its CPU time gives up its streams, but stays its zone's follower. And after the heal,
 one target left and rejoined the hot stream every 3 to 4 s, with a roll each time. I did not trace single orders, so both are suspects.
