@@ -38,3 +38,18 @@ fit in a batch, so the cursor is now the number of reports. That also removed th
 In simulation, a powered-off producer with a 1 s timeout gets its event after 0.95 to 1.1 s. The same timeout survives the
 loss of any one broker, a cut of the owner's zone, and 5 s without a quorum. The example venue passed 60 seeds of random
 faults. The random simulation finds each of five planted bugs in filters, seeks and events within 52 seeds.
+
+## Sessions that span epochs
+
+**Problem.** In a model's trial, a stall of 9.4 s ended the gateway's epochs, and cancel on disconnect removed 2,359 resting orders. A matcher whose thread was blocked for 19 s was never replaced.
+
+| Option, judged by reasoning | Verdict |
+|---|---|
+| The application appends a record after a grace period | It needs no change of the product, but every venue would write it again. The example's standby had such a timer. |
+| The owner ends an epoch and opens the next in one request | A takeover can separate the two entries, and the client's whole recovery would change. |
+| The owner opens and times out an epoch on the producer's behalf | That fences an instance that is only cut off. |
+| A second end event, for every producer with a timeout | It needs no new field, but breaks "an epoch ends at most once" for existing programs. |
+| **The same, as an option that the row stores** | Chosen. The owner's timer simply continues. A reopen says whether it comes from the same instance, so a restarted gateway still disconnects. |
+
+The example's own timer is deleted. For a hung thread, the client stops its heartbeats half a timeout after the application's last call. Sending one heartbeat for each call
+would detect a hang sooner, but a heartbeat that is lost in a failover could then not be repeated.

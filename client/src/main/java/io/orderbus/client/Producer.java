@@ -103,6 +103,13 @@ public interface Producer extends AutoCloseable {
   void enableHalting();
 
   /**
+   * Keeps the session of a producer {@linkplain ProducerOptions#withApplicationHeartbeats with
+   * application heartbeats} alive, and otherwise has no effect. It is cheap enough for every
+   * iteration of a polling loop.
+   */
+  default void confirmLiveness() {}
+
+  /**
    * Stops accepting writes, waits until each accepted write has a result, and ends the epoch. Takes
    * at most the write timeout plus one second. A write that is still unknown then can be resolved
    * with {@link OrderbusClient#getAppendOutcome}. On the event loop thread it starts this and

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** The settings of one {@link Producer}. Immutable. */
 public final class ProducerOptions {
   /** No listener and no session timeout. */
-  public static final ProducerOptions DEFAULT = new ProducerOptions(null, null);
+  public static final ProducerOptions DEFAULT = new ProducerOptions(null, null, false, false);
 
   private static final Duration MIN_SESSION_TIMEOUT =
       Duration.ofMillis(Limits.MIN_SESSION_TIMEOUT_MILLIS);
@@ -17,15 +17,23 @@ public final class ProducerOptions {
 
   private final @Nullable AppendListener listener;
   private final @Nullable Duration sessionTimeout;
+  private final boolean continuousSession;
+  private final boolean applicationHeartbeats;
 
-  private ProducerOptions(@Nullable AppendListener listener, @Nullable Duration sessionTimeout) {
+  private ProducerOptions(
+      @Nullable AppendListener listener,
+      @Nullable Duration sessionTimeout,
+      boolean continuousSession,
+      boolean applicationHeartbeats) {
     this.listener = listener;
     this.sessionTimeout = sessionTimeout;
+    this.continuousSession = continuousSession;
+    this.applicationHeartbeats = applicationHeartbeats;
   }
 
   /** Sets the listener to which the {@code try} appends report. */
   public ProducerOptions withListener(AppendListener listener) {
-    return new ProducerOptions(listener, sessionTimeout);
+    return new ProducerOptions(listener, sessionTimeout, continuousSession, applicationHeartbeats);
   }
 
   /**
@@ -41,7 +49,39 @@ public final class ProducerOptions {
       throw new IllegalArgumentException(
           "sessionTimeout=%s must be from 1 s to 1 day".formatted(sessionTimeout));
     }
-    return new ProducerOptions(listener, sessionTimeout);
+    return new ProducerOptions(listener, sessionTimeout, continuousSession, applicationHeartbeats);
+  }
+
+  /**
+   * Keeps the session when an epoch ends only to decide a write, so that a stall of the cluster is
+   * no {@linkplain ProducerEvent#isSessionEnd disconnect}. Readers of release 0.3.0 cannot decode
+   * this producer's events.
+   *
+   * @throws IllegalStateException unless {@link #withSessionTimeout} was called before
+   */
+  public ProducerOptions withContinuousSession() {
+    checkHasSessionTimeout();
+    return new ProducerOptions(listener, sessionTimeout, true, applicationHeartbeats);
+  }
+
+  /**
+   * Sends heartbeats only while the application has appended or called {@link
+   * Producer#confirmLiveness} within half the session timeout. So the session of a thread that
+   * hangs ends too.
+   *
+   * @throws IllegalStateException unless {@link #withSessionTimeout} was called before
+   */
+  public ProducerOptions withApplicationHeartbeats() {
+    checkHasSessionTimeout();
+    return new ProducerOptions(listener, sessionTimeout, continuousSession, true);
+  }
+
+  public boolean hasContinuousSession() {
+    return continuousSession;
+  }
+
+  public boolean hasApplicationHeartbeats() {
+    return applicationHeartbeats;
   }
 
   public Optional<AppendListener> getListener() {
@@ -50,5 +90,12 @@ public final class ProducerOptions {
 
   public Optional<Duration> getSessionTimeout() {
     return Optional.ofNullable(sessionTimeout);
+  }
+
+  private void checkHasSessionTimeout() {
+    if (sessionTimeout == null) {
+      throw new IllegalStateException(
+          "this option needs a session timeout; call withSessionTimeout first");
+    }
   }
 }

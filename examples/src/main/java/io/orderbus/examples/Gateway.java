@@ -74,7 +74,10 @@ public final class Gateway implements AutoCloseable {
           "gatewayId=%d must be from 1 to %d".formatted(gatewayId, MAX_GATEWAY_ID));
     }
     ProducerOptions options =
-        ProducerOptions.DEFAULT.withListener(listener).withSessionTimeout(SESSION_TIMEOUT);
+        ProducerOptions.DEFAULT
+            .withListener(listener)
+            .withSessionTimeout(SESSION_TIMEOUT)
+            .withContinuousSession();
     // The reader opens first, so it gets the cancels that fencing the previous instance causes.
     CancellableOpen open = new CancellableOpen();
     return open.finishWith(

@@ -72,7 +72,7 @@ final class MatchingEngine {
     }
   }
 
-  /** Cancels on disconnect: a gateway's orders end with its epoch, whatever the reason. */
+  /** Cancels on disconnect: a gateway's orders end with its session. */
   void applyEvent(ProducerEvent event) {
     // A reader that starts at a snapshot's offset gets the events at that offset again.
     if (event.eventId() <= lastEventId) {
@@ -81,35 +81,27 @@ final class MatchingEngine {
     lastEventId = event.eventId();
     if (event.producerName().equals(Matcher.PRODUCER_NAME)) {
       lastMatcherEpoch = event.producerEpoch();
-      matcherMayReopen =
-          event.type() == ProducerEvent.Type.WRITE_TIMEOUT
-              || event.type() == ProducerEvent.Type.OUTCOME_QUERY;
+      matcherMayReopen = event.sessionContinues();
     }
     if (event.isClose()) {
       openProducersByEpoch.remove(event.producerEpoch());
-      Gateway.parseGatewayId(event.producerName())
-          .ifPresent(
-              gatewayId -> book.cancelGatewayOrders(event.offset(), gatewayId, this::addReport));
     } else {
       openProducersByEpoch.put(event.producerEpoch(), event.producerName());
     }
-  }
-
-  /** Returns whether the last matcher epoch has ended, and is no older than {@code minEpoch}. */
-  boolean hasMatcherEnded(long minEpoch) {
-    return lastMatcherEpoch >= minEpoch && !openProducersByEpoch.containsKey(lastMatcherEpoch);
-  }
-
-  long getLastMatcherEpoch() {
-    return lastMatcherEpoch;
+    if (event.isSessionEnd()) {
+      Gateway.parseGatewayId(event.producerName())
+          .ifPresent(
+              gatewayId -> book.cancelGatewayOrders(event.offset(), gatewayId, this::addReport));
+    }
   }
 
   /**
-   * Returns whether the last matcher epoch ended only to decide a write. A live instance then opens
-   * the next.
+   * Returns whether the last matcher session has ended, in an epoch no older than {@code minEpoch}.
    */
-  boolean mayMatcherReopen() {
-    return matcherMayReopen;
+  boolean hasMatcherEnded(long minEpoch) {
+    return lastMatcherEpoch >= minEpoch
+        && !openProducersByEpoch.containsKey(lastMatcherEpoch)
+        && !matcherMayReopen;
   }
 
   /** Returns the reports from {@code firstNumber} on, which must not be in the stream yet. */

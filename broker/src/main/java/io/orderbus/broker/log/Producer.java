@@ -5,6 +5,7 @@ import io.orderbus.protocol.log.CloseReason;
 import io.orderbus.protocol.log.EpochSummary;
 import io.orderbus.protocol.log.ProducerState;
 import io.orderbus.protocol.message.Result.ProducerInfo;
+import io.orderbus.protocol.message.SessionStart;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +57,7 @@ public final class Producer {
       String name,
       long nonce,
       int sessionTimeoutMillis,
+      SessionStart sessionStart,
       long producerEpoch,
       long openOffset,
       @Nullable Producer previous) {
@@ -63,12 +65,24 @@ public final class Producer {
     List<EpochSummary> epochs = new ArrayList<>();
     epochs.add(
         new EpochSummary(producerEpoch, openOffset, lastSequence + 1, lastSequence, openOffset));
+    boolean isContinuous = sessionStart != SessionStart.SINGLE_EPOCH;
     if (previous == null) {
       return new ProducerState(
-          name, nonce, true, false, 0, epochs, sessionTimeoutMillis, CloseReason.NONE);
+          name,
+          nonce,
+          true,
+          false,
+          0,
+          epochs,
+          sessionTimeoutMillis,
+          CloseReason.NONE,
+          isContinuous);
     }
     previous.getEpochs().stream().limit(MAX_EPOCH_COUNT - 1).forEach(epochs::add);
-    CloseReason reason = previous.initialState.open() ? CloseReason.FENCED : CloseReason.NONE;
+    boolean endsSession =
+        previous.initialState.open()
+            || (previous.isInterrupted() && sessionStart != SessionStart.RESUMED);
+    CloseReason reason = endsSession ? CloseReason.FENCED : CloseReason.NONE;
     return new ProducerState(
         name,
         nonce,
@@ -77,7 +91,8 @@ public final class Producer {
         previous.cursor,
         epochs,
         sessionTimeoutMillis,
-        reason);
+        reason,
+        isContinuous);
   }
 
   /** Returns this producer's state after its newest epoch has ended. */
@@ -101,6 +116,11 @@ public final class Producer {
   /** Returns whether {@code epoch} is the newest epoch, and accepts batches. */
   public boolean isOpen(long epoch) {
     return epoch == producerEpoch && initialState.open();
+  }
+
+  /** See {@link ProducerState#isInterrupted}. */
+  public boolean isInterrupted() {
+    return initialState.isInterrupted();
   }
 
   String getName() {
@@ -180,6 +200,7 @@ public final class Producer {
         cursor,
         getEpochs(),
         initialState.sessionTimeoutMillis(),
-        reason);
+        reason,
+        initialState.continuous());
   }
 }

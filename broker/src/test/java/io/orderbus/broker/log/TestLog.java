@@ -9,6 +9,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.log.ProducerState;
+import io.orderbus.protocol.message.SessionStart;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -30,7 +31,13 @@ public final class TestLog implements StreamLog.Listener {
     LogPosition position = new LogPosition(log.getLastIndex() + 1, log.getEndOffset());
     ProducerState state =
         Producer.createOpenedState(
-            name, 0, 0, position.index(), position.offset(), log.getProducers().findByName(name));
+            name,
+            0,
+            0,
+            SessionStart.SINGLE_EPOCH,
+            position.index(),
+            position.offset(),
+            log.getProducers().findByName(name));
     appendEntry(EntryType.PRODUCER_OPENED, 0, ProducerState.CODEC.encode(state));
     commitAll();
     return position.index();

@@ -46,7 +46,8 @@ public final class ProducerEvents {
         type,
         state.name(),
         epoch.producerEpoch(),
-        epoch.lastSequence());
+        epoch.lastSequence(),
+        state.isInterrupted());
   }
 
   private static ProducerEvent.Type toType(CloseReason reason) {

@@ -43,6 +43,7 @@ final class ProducerHandle implements Producer {
   private final ProducerGate gate;
   private final QuotaLimit quota;
   private final ResultReporter reporter;
+  private final ApplicationLiveness liveness;
   private final Runnable closeTask;
 
   /** Call this on the event loop, where {@code closeTask} will run too. */
@@ -52,6 +53,7 @@ final class ProducerHandle implements Producer {
       ProducerPosition initialPosition,
       ProducerGate gate,
       ResultReporter reporter,
+      ApplicationLiveness liveness,
       Runnable closeTask) {
     this.eventLoop = context.getEventLoop();
     this.operations = context.getOperations();
@@ -62,6 +64,7 @@ final class ProducerHandle implements Producer {
     this.gate = gate;
     this.quota = context.getSessions().getQuota();
     this.reporter = reporter;
+    this.liveness = liveness;
     this.closeTask = closeTask;
   }
 
@@ -110,6 +113,11 @@ final class ProducerHandle implements Producer {
   @Override
   public void enableHalting() {
     gate.enableHalting();
+  }
+
+  @Override
+  public void confirmLiveness() {
+    liveness.confirmLiveness();
   }
 
   @Override

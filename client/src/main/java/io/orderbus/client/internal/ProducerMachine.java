@@ -15,6 +15,7 @@ import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.SessionStart;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
@@ -35,8 +36,11 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     ACTIVE,
     /** The epoch is being ended. Its session or an {@link EndedEpoch} decides its writes. */
     ENDING,
-    /** A full producer table has ended the idle epoch. The next write leads to REOPENING. */
-    EVICTED,
+    /**
+     * The owner has ended the epoch of an idle or hung application. Its next call leads to
+     * REOPENING.
+     */
+    SUSPENDED,
     /** The epoch has ended, and the next is being opened. Leads to ACTIVE or FENCED. */
     REOPENING,
     FENCED,
@@ -73,6 +77,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
   private final int producerId;
   private final long writeTimeoutNanos;
   private final int sessionTimeoutMillis;
+  private final SessionStart reopenStart;
+  private final ApplicationLiveness liveness;
   private final AdmissionControl admission;
   private final ProducerGate gate;
   private final ResultReporter reporter;
@@ -111,6 +117,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     this.producerId = sessions.createId();
     this.writeTimeoutNanos = context.getConfig().writeTimeout().toNanos();
     this.sessionTimeoutMillis = ProducerOpener.getSessionTimeoutMillis(options);
+    this.reopenStart =
+        options.hasContinuousSession() ? SessionStart.RESUMED : SessionStart.SINGLE_EPOCH;
+    this.liveness = new ApplicationLiveness(options);
     this.admission = new AdmissionControl(writeTimeoutNanos, eventLoop.getTimeNanos());
     this.gate =
         new ProducerGate(context.getConfig().producerQueueBytes(), context.getMemoryBudget());
@@ -130,10 +139,12 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
             producerName,
             writeTimeoutNanos,
             sessionTimeoutMillis,
+            liveness,
             pipeline,
             onResume);
     this.handle =
-        new ProducerHandle(context, producerId, position, gate, reporter, this::beginClose);
+        new ProducerHandle(
+            context, producerId, position, gate, reporter, liveness, this::beginClose);
     sessions.addProducer(producerId, this);
     beginEpoch(position);
   }
@@ -144,6 +155,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   /** Handles an accepted write: the remaining bytes of {@code write}, in {@link WriteFormat}. */
   void handleWrite(ByteBuffer write) {
+    liveness.confirmLiveness();
     recordEvent();
     if (phase == Phase.FENCED) {
       pipeline.rejectWrite(write, RejectReason.FENCED);
@@ -154,7 +166,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     } else if (gate.isValid(write.getInt(write.position() + WriteFormat.GENERATION))) {
       pipeline.addWrite(write);
       sender.requestTransmission();
-      if (phase == Phase.EVICTED) {
+      if (phase == Phase.SUSPENDED) {
         reopenEpoch();
       }
     } else {
@@ -193,8 +205,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     leaveEpoch();
     if (ended.superseded()) {
       handleFenced();
-    } else if (ended.evicted() && phase == Phase.ACTIVE && pipeline.isEmpty()) {
-      phase = Phase.EVICTED;
+    } else if ((ended.evicted() || !liveness.isAlive(eventLoop.getTimeNanos()))
+        && phase == Phase.ACTIVE
+        && pipeline.isEmpty()) {
+      phase = Phase.SUSPENDED;
     } else {
       reopenEpoch();
     }
@@ -214,6 +228,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     if (end != null) {
       closeAfterStreamEnd(end);
       return;
+    }
+    if (liveness.isRequired() && liveness.isAlive(nowNanos) && phase == Phase.SUSPENDED) {
+      reopenEpoch();
     }
     if (pipeline.isDue(nowNanos + EXPIRY_MARGIN_NANOS)) {
       sender.handleWriteTimeout();
@@ -433,7 +450,8 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
               producerName,
               pipeline.getProducerEpoch(),
               nonce,
-              sessionTimeoutMillis),
+              sessionTimeoutMillis,
+              reopenStart),
           info -> handleReopened(info, startNanos));
     }
   }

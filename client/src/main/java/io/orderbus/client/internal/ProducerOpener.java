@@ -7,6 +7,7 @@ import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.SessionStart;
 import io.orderbus.transport.Cancellable;
 
 /**
@@ -89,7 +90,10 @@ final class ProducerOpener implements SessionTable.Participant {
                 producerName,
                 previous.producerEpoch(),
                 nonce,
-                getSessionTimeoutMillis(options)),
+                getSessionTimeoutMillis(options),
+                options.hasContinuousSession()
+                    ? SessionStart.CONTINUOUS
+                    : SessionStart.SINGLE_EPOCH),
             this::handleOpenResult);
   }
 

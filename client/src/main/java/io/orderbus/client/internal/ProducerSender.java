@@ -48,6 +48,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
   private final boolean hasSessionTimeout;
   private final long heartbeatIntervalNanos;
 
+  private final ApplicationLiveness liveness;
   private final WritePipeline pipeline;
   private final BrokerSelector selector;
   private final DeniedSessions deniedSessions;
@@ -83,6 +84,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
       String producerName,
       long writeTimeoutNanos,
       int sessionTimeoutMillis,
+      ApplicationLiveness liveness,
       WritePipeline pipeline,
       Consumer<RejectReason> onResume) {
     this.onResume = onResume;
@@ -100,6 +102,7 @@ final class ProducerSender implements BrokerSelector.Sessions {
                     / HEARTBEATS_PER_SESSION_TIMEOUT)
             : MAX_HEARTBEAT_INTERVAL_NANOS;
     this.heartbeatNanos = eventLoop.getTimeNanos();
+    this.liveness = liveness;
     this.pipeline = pipeline;
     this.selector = new BrokerSelector(eventLoop, route, this);
     this.deniedSessions = new DeniedSessions(selector, this, eventLoop.getTimeNanos());
@@ -401,6 +404,9 @@ final class ProducerSender implements BrokerSelector.Sessions {
 
   /** A suspended producer uses all its sessions, since the owner's timer may still be running. */
   private void sendHeartbeat(long nowNanos) {
+    if (!liveness.isAlive(nowNanos)) {
+      return;
+    }
     heartbeatNanos = nowNanos;
     ClientMessage heartbeat =
         new ClientMessage.ProducerHeartbeat(route.getStreamId(), pipeline.getProducerEpoch());

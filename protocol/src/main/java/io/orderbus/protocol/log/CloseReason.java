@@ -8,7 +8,7 @@ public enum CloseReason {
   /** The application closed the producer. */
   CLOSED,
 
-  /** The entry opened an epoch while the previous one was open. */
+  /** The entry opened an epoch while the previous one was open, or its session was interrupted. */
   FENCED,
 
   /** The owner got no heartbeat or batch within the epoch's session timeout. */

@@ -1,5 +1,6 @@
 package io.orderbus.protocol.log;
 
+import io.orderbus.protocol.codec.Since;
 import java.util.List;
 
 /**
@@ -13,6 +14,7 @@ import java.util.List;
  * @param sessionTimeoutMillis after which the owner ends the newest epoch if it is silent, or 0
  * @param closeReason why the entry that last opened or closed this producer ended an epoch: if
  *     {@code open}, the previous one, and otherwise the newest
+ * @param continuous whether the session outlasts an epoch that ends only to decide a write
  */
 public record ProducerState(
     String name,
@@ -22,13 +24,34 @@ public record ProducerState(
     long cursor,
     List<EpochSummary> epochs,
     int sessionTimeoutMillis,
-    CloseReason closeReason) {
+    CloseReason closeReason,
+    @Since(4) boolean continuous) {
   public static final BodyCodec<ProducerState> CODEC = new BodyCodec<>(ProducerState.class, 2);
 
   public ProducerState {
     if (epochs.isEmpty()) {
       throw new IllegalArgumentException("producer state has no epoch: name=" + name);
     }
+  }
+
+  /** Creates a row whose session ends with its epoch. */
+  public ProducerState(
+      String name,
+      long nonce,
+      boolean open,
+      boolean hasCursor,
+      long cursor,
+      List<EpochSummary> epochs,
+      int sessionTimeoutMillis,
+      CloseReason closeReason) {
+    this(name, nonce, open, hasCursor, cursor, epochs, sessionTimeoutMillis, closeReason, false);
+  }
+
+  /** Returns whether the newest epoch has ended, and its session waits for the next. */
+  public boolean isInterrupted() {
+    return continuous
+        && !open
+        && (closeReason == CloseReason.WRITE_TIMEOUT || closeReason == CloseReason.OUTCOME_QUERY);
   }
 
   public EpochSummary getNewestEpoch() {

@@ -164,7 +164,12 @@ public sealed interface Command {
    */
   @TypeId(11)
   record OpenProducer(
-      int streamId, String producerName, long expectedEpoch, long nonce, int sessionTimeoutMillis)
+      int streamId,
+      String producerName,
+      long expectedEpoch,
+      long nonce,
+      int sessionTimeoutMillis,
+      @Since(value = 4, fallback = "SINGLE_EPOCH") SessionStart sessionStart)
       implements StreamCommand {
     public OpenProducer {
       Limits.checkName("producer name", producerName);
@@ -173,11 +178,14 @@ public sealed interface Command {
             "sessionTimeoutMillis=%d is below %d"
                 .formatted(sessionTimeoutMillis, Limits.MIN_SESSION_TIMEOUT_MILLIS));
       }
+      if (sessionTimeoutMillis == 0 && sessionStart != SessionStart.SINGLE_EPOCH) {
+        throw new IllegalArgumentException("a continuous session needs a session timeout");
+      }
     }
 
     /** Opens an epoch without a session timeout. */
     public OpenProducer(int streamId, String producerName, long expectedEpoch, long nonce) {
-      this(streamId, producerName, expectedEpoch, nonce, 0);
+      this(streamId, producerName, expectedEpoch, nonce, 0, SessionStart.SINGLE_EPOCH);
     }
   }
 

@@ -24,6 +24,13 @@ public sealed interface Result {
   /** A failure, with a {@code message} that names its cause for a user. */
   @TypeId(0)
   record Failure(ErrorCode code, String message) implements Result {
+    public static Failure createLevelTooLow(String features, int featureLevel) {
+      return new Failure(
+          ErrorCode.PRECONDITION_FAILED,
+          "%s need feature level %d; run: orderbus cluster finalize-upgrade"
+              .formatted(features, featureLevel));
+    }
+
     public static Failure createUnavailable(String message) {
       return new Failure(ErrorCode.UNAVAILABLE, message);
     }

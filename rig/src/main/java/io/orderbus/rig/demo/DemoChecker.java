@@ -111,7 +111,7 @@ final class DemoChecker {
     OrderBook book = new OrderBook();
     List<ExecutionReport> expected = new ArrayList<>();
     Queue<ProducerEvent> closes =
-        new ArrayDeque<>(events.stream().filter(ProducerEvent::isClose).toList());
+        new ArrayDeque<>(events.stream().filter(ProducerEvent::isSessionEnd).toList());
     for (int offset = 0; offset <= stream.size(); offset++) {
       while (!closes.isEmpty() && closes.element().offset() == offset) {
         ProducerEvent close = closes.remove();

@@ -104,11 +104,13 @@ public final class ReadTrace {
   }
 
   /**
-   * Checks a complete trace: each record lies between the one open and the one end of its epoch.
+   * Checks a complete trace: each record lies between the one open and the first end of its epoch.
+   * An interrupted session continues with an open, or ends with a second event.
    */
   void checkEpochs() {
     Map<Long, Long> lastSequencesByOpenEpoch = new HashMap<>();
     Map<String, Long> openEpochsByName = new HashMap<>();
+    Map<String, ProducerEvent> interruptionsByName = new HashMap<>();
     for (Item item : items) {
       ProducerEvent event = item.event;
       boolean isValid;
@@ -117,11 +119,21 @@ public final class ReadTrace {
             lastSequencesByOpenEpoch.computeIfPresent(
                     item.producerEpoch, (_, sequence) -> sequence + 1)
                 != null;
+      } else if (event.isClose() && interruptionsByName.containsKey(event.producerName())) {
+        ProducerEvent interruption = interruptionsByName.remove(event.producerName());
+        isValid =
+            event.isSessionEnd()
+                && event.producerEpoch() == interruption.producerEpoch()
+                && event.lastSequence() == interruption.lastSequence();
       } else if (event.isClose()) {
+        if (event.sessionContinues()) {
+          interruptionsByName.put(event.producerName(), event);
+        }
         isValid =
             openEpochsByName.remove(event.producerName(), event.producerEpoch())
                 && lastSequencesByOpenEpoch.remove(event.producerEpoch(), event.lastSequence());
       } else {
+        interruptionsByName.remove(event.producerName());
         isValid = openEpochsByName.put(event.producerName(), event.producerEpoch()) == null;
         lastSequencesByOpenEpoch.put(event.producerEpoch(), event.lastSequence());
       }

@@ -28,17 +28,26 @@ final class ProducerDriver {
   private RecordingProducer instance;
   private SimulatedEventLoop eventLoop;
 
-  ProducerDriver(Sampler sampler, StreamHistory stream, String producerName, ClientHost host) {
+  ProducerDriver(
+      Sampler sampler,
+      StreamHistory stream,
+      String producerName,
+      ClientHost host,
+      boolean prefersContinuousSession) {
     this.sampler = sampler;
     this.stream = stream;
     this.producerName = producerName;
     usesCursor = sampler.drawBoolean(0.35);
     usesTags = sampler.drawBoolean(0.6);
-    options =
+    ProducerOptions drawn =
         sampler.drawBoolean(0.5)
             ? ProducerOptions.DEFAULT.withSessionTimeout(
                 Duration.ofNanos(sampler.drawNanos(1000, MAX_SESSION_TIMEOUT_MILLIS)))
             : ProducerOptions.DEFAULT;
+    options =
+        prefersContinuousSession && drawn.getSessionTimeout().isPresent()
+            ? drawn.withContinuousSession()
+            : drawn;
     meanIntervalNanos = sampler.drawNanos(4, 150);
     maxRecordCount = sampler.drawElement(List.of(1, 1, 4));
     openInstance(host);

@@ -55,7 +55,12 @@ final class Workload {
     for (StreamHistory stream : cluster.getStreams()) {
       for (int index = sampler.drawInt(1, 3); index > 0; index--) {
         drivers.add(
-            new ProducerDriver(sampler, stream, "producer-" + index, sampler.drawElement(clients)));
+            new ProducerDriver(
+                sampler,
+                stream,
+                "producer-" + index,
+                sampler.drawElement(clients),
+                index % 2 == 1 && cluster.getMetadata().getFeatureLevel() >= 4));
       }
       clients.stream()
           .filter(_ -> sampler.drawBoolean(0.6))
@@ -126,7 +131,7 @@ final class Workload {
         .getViolations()
         .check(
             driver.hasSessionTimeout()
-                ? last.isClose()
+                ? last.isSessionEnd()
                 : last.type() != ProducerEvent.Type.SESSION_TIMEOUT,
             () -> "the last event of the silent %s is %s".formatted(driver.getInstance(), last));
   }

@@ -9,6 +9,7 @@ import io.orderbus.protocol.message.ClientMessage.Subscribe;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.SessionStart;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.SimulatedCluster;
@@ -79,7 +80,8 @@ final class ClientLimitsTest {
     for (Command command :
         List.of(
             new Command.SetRetention(version, 1, Long.MAX_VALUE),
-            new Command.OpenProducer(1, "gateway", 0, 1, Integer.MAX_VALUE),
+            new Command.OpenProducer(
+                1, "gateway", 0, 1, Integer.MAX_VALUE, SessionStart.SINGLE_EPOCH),
             new Command.MoveStream(version, 1, longName),
             new Command.SetPreferredZone(version, 1, longName))) {
       connection.callCommand(command, results::add);

@@ -56,6 +56,7 @@ final class ExampleVenueTest {
   private ClusterConfig config = ClusterConfig.DEFAULT;
   private long snapshotIntervalRecordCount = Matcher.Options.DEFAULT.snapshotIntervalRecordCount();
   private final Map<ClientHost, Matcher> matchers = new LinkedHashMap<>();
+  private final List<Matcher> hungMatchers = new ArrayList<>();
   private final List<Trader> traders = new ArrayList<>();
 
   @Test
@@ -123,8 +124,7 @@ final class ExampleVenueTest {
     cluster = new SimulatedCluster(1, config);
     ClientHost host = cluster.startClient("a");
     waitFor(host.getClient().getAdmin().createStreamAsync(STREAM));
-    var options =
-        new Matcher.Options(snapshotIntervalRecordCount, cluster::getTimeNanos, Runnable::run);
+    var options = new Matcher.Options(snapshotIntervalRecordCount, Runnable::run);
     Matcher stopped = waitFor(Matcher.openAsync(host.getClient(), STREAM, options));
     var polling = host.getEventLoop().scheduleRepeating(ofMillis(2).toNanos(), stopped::pollStream);
     new MessageMonitor(cluster)
@@ -229,7 +229,7 @@ final class ExampleVenueTest {
     long matcherEpoch = replayStream().matcherEpoch;
     getActiveHosts().getFirst().powerOff();
 
-    // The query ends the epoch, so no session timeout follows.
+    // The query ends the epoch, and only the session remains.
     waitFor(
         traders
             .getFirst()
@@ -240,6 +240,36 @@ final class ExampleVenueTest {
 
     cluster.waitUntil(
         "the takeover", Matcher.SESSION_TIMEOUT.plusMillis(100), () -> !getActiveHosts().isEmpty());
+    verifyReports();
+  }
+
+  @Test
+  void standbyReplacesAMatcherWhoseThreadHangs() {
+    startVenue(1);
+    cluster.runFor(ofSeconds(1));
+    Matcher hung = matchers.get(getActiveHosts().getFirst());
+    hungMatchers.add(hung);
+
+    cluster.waitUntil("the takeover", ofMillis(1700), () -> getActiveHosts().size() == 2);
+    cluster.runFor(ofSeconds(3));
+    hungMatchers.clear();
+
+    cluster.waitUntil("the fencing", ofSeconds(1), () -> !hung.isActive());
+    verifyReports();
+  }
+
+  @Test
+  void stallOfTheClusterCancelsNoOrder() {
+    startVenue(1);
+    cluster.runFor(ofSeconds(1));
+    cluster.getNetworkFaults().isolateHosts(host -> host.getName().matches("target-[ac]1"));
+    cluster.runFor(ofSeconds(9));
+    cluster.getNetworkFaults().healAll();
+    cluster.runFor(ofSeconds(5));
+
+    Replay replay = replayStream();
+    assertThat(replay.interruptionCount).isGreaterThanOrEqualTo(traders.size());
+    assertThat(replay.found).isNotEmpty().noneMatch(report -> report.type() == ReportType.CANCELED);
     verifyReports();
   }
 
@@ -345,8 +375,7 @@ final class ExampleVenueTest {
     List<Runnable> tasks = new ArrayList<>();
 
     CompletableFuture<Matcher> matcher =
-        Matcher.openAsync(
-            client, STREAM, new Matcher.Options(1, cluster::getTimeNanos, tasks::add));
+        Matcher.openAsync(client, STREAM, new Matcher.Options(1, tasks::add));
     while (!matcher.isDone()) {
       cluster.runFor(ofSeconds(2));
       assertThat(matcher).as("the open, outside the executor").isNotDone();
@@ -416,11 +445,17 @@ final class ExampleVenueTest {
   }
 
   private void startMatcher(ClientHost host) {
-    var options =
-        new Matcher.Options(snapshotIntervalRecordCount, cluster::getTimeNanos, Runnable::run);
+    var options = new Matcher.Options(snapshotIntervalRecordCount, Runnable::run);
     Matcher matcher = waitFor(Matcher.openAsync(host.getClient(), STREAM, options));
     matchers.put(host, matcher);
-    host.getEventLoop().scheduleRepeating(ofMillis(2).toNanos(), matcher::pollStream);
+    host.getEventLoop()
+        .scheduleRepeating(
+            ofMillis(2).toNanos(),
+            () -> {
+              if (!hungMatchers.contains(matcher)) {
+                matcher.pollStream();
+              }
+            });
   }
 
   private void restoreHost(Host host) {
@@ -490,6 +525,7 @@ final class ExampleVenueTest {
     private final OrderBook book = new OrderBook();
     long matcherEpoch;
     int matcherWriteTimeoutCount;
+    int interruptionCount;
     private long otherEpoch;
 
     Replay(StreamReader reader) {
@@ -514,7 +550,9 @@ final class ExampleVenueTest {
 
     @Override
     public void handleProducerEvent(ProducerEvent event) {
-      if (event.isClose()) {
+      if (event.sessionContinues()) {
+        interruptionCount++;
+      } else if (event.isSessionEnd()) {
         Gateway.parseGatewayId(event.producerName())
             .ifPresent(id -> book.cancelGatewayOrders(event.offset(), id, expected::add));
       } else if (event.producerName().equals("other")) {

@@ -13,6 +13,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.client.Producer;
 import io.orderbus.client.ProducerEvent;
 import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.ReaderOptions;
@@ -122,11 +123,7 @@ final class ProducerEventTest {
 
   @Test
   void namesEachOtherReason() {
-    long epoch = producer.getProducer().getInitialPosition().producerEpoch();
-    observer
-        .getClient()
-        .getAppendOutcomeAsync(
-            new WriteId("orders", producer.getProducer().getStreamId(), "gateway", epoch, 1));
+    queryUnsentWrite(producer);
     waitForEvents(OPENED, OUTCOME_QUERY, OPENED);
 
     RecordingProducer successor = observer.openProducer(stream, "gateway");
@@ -140,6 +137,64 @@ final class ProducerEventTest {
 
     successor.close();
     waitForEvents(OPENED, OUTCOME_QUERY, OPENED, FENCED, OPENED, WRITE_TIMEOUT, OPENED, CLOSED);
+  }
+
+  @Test
+  void continuousSessionOutlastsAnEpochThatEndsToDecideAWrite() {
+    RecordingProducer continuous = openProducer(gateway, OPTIONS.withContinuousSession());
+    queryUnsentWrite(continuous);
+    waitForEvents(OPENED, FENCED, OPENED, OUTCOME_QUERY, OPENED);
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(reader.getTrace().getEvents())
+        .hasSize(5)
+        .filteredOn(ProducerEvent::isSessionEnd)
+        .extracting(ProducerEvent::type)
+        .containsExactly(FENCED);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void interruptedSessionTimesOut(boolean restartsBrokers) {
+    RecordingProducer continuous = openProducer(gateway, OPTIONS.withContinuousSession());
+    gateway.powerOff();
+    queryUnsentWrite(continuous);
+    waitForEvents(OPENED, FENCED, OPENED, OUTCOME_QUERY);
+    if (restartsBrokers) {
+      cluster.getServers(BROKER).forEach(LoadedCluster::restartHost);
+    }
+
+    assertThat(waitForEvents(OPENED, FENCED, OPENED, OUTCOME_QUERY, SESSION_TIMEOUT))
+        .isGreaterThan(TIMEOUT.minusMillis(100));
+  }
+
+  @Test
+  void newInstanceEndsAnInterruptedSession() {
+    RecordingProducer continuous = openProducer(gateway, OPTIONS.withContinuousSession());
+    gateway.powerOff();
+    queryUnsentWrite(continuous);
+    waitForEvents(OPENED, FENCED, OPENED, OUTCOME_QUERY);
+    openProducer(observer, OPTIONS.withContinuousSession());
+    cluster.runFor(ofSeconds(3));
+
+    waitForEvents(OPENED, FENCED, OPENED, OUTCOME_QUERY, FENCED, OPENED);
+  }
+
+  @Test
+  void sessionWithApplicationHeartbeatsLastsWhileTheApplicationCalls() {
+    Producer watched = openProducer(gateway, OPTIONS.withApplicationHeartbeats()).getProducer();
+    for (int count = 0; count < 10; count++) {
+      watched.confirmLiveness();
+      cluster.runFor(ofMillis(450));
+    }
+    watched.confirmLiveness();
+    assertThat(waitForEvents(OPENED, FENCED, OPENED, SESSION_TIMEOUT))
+        .isBetween(TIMEOUT, ofMillis(1600));
+    cluster.runFor(ofSeconds(3));
+    assertThat(getEventTypes()).hasSize(4);
+
+    watched.confirmLiveness();
+    waitForEvents(OPENED, FENCED, OPENED, SESSION_TIMEOUT, OPENED);
   }
 
   @Test
@@ -163,9 +218,21 @@ final class ProducerEventTest {
     return answer;
   }
 
+  private void queryUnsentWrite(RecordingProducer instance) {
+    long epoch = instance.getProducer().getInitialPosition().producerEpoch();
+    observer
+        .getClient()
+        .getAppendOutcomeAsync(
+            new WriteId("orders", instance.getProducer().getStreamId(), "gateway", epoch, 1));
+  }
+
   private RecordingProducer openProducer(ClientHost host) {
+    return openProducer(host, OPTIONS);
+  }
+
+  private RecordingProducer openProducer(ClientHost host, ProducerOptions options) {
     RecordingProducer opened =
-        host.openProducer(stream, "gateway", /* usesCursor= */ false, OPTIONS);
+        host.openProducer(stream, "gateway", /* usesCursor= */ false, options);
     cluster.waitUntil("the producer opens", RESUME_LIMIT, opened::isOpen);
     cluster.runFor(ofMillis(50));
     return opened;

@@ -29,10 +29,12 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.ProducerInfo;
+import io.orderbus.protocol.message.SessionStart;
 import io.orderbus.protocol.metadata.Origin;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -44,6 +46,9 @@ import org.jspecify.annotations.Nullable;
 public final class CommandExecutor {
   private static final ProducerInfo UNKNOWN_PRODUCER = new ProducerInfo(0, false, 0, false, 0);
 
+  private static final int CONTINUOUS_SESSION_LEVEL = 4;
+
+  private final IntSupplier featureLevel;
   private final StreamLog log;
   private final int generation;
   private final long generationStartIndex;
@@ -60,6 +65,7 @@ public final class CommandExecutor {
 
   public CommandExecutor(StreamContext stream, Sequencer sequencer, SessionTimeouts timeouts) {
     this.timeouts = timeouts;
+    this.featureLevel = () -> stream.broker().metadata().getFeatureLevel();
     this.log = stream.log();
     this.generation = stream.getMetadata().getGeneration();
     List<Origin> origins = stream.getMetadata().getOrigins();
@@ -82,6 +88,12 @@ public final class CommandExecutor {
       return;
     }
     switch (command) {
+      case OpenProducer open
+          when open.sessionStart() != SessionStart.SINGLE_EPOCH
+              && featureLevel.getAsInt() < CONTINUOUS_SESSION_LEVEL -> {
+        callback.accept(Failure.createLevelTooLow("continuous sessions", CONTINUOUS_SESSION_LEVEL));
+        return;
+      }
       case OpenProducer open -> {
         producers.findRow(
             open.producerName(),
@@ -186,6 +198,7 @@ public final class CommandExecutor {
               open.producerName(),
               open.nonce(),
               open.sessionTimeoutMillis(),
+              open.sessionStart(),
               shifts.createEpoch(position.index(), generationStartIndex, random),
               position.offset(),
               previous);

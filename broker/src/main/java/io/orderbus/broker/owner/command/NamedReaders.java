@@ -75,10 +75,7 @@ public final class NamedReaders {
   private Result orderClaim(ClaimReader claim) {
     NamedReaderState row = getOrderedRows().findRow(claim.readerName());
     if (stream.broker().metadata().getFeatureLevel() < MIN_FEATURE_LEVEL) {
-      return new Failure(
-          ErrorCode.PRECONDITION_FAILED,
-          "named readers need feature level %d; run: orderbus cluster finalize-upgrade"
-              .formatted(MIN_FEATURE_LEVEL));
+      return Failure.createLevelTooLow("named readers", MIN_FEATURE_LEVEL);
     }
     if (row != null && row.nonce() == claim.nonce()) {
       return new Result.ReaderClaimed(row);

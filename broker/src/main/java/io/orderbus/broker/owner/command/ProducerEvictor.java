@@ -99,8 +99,9 @@ final class ProducerEvictor {
   }
 
   private boolean isAlive(Producer row) {
-    return row.isOpen(row.getProducerEpoch())
-        && !clock.hasElapsed(idleTimeoutNanos, Math.max(startNanos, row.getActivityNanos()));
+    return row.isInterrupted()
+        || (row.isOpen(row.getProducerEpoch())
+            && !clock.hasElapsed(idleTimeoutNanos, Math.max(startNanos, row.getActivityNanos())));
   }
 
   private ProducerState endEpoch(ProducerState row) {

@@ -17,6 +17,8 @@ import java.util.concurrent.TimeUnit;
  * quorum may have blocked heartbeats before the owner detected it, so it resets a timer. Further
  * losses before the next heartbeat only pause it: otherwise they could defer the end indefinitely.
  *
+ * <p>The timer of a continuous session also runs between its epochs.
+ *
  * <p>An ordered batch counts as a heartbeat. It is noticed at the next {@link #handleTick}, so the
  * append path does nothing for it.
  */
@@ -34,12 +36,14 @@ public final class SessionTimeouts {
   public static final long MAX_LINK_SILENCE_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final class Session {
+    final String producerName;
     final long timeoutNanos;
     long lastSequence;
     long silentNanos;
     boolean wasResetByOutage;
 
     Session(ProducerState state) {
+      producerName = state.name();
       timeoutNanos = TimeUnit.MILLISECONDS.toNanos(state.sessionTimeoutMillis());
       lastSequence = state.getNewestEpoch().lastSequence();
     }
@@ -60,9 +64,12 @@ public final class SessionTimeouts {
     sequencer.getProducers().toCheckpoint().producers().forEach(this::addProducer);
   }
 
-  /** Starts the timer of the newest epoch, if that is open and has a session timeout. */
+  /**
+   * Starts the timer of the newest epoch, if that is open or interrupted, and has a session
+   * timeout.
+   */
   public void addProducer(ProducerState state) {
-    if (state.open() && state.sessionTimeoutMillis() > 0) {
+    if ((state.open() || state.isInterrupted()) && state.sessionTimeoutMillis() > 0) {
       sessionsByEpoch.put(state.getNewestEpoch().producerEpoch(), new Session(state));
     }
   }
@@ -94,15 +101,22 @@ public final class SessionTimeouts {
         .removeIf(entry -> !updateSession(entry.getKey(), entry.getValue(), isOutage));
   }
 
-  /** Returns whether the epoch is still open. */
+  /** Returns whether the epoch is still open or interrupted. */
   private boolean updateSession(long producerEpoch, Session session, boolean isOutage) {
     Producer producer = sequencer.getProducers().findOpen(producerEpoch);
+    boolean isOpen = producer != null;
     if (producer == null) {
-      return false;
+      producer = sequencer.getProducers().findByName(session.producerName);
+      if (producer == null
+          || producer.getProducerEpoch() != producerEpoch
+          || !producer.isInterrupted()) {
+        return false;
+      }
     }
-    // The client cannot send heartbeats before its open has committed.
+    // The client cannot send heartbeats before its open has committed, or reopen before its end
+    // has.
     if (producer.getLastSequence() != session.lastSequence
-        || log.getProducers().findOpen(producerEpoch) == null) {
+        || isOpen != (log.getProducers().findOpen(producerEpoch) != null)) {
       session.lastSequence = producer.getLastSequence();
       session.recordActivity();
     } else if (!isOutage) {
