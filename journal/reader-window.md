@@ -46,7 +46,29 @@ The other cases pause all readers for 3 s at twice the peak, and the matchers fo
 | Twice each commit, and once while appends are unread ("Give a tail reader its own class behind the tail cache") | 0.27 s; 147 ms | 1.3 s; 1,347; 740 ms | 3.0 s |
 | Twice each commit, and nothing while the loop is saturated | 0.27 s; 147 ms | 3.8 s; 112; 550 ms | 4.6 s |
 | Each commit once | 0.46 s; 105 ms | 2.1 s; 655; 519 ms | 3.2 s |
-| **Its own background queue with weight 16** ("Keep a tail reader's fetches in the background") | 0.67 s; 10 ms | 4.1 s; 0; 58 ms | 5.1 s |
+| Its own background queue with weight 16 ("Keep a tail reader's fetches in the background") | 0.67 s; 10 ms | 4.1 s; 0; 58 ms | 5.1 s |
+| Its own queue with weight 4 | 0.80 s; 14 ms | 4.0 s; 0; 53 ms | |
+| **The same, and credit of twice each commit,** in its first form with a bound of 4 steps | 0.67 s; 14 ms | 3.2 s; 0; 41 ms | |
 
 **A wrong guess.** I expected a reader that advances with each commit to keep its lag constant in an overload. The lag still grew by three quarters of the commits, probably because its fetches take several long iterations.
-Every such variant took the loop from appends, so none is kept.
+Every such variant took the loop from appends, so none is kept. The simulation overstates their bursts, because it does not scale the cursor's limits.
+
+### Credit
+
+A traced run of `peak-overload` on an otherwise idle machine showed what `PeakCluster` hides, whose background rate is not scaled either. After the overload, the hot stream's readers had credit, an empty connection and no fetch to wait for.
+They still got only 45 to 97 MB/s of a stream of 80 MB/s. The delay of the appends had taken the surplus, and the minimum follows only what the broker orders. On a pure follower, that is 4 MB/s. Weight 16 also took half of offload's minimum.
+
+So each commit earns a lagging tail reader credit beside the rate. In `TailCreditTest`, writes take 30 ms, and readers pause for 2 s. Without credit, those at followers were 3.2 s behind another 2 s later. With it, all are at the tail.
+A bound of 4 steps lost most of the credit of a late commit, so it is 32. The test's first version slowed the disks' reads too, and left the readers 0.5 to 0.9 s behind. It now slows only the writes.
+
+### Why readers leave the cache in `peak-overload`
+
+They leave it in the overload's first second, and nine commits in ten then find their connection full. One client in each zone carries all tail readers and matchers, and shares 3 or 4 cores with the generators.
+On a busy machine, each client loop got 0.2 cores and waited for 0.3 to 0.6. That points to the clients, but does not exclude the broker's side of the socket.
+
+| Tried in that run, and not kept | Result |
+|---|---|
+| A saturated broker delivers commits until the send queue holds 32 MiB | The other streams kept the queue above the watermark, so the hot stream's reader got nothing for 1.5 s. |
+| The prefetch window halves at most once a second | Credit was rarely the limit, and the reader stayed longer on the full connection. |
+
+Six seconds of that overload leave the hot stream's matcher about 4.5 million records behind, and each order that it reads adds an output. No priority clears that in 2 s. Only slowing the producers for a reader would prevent it, and one slow reader could then stall a stream.

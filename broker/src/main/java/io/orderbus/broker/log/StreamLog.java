@@ -325,7 +325,7 @@ public final class StreamLog {
     return owned && entries.getFirstIndex() > offloadedIndex;
   }
 
-  long getCommittedBytes() {
+  public long getCommittedBytes() {
     return committedBytes;
   }
 

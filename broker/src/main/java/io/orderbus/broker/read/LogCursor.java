@@ -115,7 +115,7 @@ public final class LogCursor implements Cancellable {
    * Visits entries until the visitor pauses or none is left. Call it again after the next commit to
    * continue. Within these calls it reads at most twice as fast as the stream grows, so it catches
    * up at a bounded cost. Background steps add to that. They alone read the entries that the tail
-   * cache lacks.
+   * cache lacks, for which a tail reader earns the same amount as credit.
    */
   public void resume() {
     resumeAfterCommit(/* recordCount= */ 0);
@@ -131,6 +131,9 @@ public final class LogCursor implements Cancellable {
       // A saved budget would be spent in one burst when the cursor reaches the cache.
       budgetRecords = 0;
       resumeLater();
+      if (updateWorkClass() == WorkClass.TAIL_FETCH) {
+        reader.addTailCredit(2 * recordCount);
+      }
       return;
     }
     isTailReader = true;

@@ -173,6 +173,12 @@ public final class LogReader {
     }
   }
 
+  /** Gives the lagging tail readers credit for {@code recordCount} records of the cached size. */
+  void addTailCredit(long recordCount) {
+    long cachedRecordCount = log.getCommitOffset() - log.getFirstCachedOffset();
+    scheduler.addTailCredit(recordCount * log.getCommittedBytes() / Math.max(1, cachedRecordCount));
+  }
+
   Cancellable schedule(long delayNanos, Runnable task) {
     return eventLoop.schedule(delayNanos, task);
   }

@@ -50,6 +50,11 @@ public final class BackgroundScheduler {
   /** In this many sample intervals, a backlog of operations starts, however low the rate is. */
   private static final int OPERATION_DEADLINE_SAMPLES = 100;
 
+  /** Holds the credit of a late, large commit, in steps. */
+  private static final int MAX_TAIL_CREDIT_STEPS = 32;
+
+  private static final int TAIL_CREDIT_STEPS_PER_ITERATION = 2;
+
   private static final class WorkQueue {
     final WorkClass workClass;
     final SequencedSet<Task> tasks = new LinkedHashSet<>();
@@ -93,6 +98,7 @@ public final class BackgroundScheduler {
   /** Negative after a charge that exceeded it. */
   private double tokenBytes;
 
+  private long tailCreditBytes;
   private long refillNanos;
   private long virtualTime;
   private boolean runRequested;
@@ -169,6 +175,17 @@ public final class BackgroundScheduler {
     return true;
   }
 
+  /**
+   * Lets {@link WorkClass#TAIL_FETCH} run {@code byteCount} beyond its share of the rate, unless
+   * appends wait for the loop. The rate follows only this node's own appends and their delay, so it
+   * can be less than a reader needs to keep pace with its stream.
+   */
+  public void addTailCredit(long byteCount) {
+    tailCreditBytes =
+        Math.min(tailCreditBytes + byteCount, (long) MAX_TAIL_CREDIT_STEPS * burstBytes);
+    wakeUpFor(getQueue(WorkClass.TAIL_FETCH));
+  }
+
   public boolean tryAcquireBuffer(WorkClass workClass) {
     WorkQueue queue = getQueue(workClass);
     if (queue.bufferCount == workClass.maxBufferCount) {
@@ -233,12 +250,21 @@ public final class BackgroundScheduler {
   }
 
   private void wakeUpFor(WorkQueue queue) {
-    if (queue.hasRunnableTask() && (refillTimer == null || queue.workClass.unpacedStepCount > 0)) {
+    if (queue.hasRunnableTask()
+        && (refillTimer == null
+            || queue.workClass.unpacedStepCount > 0
+            || canUseTailCredit(queue))) {
       if (!runRequested) {
         refillTokens();
       }
       requestRun();
     }
+  }
+
+  private boolean canUseTailCredit(WorkQueue queue) {
+    return queue.workClass == WorkClass.TAIL_FETCH
+        && tailCreditBytes > 0
+        && !eventLoop.hasUnreadRequests();
   }
 
   private void requestRun() {
@@ -255,6 +281,12 @@ public final class BackgroundScheduler {
       while (byteCount < (long) queue.workClass.unpacedStepCount * burstBytes
           && queue.hasRunnableTask()) {
         byteCount += queue.runTask();
+      }
+      long endCreditBytes = tailCreditBytes - (long) TAIL_CREDIT_STEPS_PER_ITERATION * burstBytes;
+      while (canUseTailCredit(queue)
+          && tailCreditBytes > endCreditBytes
+          && queue.hasRunnableTask()) {
+        tailCreditBytes -= queue.runTask();
       }
     }
     refillTokens();

@@ -14,8 +14,11 @@ public enum WorkClass {
   UPLOAD(0, 16, 32),
   /** Reading the entries of an object. */
   OFFLOAD(0, 16, 24),
-  /** A reader that was near the tail, and has fallen behind the tail cache. */
-  TAIL_FETCH(0, 16, 24),
+  /**
+   * A reader that was near the tail, and has fallen behind the tail cache. It also gets {@linkplain
+   * BackgroundScheduler#addTailCredit credit}.
+   */
+  TAIL_FETCH(0, 4, 24),
   /** Another reader that is not far behind the tail cache. */
   CATCH_UP(0, 4, 24),
   /** A reader that is far behind. However many replays run, they share this one weight. */

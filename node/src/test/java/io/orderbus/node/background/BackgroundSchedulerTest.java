@@ -19,12 +19,13 @@ final class BackgroundSchedulerTest {
   private static final long APPEND_BYTES_PER_SECOND = 50_000_000;
 
   private final Simulator simulator = new Simulator(1);
+  private final SimulatedEventLoop eventLoop = new SimulatedEventLoop(simulator, Assertions::fail);
   private final Map<WorkClass, Long> bytesByClass = new EnumMap<>(WorkClass.class);
   private Duration appendDelay = ofMillis(2);
   private long appendEndNanos = Long.MAX_VALUE;
   private final BackgroundScheduler scheduler =
       new BackgroundScheduler(
-          new SimulatedEventLoop(simulator, Assertions::fail),
+          eventLoop,
           () -> appendDelay.toNanos(),
           () ->
               Math.min(simulator.getTimeNanos(), appendEndNanos)
@@ -56,6 +57,17 @@ final class BackgroundSchedulerTest {
 
     assertThat(measureRate(WorkClass.OFFLOAD)).isGreaterThan(APPEND_BYTES_PER_SECOND * 11 / 10);
     assertThat(measureRate(WorkClass.REPAIR)).isBetween(1L, measureRate(WorkClass.CATCH_UP) / 2);
+  }
+
+  @Test
+  void leavesOffloadItsMinimumWhileATailReaderUsesItsCredit() {
+    appendDelay = ofMillis(100);
+    List.of(WorkClass.OFFLOAD, WorkClass.TAIL_FETCH).forEach(this::startEndlessWork);
+    eventLoop.scheduleRepeating(
+        ofMillis(1).toNanos(), () -> scheduler.addTailCredit(2 * APPEND_BYTES_PER_SECOND / 1000));
+
+    assertThat(measureRate(WorkClass.OFFLOAD)).isGreaterThan(APPEND_BYTES_PER_SECOND * 11 / 10);
+    assertThat(measureRate(WorkClass.TAIL_FETCH)).isGreaterThan(2 * APPEND_BYTES_PER_SECOND);
   }
 
   @Test

@@ -1,0 +1,49 @@
+package io.orderbus.simulation.overload;
+
+import static java.time.Duration.ofHours;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.orderbus.protocol.metadata.Role;
+import io.orderbus.simulation.cluster.RecordingReader;
+import io.orderbus.simulation.cluster.SimulatedCluster;
+import io.orderbus.simulation.history.StreamHistory;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** The sizes and rates are real, because the rate of background work is not scaled. */
+final class TailCreditTest {
+  private static final long STREAM_BYTES_PER_SECOND = 20_000_000;
+  private static final long WRITE_LATENCY_NANOS = 30_000_000;
+  private static final long RECORDS_PER_SECOND =
+      STREAM_BYTES_PER_SECOND / OverloadCluster.RECORD_BYTES;
+
+  private final OverloadCluster load =
+      new OverloadCluster(OverloadCluster.CONFIG.withCacheBytes(8 << 20), 1, 3);
+  private final SimulatedCluster cluster = load.cluster;
+  private final StreamHistory stream = cluster.getStreams().getFirst();
+
+  /** The delay takes the surplus from background work, and a follower has almost no minimum. */
+  @Test
+  void catchesUpThroughEveryBrokerWhileAppendsAreDelayed() {
+    List<RecordingReader> readers =
+        SimulatedCluster.ZONES.stream()
+            .map(zone -> cluster.startClient(zone).openReader(stream, 0))
+            .toList();
+    load.setTotalRate(STREAM_BYTES_PER_SECOND);
+    load.runForSeconds(2);
+    cluster
+        .getServers(Role.STORAGE)
+        .forEach(target -> target.getDisk().setThreadLatency("wal-writer", WRITE_LATENCY_NANOS));
+    readers.forEach(reader -> reader.setPollRate(ofHours(1), 1));
+    load.runForSeconds(2);
+
+    readers.forEach(RecordingReader::pollWithoutLimit);
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(readers)
+        .extracting(reader -> stream.getKnownEndOffset() - reader.getNextOffset())
+        .allSatisfy(lagRecords -> assertThat(lagRecords).isLessThan(RECORDS_PER_SECOND / 10));
+    assertThat(WriteStatistics.of(load.producers).backpressureCount()).isZero();
+  }
+}
