@@ -128,6 +128,7 @@ final class ClientContext {
       sessions.handleTick(eventLoop.getTimeNanos());
     }
     if (isOtherCluster) {
+      sessions.getQuota().clearQuota();
       operations.failClusterOperations();
     }
   }

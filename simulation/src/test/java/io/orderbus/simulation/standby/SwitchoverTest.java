@@ -20,6 +20,7 @@ import io.orderbus.transport.Cancellable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -61,6 +62,31 @@ final class SwitchoverTest {
     assertThat(reader.getNextOffset()).isEqualTo(producer.getWrites().size());
     regions.verifyMirror(NAME, stream.getKnownEndOffset());
     assertThat(east.getMetadata(stream).getGeneration()).isZero();
+  }
+
+  @Test
+  void leavesTheQuotaOfThePreviousPrimaryBehind() {
+    ClientHost limited = regions.startClientOfBoth("a").restartWithName("limited");
+    east.waitForResult(
+        "the quota",
+        Duration.ofSeconds(5),
+        client
+            .getClient()
+            .getClientAdmin()
+            .setQuotaAsync("limited", OptionalLong.of(1000), OptionalLong.empty()));
+    RecordingProducer flood =
+        limited.openProducer(stream, "flood").startLoad(Duration.ofMillis(10), 1, 100);
+    east.runFor(Duration.ofSeconds(1));
+    assertThat(flood.getWrites()).anyMatch(Write::isRejected);
+
+    regions.switchOver(west);
+    east.runFor(Duration.ofSeconds(2));
+    int writeCount = flood.getWrites().size();
+    east.runFor(Duration.ofSeconds(1));
+
+    assertThat(flood.getWrites().stream().skip(writeCount))
+        .isNotEmpty()
+        .noneMatch(Write::isRejected);
   }
 
   @Test

@@ -53,6 +53,12 @@ public final class QuotaLimit {
     tokens = bucket;
   }
 
+  /** Call it when the client moves to another cluster, which has its own quotas and versions. */
+  public synchronized void clearQuota() {
+    tokens = null;
+    quotaVersion = 0;
+  }
+
   private synchronized boolean hasBalance(TokenBucket bucket, long nowNanos) {
     return bucket.getBalanceBytes(nowNanos) > 0;
   }
