@@ -239,10 +239,13 @@ final class BrokerSelector {
     updateSessions();
   }
 
-  /** Ranks the selected broker last for a while. Its session stays until another is available. */
+  /**
+   * Ranks the selected broker last, for as long as a flapping one: a return while its fault lasts
+   * costs another write timeout. Its session stays until another is available.
+   */
   void demoteSelected() {
     if (selected != null) {
-      rankLast(selected, DEMOTION_NANOS);
+      rankLast(selected, FLAPPING_DEMOTION_NANOS);
     }
   }
 

@@ -26,6 +26,29 @@ final class ThrottledBrokerTest {
   @ParameterizedTest
   @ValueSource(longs = {20_000, 30_000, 50_000, 80_000})
   void leavesFollowerThroughWhichWritesTimeOut(long uplinkBytesPerSecond) {
+    List<RecordingProducer> producers = throttleFollower(uplinkBytesPerSecond);
+    long startNanos = load.runForSeconds(3);
+    long endNanos = load.runForSeconds(2);
+    load.runForSeconds(1);
+
+    // Of 150 writes.
+    assertThat(WriteStatistics.of(producers, startNanos, endNanos).committedCount())
+        .isGreaterThan(140);
+    assertThat(load.getOwnerEpochs()).containsExactly(1);
+  }
+
+  @Test
+  void staysAwayFromFollowerThroughWhichWritesTimedOut() {
+    List<RecordingProducer> producers = throttleFollower(/* uplinkBytesPerSecond= */ 80_000);
+    long startNanos = load.runForSeconds(3);
+    long endNanos = load.runForSeconds(8);
+    load.runForSeconds(1);
+
+    assertThat(WriteStatistics.of(producers, startNanos, endNanos).committedCount()).isEqualTo(600);
+  }
+
+  /** Returns the producers of that follower's zone. */
+  private List<RecordingProducer> throttleFollower(long uplinkBytesPerSecond) {
     ServerHost follower =
         cluster.getServer(owner.getZone().equals("b") ? "broker-c1" : "broker-b1");
     List<RecordingProducer> producers =
@@ -36,14 +59,7 @@ final class ThrottledBrokerTest {
     load.runForSeconds(2);
 
     cluster.getNetworkFaults().limitUplink(follower::equals, uplinkBytesPerSecond);
-    long startNanos = load.runForSeconds(3);
-    long endNanos = load.runForSeconds(2);
-    load.runForSeconds(1);
-
-    // Of 150 writes.
-    assertThat(WriteStatistics.of(producers, startNanos, endNanos).committedCount())
-        .isGreaterThan(140);
-    assertThat(load.getOwnerEpochs()).containsExactly(1);
+    return producers;
   }
 
   /** The client asks no broker again while its earlier request is pending there. */
