@@ -44,11 +44,6 @@ public final class ForwardingPolicy {
       startNanos = clock.getTimeNanos();
     }
 
-    /** Restarts only the timeout of a saturated broker. */
-    public void recordProgress() {
-      startNanos = clock.getTimeNanos();
-    }
-
     /**
      * The destination's probes take the direct path, so its slow disk extends the timeout, and a
      * slow forwarder does not. A saturated loop would lose more by the further copies than by the

@@ -128,14 +128,7 @@ final class ForwardingRoute {
         && destination.isWorking();
   }
 
-  /**
-   * While the route advances and the forwarder has not synced the timed entry either, that entry
-   * waits in a queue before the route. Two more copies would then only load a saturated owner.
-   */
   private void recordArrival(long index) {
-    if (index > arrivedIndex && forwarder.getSyncedIndex() < sampleIndex) {
-      timer.recordProgress();
-    }
     arrivedIndex = Math.max(arrivedIndex, index);
     startSample();
   }
