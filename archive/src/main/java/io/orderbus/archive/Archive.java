@@ -64,6 +64,11 @@ public final class Archive {
     this.cache = new ObjectCache(loop, storeWithCopies, catalog, CACHE_BYTES);
   }
 
+  /** Repeats the failed requests now, instead of after their delays. */
+  public void repeatFailedRequests() {
+    retries.skipDelays();
+  }
+
   public SnapshotArchive getSnapshots() {
     return snapshots;
   }

@@ -92,6 +92,7 @@ public final class BucketGate implements ProvingStore {
   private Optional<BucketIdentity> acceptedIdentity = Optional.empty();
   private Optional<ReportedProblem> refusal = Optional.empty();
   private Optional<String> uncheckedCause = Optional.of("the bucket is not checked yet");
+  private Runnable acceptListener = () -> {};
   private boolean allowsReads;
 
   /** Whether a later verdict overtook a refusal. A short check can pass where a full one fails. */
@@ -161,6 +162,11 @@ public final class BucketGate implements ProvingStore {
             scheduleCheck();
           });
     }
+  }
+
+  /** {@code listener} runs when a check accepts a bucket that was undecided or refused. */
+  public void setAcceptListener(Runnable listener) {
+    acceptListener = listener;
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
@@ -575,6 +581,9 @@ public final class BucketGate implements ProvingStore {
         if (acceptedIdentity.isEmpty() && identity.locations().isEmpty()) {
           // An election takes most of MAX_CHECK_AGE_NANOS, so the first upload needs a newer check.
           scheduleCheck();
+        }
+        if (acceptedIdentity.isEmpty()) {
+          acceptListener.run();
         }
         acceptedIdentity = Optional.of(identity);
         isRefusalOvertaken &= !isFull;

@@ -3,6 +3,9 @@ package io.orderbus.archive;
 import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -11,6 +14,33 @@ import org.slf4j.LoggerFactory;
 
 /** Retries object store requests with jittered backoff, and logs an outage without flooding. */
 final class RetryScheduler {
+  private final class PendingRetry implements Cancellable {
+    private final Runnable retry;
+    private Cancellable timer = Cancellable.NONE;
+
+    PendingRetry(Runnable retry) {
+      this.retry = retry;
+    }
+
+    void scheduleAfter(long delayNanos) {
+      timer.cancel();
+      pendingRetries.add(this);
+      timer =
+          loop.schedule(
+              delayNanos,
+              () -> {
+                pendingRetries.remove(this);
+                retry.run();
+              });
+    }
+
+    @Override
+    public void cancel() {
+      timer.cancel();
+      pendingRetries.remove(this);
+    }
+  }
+
   private static final Logger LOG = LoggerFactory.getLogger(RetryScheduler.class);
   private static final long MIN_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(50);
   static final long MAX_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(1600);
@@ -18,6 +48,7 @@ final class RetryScheduler {
 
   private final EventLoop loop;
   private final Backoff backoff = new Backoff(MIN_DELAY_NANOS, MAX_DELAY_NANOS);
+  private final Set<PendingRetry> pendingRetries = new LinkedHashSet<>();
   private long nextLogTimeNanos;
   private long failureCount;
 
@@ -29,7 +60,14 @@ final class RetryScheduler {
   /** Runs {@code retry} after 25 ms to 1.6 s, depending on the number of earlier retries. */
   Cancellable scheduleRetry(int retryCount, Runnable retry) {
     long delayNanos = backoff.computeDelayNanos(retryCount);
-    return loop.schedule(Backoff.applyJitter(delayNanos, loop.getRandom()), retry);
+    var pending = new PendingRetry(retry);
+    pending.scheduleAfter(Backoff.applyJitter(delayNanos, loop.getRandom()));
+    return pending;
+  }
+
+  /** Ends the delay of each pending retry, because the cause of the failures has ended. */
+  void skipDelays() {
+    List.copyOf(pendingRetries).forEach(pending -> pending.scheduleAfter(0));
   }
 
   long getFailureCount() {

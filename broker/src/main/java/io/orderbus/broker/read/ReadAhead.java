@@ -19,7 +19,10 @@ import org.jspecify.annotations.Nullable;
  * journal/catch-up-reads.md.
  */
 final class ReadAhead {
-  private static final int MAX_RANGE_COUNT = 12;
+  /**
+   * Three for each member. Together they hold about one object, which is what offload needs next.
+   */
+  private static final int MAX_RANGE_COUNT = 9;
 
   /** Entries that stay unread for this long are discarded, so a stuck cursor holds no buffer. */
   private static final long UNREAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);

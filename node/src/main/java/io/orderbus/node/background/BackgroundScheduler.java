@@ -47,6 +47,9 @@ public final class BackgroundScheduler {
   /** Also bounds how long the charges for work outside of tasks can delay a task. */
   private static final long SAMPLE_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
 
+  /** A class with a rate of its own saves it up while it waits for two object store requests. */
+  private static final long MAX_SAVED_NANOS = TimeUnit.MILLISECONDS.toNanos(400);
+
   /** In this many sample intervals, a backlog of operations starts, however low the rate is. */
   private static final int OPERATION_DEADLINE_SAMPLES = 100;
 
@@ -314,11 +317,10 @@ public final class BackgroundScheduler {
     queues.values().forEach(this::wakeUpFor);
   }
 
-  /** The queue saves up one sample interval, because it also waits for fetches and uploads. */
   private void limitRate(WorkQueue queue, long byteCount, double bytesPerSecond) {
     queue.earliestStartNanos =
         refillNanos
-            + Math.max(queue.earliestStartNanos - refillNanos, -SAMPLE_INTERVAL_NANOS)
+            + Math.max(queue.earliestStartNanos - refillNanos, -MAX_SAVED_NANOS)
             + (long) (byteCount * 1e9 / bytesPerSecond);
   }
 
