@@ -73,6 +73,11 @@ public interface Connection {
    */
   default void markRemote() {}
 
+  /** Returns the measurements, which are 0 unless {@link LinkMeter#isMeasured} holds. */
+  default LinkMeter getMeter() {
+    return new LinkMeter(/* intervalNanos= */ 0);
+  }
+
   /** Returns how much has arrived of a message that is incomplete, or 0. */
   default int getPartialMessageBytes() {
     return 0;

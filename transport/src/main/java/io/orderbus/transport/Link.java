@@ -171,6 +171,11 @@ public final class Link {
     return connected && getConnection().isSilentFor(durationNanos);
   }
 
+  /** Returns the current connection's measurements, which are 0 without one. */
+  public LinkMeter getMeter() {
+    return connected ? getConnection().getMeter() : new LinkMeter(/* intervalNanos= */ 0);
+  }
+
   /** Returns the other end of a link that {@link #isConnected is connected}. */
   public Identity getPeer() {
     return getConnection().getPeer();

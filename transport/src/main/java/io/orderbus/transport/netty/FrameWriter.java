@@ -9,6 +9,7 @@ import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Identity;
+import io.orderbus.transport.LinkMeter;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;
@@ -69,9 +70,13 @@ final class FrameWriter {
     return added;
   }
 
-  void addKeepalive(boolean standby) {
+  void addKeepalive(boolean standby, LinkMeter.@Nullable Report report) {
     ByteBuf output = getOutput();
-    finishFrame(output, beginFrame(output, standby ? WireFormat.STANDBY : WireFormat.KEEPALIVE));
+    int start = beginFrame(output, standby ? WireFormat.STANDBY : WireFormat.KEEPALIVE);
+    if (report != null) {
+      WireFormat.writeReport(output, report);
+    }
+    finishFrame(output, start);
   }
 
   void addFrame(int type, byte[] body) {

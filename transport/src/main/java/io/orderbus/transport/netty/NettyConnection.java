@@ -13,6 +13,7 @@ import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.KeepaliveTimer;
+import io.orderbus.transport.LinkMeter;
 import io.orderbus.transport.ReadLimits;
 import io.orderbus.transport.tls.CredentialStore;
 import java.net.InetSocketAddress;
@@ -51,6 +52,8 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   private final SendQueue output;
   private final SilenceMeter silence;
   private final KeepaliveTimer tickTimer;
+  private final LinkMeter meter =
+      new LinkMeter(SilenceMeter.KEEPALIVE_TICKS * SilenceMeter.TICK_NANOS);
 
   private Runnable onOpenFailure = () -> {};
   private State state = State.OPENING;
@@ -61,6 +64,8 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   private Codec<Message> codec = Message.CODEC;
   private boolean standbyRequested;
   private boolean remote;
+  private boolean measured;
+  private long tickCount;
 
   NettyConnection(
       NettyEventLoop eventLoop,
@@ -148,6 +153,11 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   }
 
   @Override
+  public LinkMeter getMeter() {
+    return meter;
+  }
+
+  @Override
   public int getPartialMessageBytes() {
     return reader.getPartialBytes();
   }
@@ -171,7 +181,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   public void setStandby(boolean standby) {
     standbyRequested = standby;
     if (state == State.OPEN && !standby && tickTimer.isStandby()) {
-      sendKeepalive();
+      sendKeepalive(/* standby= */ false, /* report= */ null);
     }
   }
 
@@ -291,6 +301,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
     if (isReading()) {
       silence.recordInput(remote ? null : peer);
       getSocket().recordInput(input.readableBytes());
+      meter.recordInput(input.readableBytes());
       try {
         reader.read(input);
       } catch (MalformedDataException e) {
@@ -340,10 +351,11 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
       abort(body.toString(StandardCharsets.UTF_8));
     } else if (state == State.OPENING && type == WireFormat.HELLO) {
       handleHello(WireFormat.IDENTITY_CODEC.decode(body));
-    } else if (state != State.OPEN
-        || !(type == WireFormat.KEEPALIVE
-            || isStandby
-            || (tls != null && tls.handleFrame(type, body)))) {
+    } else if (isStandby || (state == State.OPEN && type == WireFormat.KEEPALIVE)) {
+      if (measured && body.isReadable()) {
+        meter.handleReport(WireFormat.readReport(body), eventLoop.getTimeNanos());
+      }
+    } else if (state != State.OPEN || tls == null || !tls.handleFrame(type, body)) {
       throw new MalformedDataException("unexpected frame type=" + type);
     }
     return isReading();
@@ -366,6 +378,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
     }
     codec = Message.CODEC.forVersion(wireVersion);
     peer = peerIdentity;
+    measured = LinkMeter.isMeasured(identity.role(), peerIdentity.role());
     reader.setMaxFrameBytes(peerIdentity.getMaxFrameBytes());
     if (!outbound && !getSocket().getChannel().parent().isOpen()) {
       close("the listener has closed");
@@ -380,8 +393,12 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
     if (state == State.OPEN && tls != null) {
       tls.checkLimits().ifPresent(this::closeOnViolation);
     }
-    if (output.countIdleTick() >= SilenceMeter.KEEPALIVE_TICKS && state == State.OPEN) {
-      sendKeepalive();
+    boolean isIdle = output.countIdleTick() >= SilenceMeter.KEEPALIVE_TICKS;
+    boolean isDue = measured ? ++tickCount % SilenceMeter.KEEPALIVE_TICKS == 0 : isIdle;
+    if (isDue && state == State.OPEN) {
+      boolean standby = standbyRequested && isIdle;
+      sendKeepalive(
+          standby, measured ? meter.createReport(eventLoop.getTimeNanos(), standby) : null);
     }
   }
 
@@ -395,11 +412,11 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
         /* timedOut= */ true);
   }
 
-  private void sendKeepalive() {
+  private void sendKeepalive(boolean standby, LinkMeter.@Nullable Report report) {
     if (outbound) {
-      tickTimer.setStandby(standbyRequested);
+      tickTimer.setStandby(standby);
     }
-    output.addControlFrame(writer -> writer.addKeepalive(standbyRequested));
+    output.addControlFrame(writer -> writer.addKeepalive(standby, report));
   }
 
   private void reportWritable() {

@@ -8,6 +8,7 @@ import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.Identity;
+import io.orderbus.transport.LinkMeter;
 
 /**
  * The bytes on a connection, big-endian. Each end sends the preamble and a {@code HELLO} frame as
@@ -20,9 +21,9 @@ import io.orderbus.transport.Identity;
  *
  * type 0     HELLO      {@link Identity}; the first frame, and only that
  * type 1     MESSAGE    {@link Message}
- * type 2     KEEPALIVE  no body
+ * type 2     KEEPALIVE  no body, or between servers a {@link LinkMeter.Report} as four int64
  * type 3     CLOSE      the reason in UTF-8; the last frame
- * type 4     STANDBY    no body; a keepalive from the dialing node, until whose next frame both are in standby
+ * type 4     STANDBY    a KEEPALIVE from the dialing node, until whose next frame both are in standby
  *
  * type 5     RENEWAL        TLS records of the next session's handshake; see {@link TlsRenewal}
  * type 6     RENEWAL_READY  no body; the accepting end has completed that handshake
@@ -38,6 +39,7 @@ final class WireFormat {
   static final int PREAMBLE_BYTES = 8;
   static final int FRAME_HEADER_BYTES = 5;
   static final int MAX_HELLO_FRAME_BYTES = 1024;
+  private static final int REPORT_BYTES = 4 * Long.BYTES;
 
   static final int HELLO = 0;
   static final int MESSAGE = 1;
@@ -81,6 +83,19 @@ final class WireFormat {
     int olderVersionCount = input.readUnsignedShort();
     int maxVersion = input.readUnsignedShort();
     return new WireVersions(maxVersion - olderVersionCount, maxVersion);
+  }
+
+  static void writeReport(ByteBuf output, LinkMeter.Report report) {
+    output.writeLong(report.sendNanos()).writeLong(report.echoNanos());
+    output.writeLong(report.receivedReportCount()).writeLong(report.receivedBytes());
+  }
+
+  static LinkMeter.Report readReport(ByteBuf body) {
+    if (body.readableBytes() < REPORT_BYTES) {
+      throw new MalformedDataException(
+          "keepalive body length=%d is below %d".formatted(body.readableBytes(), REPORT_BYTES));
+    }
+    return new LinkMeter.Report(body.readLong(), body.readLong(), body.readLong(), body.readLong());
   }
 
   /** Returns {@code length} if it is valid for a frame. */

@@ -10,6 +10,7 @@ import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.KeepaliveTimer;
+import io.orderbus.transport.LinkMeter;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.ReadLimits;
 import io.orderbus.transport.simulated.SimulatedNetwork.Endpoint;
@@ -39,6 +40,7 @@ final class SimulatedConnection implements Connection {
   private final Queue<Runnable> unreadInput = new ArrayDeque<>();
   private final KeepaliveTimer tickTimer;
   private final OlderClientCheck olderClientCheck = new OlderClientCheck();
+  private final LinkMeter meter = new LinkMeter(TICK_NANOS);
   private SimulatedConnection remote;
   private State state = State.OPENING;
   private long queuedBytes;
@@ -137,7 +139,7 @@ final class SimulatedConnection implements Connection {
       transferEndNanos += TICK_NANOS;
       int arrivedBytes =
           (int) ((double) length * (totalNanos - limitedNanos + TICK_NANOS) / totalNanos);
-      sendToPeer(() -> remote.partialMessageBytes = arrivedBytes);
+      sendToPeer(() -> remote.recordArrival(arrivedBytes));
     }
     transferEndNanos += limitedNanos;
     sendToPeer(
@@ -167,6 +169,11 @@ final class SimulatedConnection implements Connection {
   @Override
   public void prioritizeInput() {
     inputPrioritized = true;
+  }
+
+  @Override
+  public LinkMeter getMeter() {
+    return meter;
   }
 
   @Override
@@ -263,7 +270,14 @@ final class SimulatedConnection implements Connection {
     }
   }
 
+  /** Records that the first {@code frameBytes} of the current frame have arrived. */
+  private void recordArrival(int frameBytes) {
+    meter.recordInput(frameBytes - partialMessageBytes);
+    partialMessageBytes = frameBytes;
+  }
+
   private void handleFrame(ByteBuf frame) {
+    recordArrival(frame.readableBytes());
     partialMessageBytes = 0;
     if (state != State.OPEN) {
       return;
@@ -307,6 +321,11 @@ final class SimulatedConnection implements Connection {
         .idleTimeout()
         .isExceededBy(silenceNanos, open, local.identity(), open ? getPeer() : null)) {
       reset("nothing received for %d ms".formatted(silenceNanos / 1_000_000), /* timedOut= */ true);
+    } else if (open && LinkMeter.isMeasured(local.identity().role(), getPeer().role())) {
+      boolean standby = standbyRequested && !sentSinceTick;
+      LinkMeter.Report report = meter.createReport(getEventLoop().getTimeNanos(), standby);
+      sendToPeer(
+          standby, () -> remote.meter.handleReport(report, remote.getEventLoop().getTimeNanos()));
     } else if (open && !sentSinceTick) {
       sendToPeer(standbyRequested, () -> {});
     }
