@@ -57,6 +57,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Placement by host](host-placement.md)
 - [Timeouts on starved machines](adaptive-timeouts.md)
 - [Peer health](peer-health.md)
+- [One measurement of each link](link-measurement.md)
 - [The cluster's zones](zones.md)
 - [Two clusters with one `cluster_id`](cluster-incarnation.md)
 - [Operators' commands that race](deletion-fence.md)

@@ -123,3 +123,11 @@ The receiver still checks its boot id, its fence and the next index, and a segme
 ## `PromotionTest.ignoresOldPrimaryThatReturns`
 
 The old primary appended, created a stream and deleted one after the link had returned. It is now fenced by then, so it makes the same changes before the link returns, and the test also waits for the fence. Its assertions are unchanged.
+## [Link measurement](link-measurement.md)
+
+No limit, timing, workload or seed changed.
+
+| Test | Change |
+|---|---|
+| `BrokerLinkOverloadTest.commitsAcceptedWritesWhoseBacklogNearlyReachesTheWriteTimeout`, `FailedPathTestsTest.replacesThrottledOwnerWhileOtherBrokersHaveFailedTheirTests`, `UnreachableOwnerTest.replacesOwnerWithSlowInboundLinkWhenOnlyOneOtherBrokerRuns` | No longer expected to fail. |
+| `ThrottledBrokerTest.leavesFollowerThroughWhichWritesTimeOut` | Its setup moved to a method, which a new case shares. |

@@ -244,7 +244,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A busy stream hides that its broker cannot upload another one](busy-stream-hides-refusal.md)
 - [A client kept dialing a name's former addresses](former-dns-addresses-dialed.md)
 - [`accept-older-metadata` discarded all records after an origin whose first object was lost](older-metadata-skips-assessment.md)
-- [Outdated path tests delay the handover from a throttled owner (open)](failed-path-tests-delay-handover.md)
+- [Outdated path tests delay the handover from a throttled owner](failed-path-tests-delay-handover.md)
 - [Latency spikes delayed the return to three zones](latency-spikes-delay-rolls.md)
 - [Targets that fill repeatedly move streams (open)](refilling-targets-move-streams.md)
 - [A certificate that every broker refused was reported as an outage](refused-certificate-reported-as-outage.md)

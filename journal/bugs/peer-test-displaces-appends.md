@@ -21,8 +21,8 @@ A slow link is not tested again while its pings are late. The owner's window inc
 
 **Cost.** A pause of over 300 ms now fails a probe at any time in its second, and not only at its end.
 
-**Open.** A test still takes its share of a full link for some 400 ms. In the third row, the slowest write takes 1,468 ms without padding, and the write timeout is 1,500 ms.
+**Closed later** by [measuring the link](../link-measurement.md), so that a late one gets no padding. Until then, a test still takes its share of a full link for some 400 ms. In the third row, the slowest write takes 1,468 ms without padding, and the write timeout is 1,500 ms.
 A window for the reference alone was tried first, and left the first row at 310. A verdict without any padding was rejected by reasoning: a follower cannot tell a backlog of its appends from one of the entries that return on the same connection,
 so full links into all brokers would replace the owner.
 
-**Tests.** `BrokerLinkOverloadTest`. Three cases failed without the fix; the open one is marked as expected to fail.
+**Tests.** `BrokerLinkOverloadTest`. Three cases failed without the fix, and the fourth until the link was measured.

@@ -11,6 +11,7 @@ import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.owner.ordering.SessionTimeouts;
+import io.orderbus.broker.path.PathMonitor;
 import io.orderbus.broker.primary.PrimaryCluster;
 import io.orderbus.broker.primary.SettingsSync;
 import io.orderbus.broker.primary.StandbyMonitor;
@@ -22,7 +23,6 @@ import io.orderbus.broker.role.QueueBudget;
 import io.orderbus.broker.role.StreamRole;
 import io.orderbus.broker.snapshot.SnapshotSweeper;
 import io.orderbus.broker.targets.ForwardingPolicy;
-import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.ClusterClock;
@@ -93,10 +93,6 @@ public final class BrokerNode implements Node {
   private final Cancellable listener;
 
   private boolean draining;
-  private boolean wasOwner;
-
-  /** Whether an update that the streams have yet to apply has changed this broker's status. */
-  private boolean hasNewStatus;
 
   private @Nullable Runnable onDrained;
   private @Nullable ObjIntConsumer<Runnable> idleScanRunner;
@@ -133,6 +129,7 @@ public final class BrokerNode implements Node {
             bucket,
             streamId ->
                 metadata.findStream(streamId).map(StreamMetadata::getOrigins).orElse(List.of()));
+    bucket.setAcceptListener(archive::repeatFailedRequests);
     var unreadableHistory = new UnreadableHistory(eventLoop, metadata, controllers, archive);
     var clock = new TickClock(node.getHeartbeatIntervalNanos());
     var loopMonitor = new LoopMonitor(node, eventLoop);
@@ -181,21 +178,9 @@ public final class BrokerNode implements Node {
                 controllers.getClock()));
     streams =
         new StreamRegistry(
-            context,
-            new PeerPool(node, eventLoop, peers, clock, context.queueBudget()),
-            this::handleMetadataApplied);
+            context, new PeerPool(node, eventLoop, peers, clock, context.queueBudget()));
     loadReporter = new LoadReporter(context, streams);
-    pathMonitor =
-        new PathMonitor(
-            node,
-            eventLoop,
-            network,
-            clock,
-            context.targets(),
-            context.counters()::getConfirmedBytes,
-            cache::getUncommittedBytes,
-            context.loopMonitor(),
-            streams.getPeers()::getRemoteLinks);
+    pathMonitor = new PathMonitor(context, peers, streams.getPeers()::getRemoteLinks);
     feeds = new FeedServer(context, streams::findServedStream);
     connections = new InboundConnections(context, streams, pathMonitor, feeds, policy);
     context.problems().addSource(context.standby()::reportProblems);
@@ -347,8 +332,8 @@ public final class BrokerNode implements Node {
 
   private void handleTick() {
     context.clock().tick();
-    pathMonitor.handleTick();
-    streams.getPeers().handleTick(context.loopMonitor().isSaturated());
+    pathMonitor.handleTick(/* isOwner= */ !streams.getOwners().isEmpty());
+    streams.getPeers().handleTick();
     streams.handleTick();
     if (idleScanRunner != null) {
       streams.scanIdleStreams(idleScanRunner);
@@ -358,15 +343,6 @@ public final class BrokerNode implements Node {
     deletionFences.retryRequests();
     loadReporter.sendReportIfDue();
     checkDrained();
-  }
-
-  private void handleMetadataApplied() {
-    if (wasOwner && streams.getOwners().isEmpty()) {
-      // A test at the full rate would add a hot stream's traffic to the end of every partition.
-      pathMonitor.handleLossOfStreams(hasNewStatus ? 0 : loadReporter.getPeakStreamRate());
-    }
-    wasOwner = !streams.getOwners().isEmpty();
-    hasNewStatus = false;
   }
 
   /** The broker is drained once it owns nothing, and the controllers know to assign it nothing. */
@@ -421,8 +397,6 @@ public final class BrokerNode implements Node {
 
     @Override
     public void handleMetadataUpdate(MetadataUpdate update) {
-      // An update names this broker if its status has changed, as in a partition or a drain.
-      hasNewStatus |= update.nodes().stream().anyMatch(node -> node.info().equals(context.self()));
       connections.announceNewTerm();
       streams.applyUpdate(update);
       update.quotas().forEach(connections.getRegistry()::putQuota);

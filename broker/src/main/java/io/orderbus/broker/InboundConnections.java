@@ -4,10 +4,10 @@ import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.feed.FeedServer;
 import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.primary.PrimaryCluster;
+import io.orderbus.broker.path.PathMonitor;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.session.ClientConnection;
 import io.orderbus.broker.session.ClientRegistry;
-import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
@@ -42,6 +42,7 @@ final class InboundConnections implements ConnectionHandler {
   private final ControlMessageQueue controlMessages;
   private final ClusterMetadata metadata;
   private final PrimaryCluster peer;
+  private final PathMonitor pathMonitor;
   private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
   private final BatchReader batchReader = new BatchReader();
   private ClusterTerm announcedTerm = ClusterTerm.NONE;
@@ -55,6 +56,7 @@ final class InboundConnections implements ConnectionHandler {
     this.feeds = feeds;
     this.metadata = broker.metadata();
     this.peer = broker.standby().getPrimary();
+    this.pathMonitor = pathMonitor;
     this.authorizer = new ClientAuthorizer(broker.eventLoop(), broker.metadata(), policy);
     long timeoutNanos = broker.config().failureTimeout().toNanos();
     this.registry =
@@ -182,6 +184,7 @@ final class InboundConnections implements ConnectionHandler {
       controlMessages.removeConnection(connection);
     } else {
       streams.getOwners().forEach(owner -> owner.removeFollower(connection));
+      pathMonitor.removeFollower(connection);
       feeds.handleClose(connection);
     }
   }
@@ -193,9 +196,11 @@ final class InboundConnections implements ConnectionHandler {
       case ProducerHeartbeat heartbeat ->
           Optional.ofNullable(streams.findOwner(heartbeat.streamId()))
               .ifPresent(owner -> owner.handleProducerHeartbeat(heartbeat.producerEpoch()));
-      case Follow follow ->
-          Optional.ofNullable(streams.findOwner(follow.streamId()))
-              .ifPresent(owner -> owner.addFollower(connection, follow));
+      case Follow follow -> {
+        pathMonitor.addFollower(connection);
+        Optional.ofNullable(streams.findOwner(follow.streamId()))
+            .ifPresent(owner -> owner.addFollower(connection, follow));
+      }
       case Unfollow unfollow ->
           Optional.ofNullable(streams.findOwner(unfollow.streamId()))
               .ifPresent(owner -> owner.removeFollower(connection));

@@ -15,19 +15,11 @@ final class LoadReporter {
   private final BrokerContext broker;
   private final StreamRegistry streams;
   private long reportNanos;
-  private long peakStreamRate;
 
   LoadReporter(BrokerContext broker, StreamRegistry streams) {
     this.broker = broker;
     this.streams = streams;
     this.reportNanos = broker.eventLoop().getTimeNanos();
-  }
-
-  /**
-   * Returns the highest recent rate of one stream, in bytes per second. It halves in about 20 s.
-   */
-  long getPeakStreamRate() {
-    return peakStreamRate;
   }
 
   void sendReportIfDue() {
@@ -43,10 +35,6 @@ final class LoadReporter {
         rates.add(new StreamRate(owner.getStreamId(), (long) (byteCount * 1e9 / elapsedNanos)));
       }
     }
-    peakStreamRate =
-        rates.stream()
-            .mapToLong(StreamRate::bytesPerSecond)
-            .reduce(peakStreamRate * 63 / 64, Math::max);
     // A single stream has the same load wherever it is.
     if (!rates.isEmpty() && broker.metadata().getStreams().size() > 1) {
       broker.controllers().broadcast(new LoadReport(rates));

@@ -20,17 +20,14 @@ final class PendingMetadata {
 
   private final EventLoop eventLoop;
   private final Consumer<StreamMetadata> onStream;
-  private final Runnable onEmpty;
   private final SequencedMap<Integer, StreamMetadata> streamsById = new LinkedHashMap<>();
 
   /** The streams of this iteration. */
   private int passedCount;
 
-  /** {@code onEmpty} runs whenever all changes have been passed to {@code onStream}. */
-  PendingMetadata(EventLoop eventLoop, Consumer<StreamMetadata> onStream, Runnable onEmpty) {
+  PendingMetadata(EventLoop eventLoop, Consumer<StreamMetadata> onStream) {
     this.eventLoop = eventLoop;
     this.onStream = onStream;
-    this.onEmpty = onEmpty;
   }
 
   /**
@@ -63,9 +60,6 @@ final class PendingMetadata {
             passedCount = 0;
             passStreams();
           });
-    }
-    if (streamsById.isEmpty()) {
-      onEmpty.run();
     }
   }
 }

@@ -1,10 +1,10 @@
 package io.orderbus.broker;
 
+import io.orderbus.broker.path.PathMonitor;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.session.ClientRegistry;
 import io.orderbus.broker.session.ServedStream;
 import io.orderbus.broker.snapshot.SnapshotService;
-import io.orderbus.broker.targets.PathMonitor;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.AdminCommand;
@@ -16,11 +16,11 @@ import io.orderbus.protocol.message.Command.InspectCluster;
 import io.orderbus.protocol.message.Command.ListBatches;
 import io.orderbus.protocol.message.Command.LookupStream;
 import io.orderbus.protocol.message.Command.PingBroker;
+import io.orderbus.protocol.message.Command.ProbeLink;
 import io.orderbus.protocol.message.Command.SnapshotCommand;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.Command.TargetCommand;
-import io.orderbus.protocol.message.Command.TestBrokerPath;
-import io.orderbus.protocol.message.Command.TestTargetPath;
+import io.orderbus.protocol.message.Command.TestPath;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message.Request;
 import io.orderbus.protocol.message.Message.Response;
@@ -100,13 +100,11 @@ final class RequestRouter {
               connection.getPeer().role() == Role.BROKER
                   ? new Result.PathReported(pathMonitor.getStatus())
                   : new Result.Done());
-      case TestTargetPath test -> pathMonitor.handleTestRequest(test.bytesPerSecond(), callback);
-      case TestBrokerPath test -> {
-        streams.getPeers().handleTestRequest(test);
-        callback.accept(new Result.Done());
-      }
       case Command.RequestSwitchover switchover ->
           broker.standby().getTerms().requestSwitchover(switchover, callback);
+      case TestPath test -> pathMonitor.handleTestRequest(test, callback);
+      case ProbeLink probe ->
+          pathMonitor.handleProbeRequest(connection.getPeer().nodeId(), probe, callback);
       case ListBatches list -> callback.accept(listBatches(list));
       case LookupStream lookup -> lookUpStream(lookup, callback);
       case TargetCommand command -> throw MalformedDataException.createUnexpected(command);

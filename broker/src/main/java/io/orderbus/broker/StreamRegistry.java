@@ -68,8 +68,8 @@ final class StreamRegistry {
   private long maxTimestampMicros;
 
   /** {@code onApplied} runs whenever the streams have all of the metadata. */
-  StreamRegistry(BrokerContext broker, PeerPool peers, Runnable onApplied) {
-    this.pendingMetadata = new PendingMetadata(broker.eventLoop(), this::setMetadata, onApplied);
+  StreamRegistry(BrokerContext broker, PeerPool peers) {
+    this.pendingMetadata = new PendingMetadata(broker.eventLoop(), this::setMetadata);
     this.broker = broker;
     this.peers = peers;
     this.standbyAssignment = new StandbyAssignment(broker.metadata(), broker.self());

@@ -16,8 +16,7 @@ class PendingMetadataTest {
   void neverPassesOutdatedChange() {
     var simulator = new Simulator(1);
     List<StreamMetadata> passed = new ArrayList<>();
-    var pending =
-        new PendingMetadata(new SimulatedEventLoop(simulator, _ -> {}), passed::add, () -> {});
+    var pending = new PendingMetadata(new SimulatedEventLoop(simulator, _ -> {}), passed::add);
     pending.addStreams(
         IntStream.rangeClosed(1, 40).mapToObj(id -> createStream(id, id)).toList(), _ -> true);
     assertThat(passed).hasSize(32);

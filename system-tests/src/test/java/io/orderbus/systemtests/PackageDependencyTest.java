@@ -55,7 +55,7 @@ class PackageDependencyTest {
             "broker.log broker.targets broker.history broker.primary",
             "broker.read broker.offline",
             "broker.role",
-            "broker.owner.. broker.follower broker.session broker.snapshot broker.feed",
+            "broker.owner.. broker.follower broker.path broker.session broker.snapshot broker.feed",
             "broker"),
         List.of(
             "server.process",

@@ -148,7 +148,7 @@ public final class Follower implements StreamRole {
     unconfirmed =
         owner != null
             && watch != null
-            && owner.getMonitor().getDelayNanos() >= MAX_LINK_DELAY_NANOS
+            && owner.getLink().getMeter().getRoundTripNanos() >= MAX_LINK_DELAY_NANOS
             && (noticeLagMonitor.isLagging(log.getCommitIndex())
                 || !watch.hasTimelyQuorum(MAX_LINK_DELAY_NANOS));
     if ((unconfirmed && availability != Availability.UNAVAILABLE)

@@ -1,19 +1,15 @@
 package io.orderbus.broker.follower;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.util.collection.IntObjectHashMap;
 import io.netty.util.collection.IntObjectMap;
 import io.orderbus.broker.role.ProducerQueues;
 import io.orderbus.broker.role.QueueBudget;
-import io.orderbus.node.NodeConfig;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.ClientMessage.Append;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.ReplicationMessage;
-import io.orderbus.protocol.message.ReplicationMessage.InstallCheckpoint;
-import io.orderbus.protocol.message.ReplicationMessage.Replicate;
 import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.Role;
@@ -22,18 +18,13 @@ import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.MessageBatcher;
 import io.orderbus.transport.Network;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
-import org.jspecify.annotations.Nullable;
 
 /** The link to another broker, which all streams that it owns and this broker follows share. */
 final class Peer implements Link.Listener {
   private static final int MAX_APPEND_BYTES = 256 << 10;
 
-  private final EventLoop eventLoop;
-  private final Network network;
   private final NodeInfo node;
-  private final PeerComparison comparison;
   private final Link link;
   private final PeerMonitor monitor;
   private final MessageBatcher appends;
@@ -46,20 +37,16 @@ final class Peer implements Link.Listener {
       EventLoop eventLoop,
       Network network,
       NodeInfo node,
-      NodeConfig config,
       TickClock clock,
       QueueBudget queueBudget,
-      LongSupplier stallTimeoutNanos,
-      Function<Peer, @Nullable Peer> findReference) {
-    this.eventLoop = eventLoop;
-    this.network = network;
+      LongSupplier stallTimeoutNanos) {
     this.node = node;
-    comparison = new PeerComparison(this, findReference, config, clock);
     link =
         new Link(
             eventLoop, network, node.address(), new ExpectedPeer(Role.BROKER, node.nodeId()), this);
     monitor = new PeerMonitor(link, clock, stallTimeoutNanos);
-    appends = new MessageBatcher(eventLoop, MAX_APPEND_BYTES, this::sendBatches);
+    appends =
+        new MessageBatcher(eventLoop, MAX_APPEND_BYTES, batches -> link.send(new Append(batches)));
     queues = new ProducerQueues(eventLoop.getAllocator(), queueBudget, new LinkSink());
   }
 
@@ -70,16 +57,6 @@ final class Peer implements Link.Listener {
   /** Returns the broker as it registered at this address. Its boot id may be outdated. */
   NodeInfo getNode() {
     return node;
-  }
-
-  /** Opens a further link to the broker, which the caller must close. */
-  Link openLink() {
-    return new Link(
-        eventLoop, network, node.address(), new ExpectedPeer(Role.BROKER, node.nodeId()));
-  }
-
-  PeerComparison getComparison() {
-    return comparison;
   }
 
   PeerMonitor getMonitor() {
@@ -96,7 +73,7 @@ final class Peer implements Link.Listener {
   }
 
   void updateStandby(boolean isSuspect) {
-    standby = followersByStreamId.isEmpty() && !isSuspect && !monitor.isSuspect();
+    standby = followersByStreamId.isEmpty() && !isSuspect && monitor.isVerified();
     link.setStandby(standby);
   }
 
@@ -111,9 +88,9 @@ final class Peer implements Link.Listener {
   }
 
   /** Followers need ticks while their link is slow, since it may hide that they lag. */
-  void handleTick(boolean loopSaturated) {
-    comparison.handleTick(loopSaturated);
-    if (link.isConnected() && monitor.getDelayNanos() >= Follower.MAX_LINK_DELAY_NANOS) {
+  void handleTick() {
+    monitor.handleTick();
+    if (link.getMeter().getRoundTripNanos() >= Follower.MAX_LINK_DELAY_NANOS) {
       followersByStreamId.values().forEach(Follower::requestTick);
     }
   }
@@ -124,7 +101,6 @@ final class Peer implements Link.Listener {
     queues.clear();
     appends.flush();
     appends.close();
-    comparison.stopTest();
     link.close();
   }
 
@@ -139,11 +115,6 @@ final class Peer implements Link.Listener {
   public void handleMessage(Message message) {
     if (!(message instanceof ReplicationMessage replication)) {
       throw MalformedDataException.createUnexpected(message);
-    }
-    if (replication instanceof Replicate replicate) {
-      monitor.recordReceivedBytes(replicate.entry().getLength());
-    } else if (replication instanceof InstallCheckpoint install) {
-      monitor.recordReceivedBytes(install.checkpoint().getLength());
     }
     Follower follower = followersByStreamId.get(replication.streamId());
     if (follower != null) {
@@ -162,12 +133,6 @@ final class Peer implements Link.Listener {
     queues.clear();
     monitor.handleDisconnect();
     followersByStreamId.values().forEach(Follower::handleDisconnect);
-  }
-
-  private void sendBatches(ByteBuf batches) {
-    int byteCount = batches.readableBytes();
-    link.send(new Append(batches));
-    monitor.recordSentBytes(byteCount);
   }
 
   private final class LinkSink implements ProducerQueues.Sink {

@@ -17,7 +17,6 @@ import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +26,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Links to all other brokers. They are open before they are needed, to keep failover short. */
@@ -89,24 +87,13 @@ public final class PeerPool {
     }
     peersById.put(
         node.nodeId(),
-        new Peer(
-            eventLoop,
-            network,
-            node,
-            config,
-            clock,
-            queueBudget,
-            this::getStallTimeoutNanos,
-            this::findReference));
+        new Peer(eventLoop, network, node, clock, queueBudget, this::getStallTimeoutNanos));
   }
 
-  /** Returns the brokers that run, and to which this broker cannot forward its appends in time. */
+  /** Returns the brokers that run, and to which this broker cannot forward its appends. */
   public List<String> getUnreachableBrokerIds() {
     return peersById.entrySet().stream()
-        .filter(
-            entry ->
-                entry.getValue().getMonitor().isStalled()
-                    || entry.getValue().getComparison().isSlow())
+        .filter(entry -> entry.getValue().getMonitor().isStalled())
         .map(Map.Entry::getKey)
         .filter(brokerId -> !downBrokerIds.contains(brokerId))
         .sorted()
@@ -115,18 +102,16 @@ public final class PeerPool {
 
   /** Returns the connected links to the running brokers of the other zones. */
   public List<Link> getRemoteLinks() {
-    return getRemotePeers().map(Peer::getLink).filter(Link::isConnected).toList();
+    return peersById.values().stream()
+        .filter(peer -> !peer.getNode().zone().equals(config.zone()))
+        .filter(peer -> !downBrokerIds.contains(peer.getNode().nodeId()))
+        .map(Peer::getLink)
+        .filter(Link::isConnected)
+        .toList();
   }
 
-  public void handleTick(boolean loopSaturated) {
-    peersById.values().forEach(peer -> peer.handleTick(loopSaturated));
-  }
-
-  public void handleTestRequest(Command.TestBrokerPath request) {
-    Peer peer = findPeer(request.brokerId());
-    if (peer != null) {
-      peer.getComparison().handleTestRequest(request.bytesPerSecond());
-    }
+  public void handleTick() {
+    peersById.values().forEach(Peer::handleTick);
   }
 
   public void reportProblems(Consumer<ReportedProblem> sink) {
@@ -175,20 +160,6 @@ public final class PeerPool {
 
   @Nullable Peer findPeer(String brokerId) {
     return peersById.get(brokerId);
-  }
-
-  private Stream<Peer> getRemotePeers() {
-    return peersById.values().stream()
-        .filter(peer -> !peer.getNode().zone().equals(config.zone()))
-        .filter(peer -> !downBrokerIds.contains(peer.getNode().nodeId()));
-  }
-
-  /** Returns a broker to compare {@code suspect} with, if possible of the third zone. */
-  private @Nullable Peer findReference(Peer suspect) {
-    return getRemotePeers()
-        .filter(peer -> !peer.equals(suspect) && peer.getComparison().isTimely())
-        .min(Comparator.comparing(peer -> peer.getNode().zone().equals(suspect.getNode().zone())))
-        .orElse(null);
   }
 
   private long getStallTimeoutNanos() {

@@ -278,10 +278,6 @@ public final class StreamLog {
     cache.updateSlot(cacheSlot);
   }
 
-  public boolean isOwned() {
-    return owned;
-  }
-
   public void discardUncommitted() {
     while (getLastIndex() > commitIndex) {
       int length = entries.getLength(getLastIndex());

@@ -10,7 +10,6 @@ public final class BrokerCounters {
   private final LatencyRecorder ackLatency = new LatencyRecorder();
   private final FairShareMeter fairShares = new FairShareMeter();
   private long throttleCount;
-  private long confirmedBytes;
   private Collection<Connection> clients = List.of();
 
   public LatencyRecorder getAckLatency() {
@@ -19,17 +18,6 @@ public final class BrokerCounters {
 
   public FairShareMeter getFairShareMeter() {
     return fairShares;
-  }
-
-  /**
-   * Counts entries that a target in another zone has synced, or forwarded batches that committed.
-   */
-  public void recordConfirmedBytes(long byteCount) {
-    confirmedBytes += byteCount;
-  }
-
-  public long getConfirmedBytes() {
-    return confirmedBytes;
   }
 
   public void recordThrottle() {

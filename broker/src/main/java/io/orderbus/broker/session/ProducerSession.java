@@ -156,9 +156,6 @@ final class ProducerSession implements Producer.Observer {
   @Override
   public void handleCommittedBatch(BatchReader batch, long baseOffset) {
     if (batch.getBaseSequence() == ackedSequence + 1) {
-      if (!arrivals.isEmpty() && !log.isOwned()) {
-        counters.recordConfirmedBytes(batch.getOriginalLength());
-      }
       acknowledgeNextBatch(batch.getRecordCount(), baseOffset);
     } else if (search == null
         && batch.getBaseSequence() <= ackedSequence

@@ -1,9 +1,7 @@
 package io.orderbus.broker.targets;
 
-import io.netty.buffer.Unpooled;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.message.Command.PingTarget;
 import io.orderbus.protocol.message.Command.ProbeTarget;
 import io.orderbus.protocol.message.Command.ReadEntries;
 import io.orderbus.protocol.message.Message;
@@ -70,15 +68,11 @@ public final class Target {
   private final Link link;
   private final Link backgroundLink;
   private final TargetHealth health;
-  private final ProbeWindow probeWindow;
 
   private NodeMetadata node;
   private @Nullable TargetStatus status;
   private long probeStartNanos;
   private long probeLatencyNanos;
-  private boolean pinging;
-  private long pingStartNanos;
-  private long roundTripNanos;
   private int connectionCount;
   private long creditBytes;
   private long freeBytes;
@@ -99,7 +93,6 @@ public final class Target {
     this.listener = listener;
     this.onHealthChange = onHealthChange;
     this.health = new TargetHealth(clock, timeouts);
-    this.probeWindow = new ProbeWindow(clock);
     var peer = new ExpectedPeer(Role.STORAGE, node.info().nodeId());
     this.link = new Link(eventLoop, network, node.info().address(), peer, new LinkListener());
     this.backgroundLink = new Link(eventLoop, network, node.info().address(), peer);
@@ -252,10 +245,6 @@ public final class Target {
     return health;
   }
 
-  ProbeWindow getProbeWindow() {
-    return probeWindow;
-  }
-
   Suitability getSuitability() {
     if (status == null) {
       return Suitability.UNREACHABLE;
@@ -288,9 +277,9 @@ public final class Target {
         probeLatencyNanos, health.isProbing() ? eventLoop.getTimeNanos() - probeStartNanos : 0);
   }
 
-  /** Returns the delay of a probe without the disk's part, if that is large. */
+  /** Returns the round-trip time of the link, to which a slow disk adds nothing. */
   public long getPathDelayNanos() {
-    return Math.max(roundTripNanos, pinging ? eventLoop.getTimeNanos() - pingStartNanos : 0);
+    return link.getMeter().getRoundTripNanos();
   }
 
   /** Returns the identity of a target that {@link #isReachable}, as it stated it. */
@@ -337,14 +326,12 @@ public final class Target {
     }
   }
 
-  /** Sends a probe, or a ping if the last probe is still pending. */
+  /** Sends a probe, unless the last one is still pending. */
   void sendProbe() {
     if (!health.isProgressing()) {
       markUnreachable("it has stopped syncing");
     }
-    if (health.isProbing()) {
-      sendPing();
-    } else if (link.isConnected()) {
+    if (!health.isProbing() && link.isConnected()) {
       health.recordProbeStart();
       probeStartNanos = eventLoop.getTimeNanos();
       link.call(new ProbeTarget(), timeouts.failedNanos(), this::handleProbeResult);
@@ -354,14 +341,12 @@ public final class Target {
   private void handleProbeResult(Result result) {
     health.recordProbeEnd();
     probeLatencyNanos = eventLoop.getTimeNanos() - probeStartNanos;
-    roundTripNanos = Math.min(roundTripNanos, probeLatencyNanos);
     // The metadata gives the target's zone, so it must describe the run that answered.
     if (result instanceof TargetStatus probed && probed.bootId() == node.info().bootId()) {
       if (status == null) {
         health.recordRecovery();
       }
       health.recordProgress();
-      probeWindow.recordRoundTrip(probeLatencyNanos);
       freeBytes = probed.freeBytes();
       uptimeMillis = probed.uptimeMillis();
       spaceLowSinceProbe = false;
@@ -385,26 +370,6 @@ public final class Target {
     spaceLowSinceProbe = true;
     if (status != null) {
       setStatus(status.withSpace(level, 0));
-    }
-  }
-
-  /**
-   * Tells a slow disk from a slow link. Another broker may have a better link, but no other disk.
-   */
-  private void sendPing() {
-    if (!pinging) {
-      pinging = true;
-      pingStartNanos = eventLoop.getTimeNanos();
-      link.call(
-          new PingTarget(Unpooled.EMPTY_BUFFER),
-          timeouts.failedNanos(),
-          result -> {
-            pinging = false;
-            roundTripNanos = eventLoop.getTimeNanos() - pingStartNanos;
-            if (!(result instanceof Result.Failure)) {
-              probeWindow.recordRoundTrip(roundTripNanos);
-            }
-          });
     }
   }
 

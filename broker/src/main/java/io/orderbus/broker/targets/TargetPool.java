@@ -176,18 +176,18 @@ public final class TargetPool {
   }
 
   /** Returns the targets of {@link #getPreferredEnsemble}. */
-  List<Target> getMembers() {
+  public List<Target> getMembers() {
     return ensembleSelector.getMembers();
   }
 
-  /** Returns whether a ping to any target takes {@code delayNanos}. */
-  boolean hasLatePath(long delayNanos) {
+  /** Returns whether the round trip to any target takes {@code delayNanos}. */
+  public boolean hasLatePath(long delayNanos) {
     return targetsById.values().stream()
         .anyMatch(target -> target.isRunning() && target.getPathDelayNanos() >= delayNanos);
   }
 
   /** Returns whether every quorum of the ensemble has a link whose send queue is full. */
-  boolean hasBlockedQuorum() {
+  public boolean hasBlockedQuorum() {
     long blockedCount =
         getMembers().stream()
             .map(Target::getLink)
@@ -197,7 +197,7 @@ public final class TargetPool {
   }
 
   /** Returns the delay of the slowest member of the fastest quorum, or 0 without an ensemble. */
-  long getQuorumDelayNanos(ToLongFunction<Target> getDelayNanos) {
+  public long getQuorumDelayNanos(ToLongFunction<Target> getDelayNanos) {
     return getMembers().stream()
         .mapToLong(getDelayNanos)
         .sorted()

@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /** Something that an owner must do well, and whose state the heartbeats report. */
 enum BrokerDuty {
-  /** See {@link BrokerReachability}. */
+  /** See {@link BrokerReachability} and {@link PathStatus#slowToReceive}. */
   RECEIVE("is unreachable for other brokers"),
 
   /** See journal/upload-handover.md. */
@@ -59,16 +59,16 @@ enum BrokerDuty {
 
   boolean isFailing(NodeHealth broker) {
     return switch (this) {
-      case RECEIVE -> broker.unreachable();
+      case RECEIVE -> broker.unreachable() || broker.getPathStatus().slowToReceive();
       case UPLOAD -> broker.getUploadState() == UploadState.FAILING;
-      case SEND -> broker.getPathStatus().congested();
+      case SEND -> broker.getPathStatus().congested() || broker.getPathStatus().outperformed();
     };
   }
 
   /** An idle broker neither fails nor works at uploads. */
   boolean isWorking(NodeHealth broker) {
     return switch (this) {
-      case RECEIVE -> !broker.unreachable();
+      case RECEIVE -> !isFailing(broker);
       case UPLOAD -> broker.getUploadState() == UploadState.WORKING;
       case SEND -> broker.getPathStatus().isWorking();
     };

@@ -70,6 +70,7 @@ public record HealthDelta(
                   path.congested(),
                   path.failedTest(),
                   path.outperformed(),
+                  path.slowToReceive(),
                   sentBytesPerSecond)),
           ageTicks);
     }

@@ -56,7 +56,7 @@ public final class Permissions {
       case Command.ResetTimestamps reset -> new RightById(Action.ADMINISTER, reset.streamId());
       case Command.CompleteDeletion _, Command.ConfirmObjectDeletion _ -> Sender.BROKER;
       case Command.GetCondition _, Command.ListBatches _ -> Sender.BROKER;
-      case Command.TestTargetPath _, Command.TestBrokerPath _ -> Sender.BROKER;
+      case Command.TestPath _, Command.ProbeLink _ -> Sender.BROKER;
       case Command.PingBroker _ -> Sender.ANY_PEER;
       case Command.DescribeCluster _, Command.InspectCluster _ -> Right.MONITOR;
       case Command.ObserveCluster _ -> Right.MONITOR;

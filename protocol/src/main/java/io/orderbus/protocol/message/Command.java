@@ -443,19 +443,22 @@ public sealed interface Command {
   record PingBroker(ByteBuf padding) implements Command {}
 
   /**
-   * A congested broker to another, which sends the targets {@code bytesPerSecond} of padding in
-   * all. Result: {@link Result.Done} if they answered in time.
+   * A broker whose path is late to another, which sends {@code bytesPerSecond} of padding to each
+   * member of its ensemble. Result: {@link Result.Done} if a quorum got that in time.
+   *
+   * @param includesReceiving whether the receiver must also get that rate from another zone
    */
-  @TypeId(115)
-  record TestTargetPath(long bytesPerSecond) implements Command {}
+  @Since(4)
+  @TypeId(202)
+  record TestPath(long bytesPerSecond, boolean includesReceiving) implements Command {}
 
   /**
-   * Broker to broker, if its path to {@code brokerId} does not carry {@code bytesPerSecond}. The
-   * receiver tests its own path, and reports a failure in its heartbeats. Result: {@link
-   * Result.Done}, at once.
+   * Broker to broker: the receiver sends {@code bytesPerSecond} of padding to the sender's port.
+   * Result: {@link Result.Done} if that arrived in time.
    */
-  @TypeId(116)
-  record TestBrokerPath(String brokerId, long bytesPerSecond) implements Command {}
+  @Since(4)
+  @TypeId(203)
+  record ProbeLink(long bytesPerSecond) implements Command {}
 
   /**
    * Follower to owner: lists a producer's committed batches from {@code firstSequence} to {@code

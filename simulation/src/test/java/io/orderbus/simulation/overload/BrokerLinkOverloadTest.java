@@ -9,9 +9,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Links between brokers are full, so the padding of a follower's test competes with the load. */
+/** Links between brokers are full, so any padding on them would compete with the load. */
 final class BrokerLinkOverloadTest {
   private static final long ZONE_BYTES_PER_SECOND = 800_000;
   private static final int OVERLOAD_SECONDS = 6;
@@ -32,9 +31,6 @@ final class BrokerLinkOverloadTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The slowest write takes 1.47 s without padding, and 1.5 s is the write timeout",
-      withExceptions = AssertionError.class)
   void commitsAcceptedWritesWhoseBacklogNearlyReachesTheWriteTimeout() {
     verifyAcceptedWritesCommit(/* linkBytesPerSecond= */ 500_000);
   }

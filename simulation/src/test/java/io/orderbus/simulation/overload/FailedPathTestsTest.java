@@ -9,7 +9,6 @@ import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.transport.Cancellable;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The owner's uplink is throttled soon after that of the other brokers has recovered. */
 final class FailedPathTestsTest {
@@ -24,9 +23,6 @@ final class FailedPathTestsTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A broker repeats a failed test of its path only after a hold-down",
-      withExceptions = AssertionError.class)
   void replacesThrottledOwnerWhileOtherBrokersHaveFailedTheirTests() {
     verifyHandover(/* recoverySeconds= */ 1);
   }

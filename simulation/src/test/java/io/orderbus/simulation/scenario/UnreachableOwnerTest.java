@@ -258,9 +258,25 @@ final class UnreachableOwnerTest {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The follower has no third broker with which to compare the owner",
-      withExceptions = AssertionError.class)
+  void namesZoneWhoseLinkToOwnerIsSlow() {
+    startCluster(1);
+    String faultyZone = venue.getFollowerZones().getFirst();
+    venue
+        .getProducers()
+        .forEach(producer -> producer.startLoad(ofMillis(10), 1, LARGE_RECORD_BYTES));
+
+    Cancellable limit =
+        venue.network.limitListenPort(
+            host -> host.getZone().equals(faultyZone), owner::equals, 200_000);
+
+    Operator operator = new Operator(venue.cluster, owner.getZone());
+    assertThat(operator.waitForProblem("broker_unreachable").description())
+        .contains("zone " + faultyZone);
+    limit.cancel();
+    operator.waitUntilHealthy();
+  }
+
+  @Test
   void replacesOwnerWithSlowInboundLinkWhenOnlyOneOtherBrokerRuns() {
     startClusterWithOneFollower();
     venue

@@ -190,14 +190,7 @@ public final class ChainWriter {
     SegmentWriter writer = findWriter(synced.segmentId());
     MemberWriter member = writer == null ? null : writer.findMember(target);
     if (writer != null && member != null) {
-      long previousIndex = member.getSyncedIndex();
       writer.handleSynced(member, synced.syncedIndex());
-      if (!member.isLocal()) {
-        stream
-            .broker()
-            .counters()
-            .recordConfirmedBytes(log.countCachedBytes(previousIndex + 1, member.getSyncedIndex()));
-      }
       advanceCommitIndex();
       if (next != null && phase == Phase.COPYING) {
         next.sendEntries(/* soleSegment= */ false);
