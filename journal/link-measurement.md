@@ -61,6 +61,9 @@ The changed packets shifted every simulated run, and four marginal tests failed.
 | Test | Failing seeds before; after the shift | Weakness | Fix | Failing seeds then |
 |---|---|---|---|---|
 | `ThrottledBrokerTest`, 139 of 141 writes | Not counted | A producer returned to a throttled follower after 2.5 s, and lost 2 s of writes again. | A write timeout ranks the broker last for 10 s. | |
-| `PeakFailureTest`, all servers slow | 2 of 8; 1 of 8 | A saturated owner gave up forwarding, because its entries waited before the forwarder. Three copies and their retransmission made an iteration of 230 ms, and the broker was declared down. | Such a wait is no failure of the route. | The longest iteration is 165 ms. 3 of 8 still have unknown writes, from a backlog of 1.5 s. |
+| `PeakFailureTest`, all servers slow | 2 of 8; 1 of 8 | A saturated owner gave up forwarding, because its entries waited before the forwarder. Three copies and their retransmission made an iteration of 230 ms, and the broker was declared down. | A saturated broker gets 1.5 failure timeouts. | 1 of 8, from a backlog of 1.55 s. That margin of admission remains. |
 | `LoadIsolationTest`, 18.8 of 16.8 MB | 7 of 8; 7 of 8 | An upload's chunks were a quarter empty with entries of 32 KiB, and 12 ranges were read ahead. | A large entry gets its own chunk (3 of 8 with an equivalent change), and 9 ranges are read ahead. | 0 of 8 |
-| `BacklogReadTest`, the watermark's lag | 3 of 8; 4 of 8 | A request that had failed waited out its delay after the bucket was accepted. Offload also lost its rate while it waited for a request. | The acceptance ends the delays (1 of 8 by itself), and the rate is saved for 400 ms, not 100. With 300, the test's own seed still had a lag of 0.91 s. | BR_RESULT |
+| `BacklogReadTest`, the watermark's lag | 3 of 8; 4 of 8 | A request that had failed waited out its delay after the bucket was accepted. Offload also lost its rate while it waited for a request. | The acceptance ends the delays (1 of 8 by itself), and the rate is saved for 400 ms, not 100. With 300, the test's own seed still had a lag of 0.91 s. | 0 of 8 |
+
+**Tried and removed.** The commit "Keep forwarding while entries wait before the forwarder" kept the route instead, and "Give up a late forwarding route again" removes that. The longest iteration fell to 165 ms, and the owners sent
+a tenth less. But the saturated forwarder was then the limit, and 3 of 8 seeds had unknown writes.

@@ -50,6 +50,19 @@ class SaturationReliefTest {
   }
 
   @Test
+  void waitsLongerForHeartbeatOfSaturatedOwner() {
+    cluster.getNode(firstOwnerId).pathStatus = SATURATED;
+    cluster.runMillis(100);
+
+    cluster.isolateNode(firstOwnerId);
+
+    cluster.runMillis(270);
+    assertThat(getHotOwnerId()).isEqualTo(firstOwnerId);
+    cluster.runMillis(130);
+    assertThat(getHotOwnerId()).isNotEqualTo(firstOwnerId);
+  }
+
+  @Test
   void movesNothingBackWhenSaturationAlternates() {
     String successorId = killHotOwner();
     String followerId = getThirdBrokerId(successorId);

@@ -107,7 +107,8 @@ final class Balancer {
   /** A failure has left a known imbalance, so a saturated owner waits for no delay. */
   private void planRelief(AssignmentRound round, long nowNanos) {
     if (nowNanos < nextReliefNanos
-        || round.getHealth().getUpBrokers().stream().noneMatch(SaturationRelief::isOverloaded)) {
+        || round.getHealth().getUpBrokers().stream()
+            .noneMatch(broker -> broker.getPathStatus().isOverloaded())) {
       return;
     }
     nextReliefNanos = nowNanos + RELIEF_INTERVAL_NANOS;

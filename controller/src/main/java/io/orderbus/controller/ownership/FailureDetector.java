@@ -21,6 +21,12 @@ public final class FailureDetector<C> {
   /** Covers one connection attempt that times out, the delay before the next, and that attempt. */
   private static final int WARM_UP_FAILURE_TIMEOUTS = 4;
 
+  /**
+   * An overloaded broker's heartbeats wait for its long iterations, and a false failover would move
+   * its whole load to brokers that are busy too. It hands streams over by itself.
+   */
+  private static final double OVERLOADED_FACTOR = 1.5;
+
   private record Received<T>(T value, long tick) {}
 
   private final LongSupplier timeSource;
@@ -49,7 +55,15 @@ public final class FailureDetector<C> {
     lastTickTimeNanos = timeSource.getAsLong();
     clock.tick();
     long maxAgeTicks = (long) (timeoutTicks * timeoutFactor);
-    heartbeats.values().removeIf(heartbeat -> getAgeTicks(heartbeat) > maxAgeTicks);
+    long maxOverloadedAgeTicks = Math.max(maxAgeTicks, (long) (timeoutTicks * OVERLOADED_FACTOR));
+    heartbeats
+        .values()
+        .removeIf(
+            heartbeat ->
+                getAgeTicks(heartbeat)
+                    > (heartbeat.value().pathStatus().isOverloaded()
+                        ? maxOverloadedAgeTicks
+                        : maxAgeTicks));
     peerReports.values().removeIf(report -> getAgeTicks(report) > maxAgeTicks);
   }
 

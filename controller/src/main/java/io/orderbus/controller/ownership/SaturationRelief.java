@@ -1,7 +1,5 @@
 package io.orderbus.controller.ownership;
 
-import io.orderbus.protocol.message.PathStatus;
-
 /**
  * The moves that cannot wait for the end of a failure's delays: from a saturated owner to a
  * follower that is not saturated. The follower receives those streams already, so no other node's
@@ -18,13 +16,6 @@ final class SaturationRelief implements MoveSearch.Scope {
     this.rates = rates;
   }
 
-  /** Returns whether traffic saturates {@code broker}. Without it, the machine is only slow. */
-  static boolean isOverloaded(NodeHealth broker) {
-    PathStatus status = broker.getPathStatus();
-    return status.loopSaturated()
-        && status.sentBytesPerSecond() >= PathStatus.REFERENCE_BYTES_PER_SECOND;
-  }
-
   @Override
   public boolean isDestination(NodeHealth broker) {
     return stability.hasRecovered(broker)
@@ -34,7 +25,7 @@ final class SaturationRelief implements MoveSearch.Scope {
 
   @Override
   public boolean permitsTransfer(NodeHealth source, NodeHealth destination) {
-    return isOverloaded(source)
+    return source.getPathStatus().isOverloaded()
         && round.getLoads().getFollowerIds(source).contains(destination.getNodeId());
   }
 

@@ -24,6 +24,11 @@ public record PathStatus(
 
   public static final PathStatus IDLE = new PathStatus(false, false, false, false, false, 0);
 
+  /** Returns whether traffic saturates the broker. Without it, the machine is only slow. */
+  public boolean isOverloaded() {
+    return loopSaturated && sentBytesPerSecond >= REFERENCE_BYTES_PER_SECOND;
+  }
+
   public boolean isWorking() {
     return !congested && !failedTest;
   }
