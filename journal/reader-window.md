@@ -61,6 +61,8 @@ They still got only 45 to 97 MB/s of a stream of 80 MB/s. The delay of the appen
 So each commit earns a lagging tail reader credit beside the rate. In `TailCreditTest`, writes take 30 ms, and readers pause for 2 s. Without credit, those at followers were 3.2 s behind another 2 s later. With it, all are at the tail.
 A bound of 4 steps lost most of the credit of a late commit, so it is 32. The test's first version slowed the disks' reads too, and left the readers 0.5 to 0.9 s behind. It now slows only the writes.
 
+At first the broker inferred a tail reader only from a lag of at most 4 times the cached records. A lagging reader subscribes again on another connection, and a change of timing took that lag past the limit in this test. `Subscribe` now states it.
+
 ### Why readers leave the cache in `peak-overload`
 
 They leave it in the overload's first second, and nine commits in ten then find their connection full. One client in each zone carries all tail readers and matchers, and shares 3 or 4 cores with the generators.

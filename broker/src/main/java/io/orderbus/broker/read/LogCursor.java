@@ -49,8 +49,9 @@ public final class LogCursor implements Cancellable {
   private static final int REPLAY_LAG_FACTOR = 32;
 
   /**
-   * A reader within this multiple is a tail reader until it becomes a replay. The factor exceeds 1,
-   * because a tail reader that lags starts a new subscription on another connection.
+   * A reader that comes within this multiple is a tail reader. The factor exceeds 1, because one
+   * that lags subscribes again on another connection, and a client of wire version 3 does not mark
+   * it.
    */
   private static final int TAIL_LAG_FACTOR = 4;
 
@@ -154,6 +155,11 @@ public final class LogCursor implements Cancellable {
     }
   }
 
+  /** Records that the reader was at the tail before this cursor was opened. */
+  public void markTailReader() {
+    isTailReader = true;
+  }
+
   /** Returns the position of the next entry to visit. */
   public LogPosition getPosition() {
     return position;
@@ -186,13 +192,14 @@ public final class LogCursor implements Cancellable {
     }
     long lagRecordCount = log.getCommitOffset() - position.offset();
     long cachedRecordCount = log.getCommitOffset() - log.getFirstCachedOffset();
-    boolean isReplay = lagRecordCount > REPLAY_LAG_FACTOR * cachedRecordCount;
-    isTailReader =
-        !isReplay && (isTailReader || lagRecordCount <= TAIL_LAG_FACTOR * cachedRecordCount);
-    if (isTailReader) {
-      return lagRecordCount <= cachedRecordCount ? WorkClass.TAIL_READ : WorkClass.TAIL_FETCH;
+    isTailReader |= lagRecordCount <= TAIL_LAG_FACTOR * cachedRecordCount;
+    if (lagRecordCount <= cachedRecordCount) {
+      return WorkClass.TAIL_READ;
     }
-    return isReplay ? WorkClass.REPLAY : WorkClass.CATCH_UP;
+    if (lagRecordCount > REPLAY_LAG_FACTOR * cachedRecordCount) {
+      return WorkClass.REPLAY;
+    }
+    return isTailReader ? WorkClass.TAIL_FETCH : WorkClass.CATCH_UP;
   }
 
   private boolean hasFetchCapacity() {

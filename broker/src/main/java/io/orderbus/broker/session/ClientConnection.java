@@ -347,6 +347,7 @@ public final class ClientConnection {
         request.producerEvents(),
         request.fromIndex(),
         request.detailedSelections(),
-        request.spread());
+        request.spread(),
+        request.tailReader());
   }
 }

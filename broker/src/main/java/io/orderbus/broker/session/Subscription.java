@@ -86,6 +86,9 @@ final class Subscription implements LogCursor.Visitor {
     this.cursor =
         reader.openCursor(
             WorkClass.CATCH_UP, start, this, this::handleExpiry, this::handleUnreadable);
+    if (subscribe.tailReader()) {
+      cursor.markTailReader();
+    }
     this.crowded = !subscribe.spread() && clients.isCrowded();
     clients.addSubscription(this);
   }

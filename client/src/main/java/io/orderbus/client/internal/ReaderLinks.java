@@ -17,11 +17,17 @@ final class ReaderLinks {
 
   private final Route route;
   private TrafficClass trafficClass;
+  private boolean hasReachedTail;
   private boolean spread;
 
   ReaderLinks(Route route, boolean startsAtEnd) {
     this.route = route;
+    this.hasReachedTail = startsAtEnd;
     this.trafficClass = startsAtEnd ? TrafficClass.TAIL_READS : TrafficClass.CATCH_UP_READS;
+  }
+
+  boolean hasReachedTail() {
+    return hasReachedTail;
   }
 
   /**
@@ -29,6 +35,7 @@ final class ReaderLinks {
    */
   void updateTrafficClass(double lagBytes, int windowBytes) {
     if (lagBytes <= 0) {
+      hasReachedTail = true;
       trafficClass = TrafficClass.TAIL_READS;
     } else if (lagBytes > (double) MAX_TAIL_LAG_WINDOWS * windowBytes) {
       trafficClass = TrafficClass.CATCH_UP_READS;

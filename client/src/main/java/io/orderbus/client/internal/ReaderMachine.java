@@ -242,7 +242,8 @@ final class ReaderMachine
             options.hasProducerEvents(),
             fromIndex,
             options.hasRecordMetadata(),
-            links.isSpread()));
+            links.isSpread(),
+            links.hasReachedTail()));
   }
 
   @Override

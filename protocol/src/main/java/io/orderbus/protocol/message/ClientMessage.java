@@ -139,6 +139,8 @@ public sealed interface ClientMessage extends Message {
    *     or {@link LogPosition#UNKNOWN_INDEX}
    * @param detailedSelections whether selections must have sequences and the ends of batches
    * @param spread whether the reader is one of many, and so takes turns with those for new commits
+   * @param tailReader whether the reader has been at the stream's end, and so catches up before
+   *     others
    */
   @TypeId(17)
   record Subscribe(
@@ -151,7 +153,8 @@ public sealed interface ClientMessage extends Message {
       boolean producerEvents,
       long fromIndex,
       @Since(4) boolean detailedSelections,
-      @Since(4) boolean spread)
+      @Since(4) boolean spread,
+      @Since(4) boolean tailReader)
       implements ClientMessage {
     public Subscribe(
         int subscriptionId,
@@ -171,6 +174,7 @@ public sealed interface ClientMessage extends Message {
           tags,
           producerEvents,
           fromIndex,
+          false,
           false,
           false);
     }
