@@ -19,6 +19,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [What the fixes cost on the append path](cost-of-fixes.md)
 - [20,000 streams](many-streams.md)
 - [Millions of deletions](stream-lifetime.md)
+- [One object for many quiet streams](tail-bundles.md)
 
 ## Storage targets
 

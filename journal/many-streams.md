@@ -37,7 +37,7 @@ With one record a second on each of 20,000 streams, offload was the whole load.
 
 One queue was a mistake: the starts of 20,000 new streams stood before every record for 83 s. A stream's first object costs about twelve requests, because it also proves the descriptor.
 
-The price is that a restore lacks up to 85 s of a quiet stream, and that its entries pin WAL files, which then spill. Objects that hold many streams would avoid both. They need a new format for objects, restore and verification, and were not built.
+The price is that a restore lacks up to 85 s of a quiet stream, and that its entries pin WAL files, which then spill. Objects that hold many streams would avoid both. They need a new format for objects, restore and verification, and were not built. [Bundles](tail-bundles.md) have since removed the first.
 
 ## A zone's loss
 
@@ -85,5 +85,5 @@ Release 0.3.0 refuses a creation at 4,096 streams while it replays the log. So t
   | The same with the C2 compiler | 1.25 | 42 |
   | The leader's zone | 1.92 | 41 |
 
-- A cluster still has 32,768 deletions in its life.
+- A cluster still had 32,768 deletions in its life; see [stream-lifetime.md](stream-lifetime.md).
 - An iteration reads 256 KiB from each client, which can be thousands of requests. Nothing bounds their number.

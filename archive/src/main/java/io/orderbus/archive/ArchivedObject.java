@@ -84,8 +84,16 @@ public final class ArchivedObject {
   /** Like {@link #decode}, but returns the concatenated entries as a slice of {@code content}. */
   public static ByteBuf decodeEntries(ObjectKey key, ByteBuf content) {
     ByteBuf entries = skipHeader(key, content);
-    verifyEntries(key, List.of(entries), _ -> {});
+    checkEntries(key, entries);
     return entries;
+  }
+
+  /**
+   * Throws {@link MalformedDataException} unless {@code entries} are intact and those of {@code
+   * key}.
+   */
+  public static void checkEntries(ObjectKey key, ByteBuf entries) {
+    verifyEntries(key, List.of(entries), _ -> {});
   }
 
   /** Throws {@link MalformedDataException} if no object of this format has {@code sizeBytes}. */

@@ -3,6 +3,9 @@ package io.orderbus.broker;
 import io.orderbus.archive.Archive;
 import io.orderbus.archive.BucketGate;
 import io.orderbus.archive.ObjectStore;
+import io.orderbus.archive.bundle.BundleSweeper;
+import io.orderbus.archive.bundle.BundleUnpacker;
+import io.orderbus.archive.bundle.BundleWriter;
 import io.orderbus.broker.feed.FeedServer;
 import io.orderbus.broker.follower.Follower;
 import io.orderbus.broker.follower.PeerPool;
@@ -54,6 +57,7 @@ import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -146,11 +150,12 @@ public final class BrokerNode implements Node {
             metadata,
             peers::getIncarnation,
             config.tuning().getFeedWindowBytes());
+    NodeInfo self = node.createNodeInfo(Role.BROKER, 0, eventLoop.getRandom());
     context =
         new BrokerContext(
             node,
             config.tuning(),
-            node.createNodeInfo(Role.BROKER, 0, eventLoop.getRandom()),
+            self,
             eventLoop,
             metadata,
             controllers,
@@ -166,6 +171,14 @@ public final class BrokerNode implements Node {
                 targets::getSyncDelayNanos,
                 cache::getOrderedBytes),
             new OffloadPacer(clock, config.tuning()),
+            new BundleWriter(
+                node.clusterId(),
+                self.bootId(),
+                eventLoop,
+                bucket,
+                metadata,
+                config.tuning().getBundleIntervalNanos()),
+            new BundleUnpacker(node.clusterId(), eventLoop, bucket, archive),
             clock,
             loopMonitor,
             new BrokerCounters(),
@@ -192,6 +205,7 @@ public final class BrokerNode implements Node {
     deletedStreamCleaner = new DeletedStreamCleaner(context);
     context.problems().addSource(unreadableHistory::reportProblems);
     SnapshotSweeper.startSweeps(context);
+    BundleSweeper.startSweeps(node.clusterId(), eventLoop, bucket, metadata, self);
     HistoryScan.startScans(eventLoop, metadata, context.self(), unreadableHistory);
     listener = peers.listen(node.listen(), connections);
     eventLoop.scheduleRepeating(node.getHeartbeatIntervalNanos(), this::handleTick);

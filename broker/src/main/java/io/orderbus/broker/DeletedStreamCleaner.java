@@ -2,12 +2,8 @@ package io.orderbus.broker;
 
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
-import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.DroppedTombstones;
 import io.orderbus.protocol.metadata.MetadataUpdate;
-import io.orderbus.protocol.metadata.NodeMetadata;
-import io.orderbus.protocol.metadata.NodeStatus;
-import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Backoff;
 import io.orderbus.transport.Cancellable;
@@ -106,7 +102,7 @@ final class DeletedStreamCleaner {
 
   private void startDueDeletions() {
     if (!pendingStreamIds.isEmpty()
-        && (isFirstLiveBroker(broker.metadata())
+        && (broker.metadata().isFirstLiveBroker(broker.self())
             || broker.eventLoop().getTimeNanos() - progressNanos >= JOIN_DELAY_NANOS)) {
       pendingStreamIds.stream()
           .filter(streamId -> !runningDeletions.containsKey(streamId))
@@ -126,7 +122,7 @@ final class DeletedStreamCleaner {
     if (sweeping
         || sweep == null
         || broker.eventLoop().getTimeNanos() - sweep.dueNanos < 0
-        || !isFirstLiveBroker(broker.metadata())) {
+        || !broker.metadata().isFirstLiveBroker(broker.self())) {
       return;
     }
     sweeps.remove();
@@ -149,7 +145,7 @@ final class DeletedStreamCleaner {
     if (scanning
         || dropped.isEmpty()
         || broker.eventLoop().getTimeNanos() - scanDueNanos < 0
-        || !isFirstLiveBroker(broker.metadata())) {
+        || !broker.metadata().isFirstLiveBroker(broker.self())) {
       return;
     }
     scanning = true;
@@ -165,15 +161,6 @@ final class DeletedStreamCleaner {
 
   private static Backoff createBackoff() {
     return new Backoff(MIN_SWEEP_INTERVAL_NANOS, MAX_SWEEP_INTERVAL_NANOS);
-  }
-
-  private boolean isFirstLiveBroker(ClusterMetadata metadata) {
-    return metadata.getNodes().stream()
-        .filter(node -> node.info().role() == Role.BROKER && node.status() == NodeStatus.UP)
-        .findFirst()
-        .map(NodeMetadata::info)
-        .filter(broker.self()::equals)
-        .isPresent();
   }
 
   private void startDeletion(int streamId) {

@@ -87,16 +87,18 @@ public final class BucketVerifier {
 
   /** Returns a report of each stream whose name satisfies {@code nameFilter}, ordered by id. */
   public List<StreamReport> verifyCluster(String clusterId, Predicate<String> nameFilter) {
+    Bucket objects = BundleBucket.loadBundles(bucket, clusterId, parallelism);
     List<StoredStream> streams =
         StoredStream.listStreams(bucket, clusterId, parallelism).stream()
             .filter(stream -> nameFilter.test(stream.descriptor().name()))
             .toList();
     streams.stream()
-        .gather(Gatherers.mapConcurrent(parallelism, this::sumBytes))
+        .gather(Gatherers.mapConcurrent(parallelism, stream -> sumBytes(objects, stream)))
         .forEach(listedBytes::addAndGet);
     return streams.stream()
         .gather(
-            Gatherers.mapConcurrent(parallelism, stream -> new StreamCheck(stream).createReport()))
+            Gatherers.mapConcurrent(
+                parallelism, stream -> new StreamCheck(objects, stream).createReport()))
         .flatMap(Optional::stream)
         .toList();
   }
@@ -111,9 +113,9 @@ public final class BucketVerifier {
     return readBytes.get();
   }
 
-  private long sumBytes(StoredStream stream) {
+  private static long sumBytes(Bucket objects, StoredStream stream) {
     return stream
-        .listObjects(new OriginCopyBucket(bucket, stream.descriptor()))
+        .listObjects(new OriginCopyBucket(objects, stream.descriptor()))
         .mapToLong(object -> object.summary().sizeBytes())
         .sum();
   }
@@ -177,9 +179,9 @@ public final class BucketVerifier {
     private long objectCount;
     private long sizeBytes;
 
-    StreamCheck(StoredStream stream) {
+    StreamCheck(Bucket objects, StoredStream stream) {
       this.stream = stream;
-      this.streamBucket = new OriginCopyBucket(bucket, stream.descriptor());
+      this.streamBucket = new OriginCopyBucket(objects, stream.descriptor());
       this.coverage = new Coverage(stream.descriptor());
       this.end = stream.descriptor().start();
     }

@@ -112,11 +112,14 @@ public final class ClusterRestorer {
   private static final int PARALLELISM = 16;
   private static final int MAX_PLAN_ATTEMPT_COUNT = 16;
 
-  private final Bucket bucket;
+  private final Bucket baseBucket;
   private final String oldClusterId;
   private final String newClusterId;
   private final AtomicInteger plannedStreamCount = new AtomicInteger();
   private final Map<Integer, OmittedStream> omittedStreamsById = new ConcurrentSkipListMap<>();
+
+  /** Includes the bundles that the last {@link #planStreams} has read. */
+  private Bucket bucket;
 
   /** Prepares a restore. Throws {@link IllegalArgumentException} if the two ids are equal. */
   public ClusterRestorer(Bucket bucket, String oldClusterId, String newClusterId) {
@@ -125,6 +128,7 @@ public final class ClusterRestorer {
           "the restored cluster needs a new cluster_id, since nodes of \"%s\" may still write"
               .formatted(oldClusterId));
     }
+    this.baseBucket = bucket;
     this.bucket = bucket;
     this.oldClusterId = oldClusterId;
     this.newClusterId = newClusterId;
@@ -136,6 +140,7 @@ public final class ClusterRestorer {
    */
   public List<StreamPlan> planStreams(GapPolicy policy) {
     omittedStreamsById.clear();
+    bucket = BundleBucket.loadBundles(baseBucket, oldClusterId, PARALLELISM);
     List<StoredStream> streams =
         StoredStream.listStreams(
             bucket,

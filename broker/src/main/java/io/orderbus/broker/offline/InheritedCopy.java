@@ -14,7 +14,8 @@ import java.util.TreeMap;
 
 /**
  * One of the {@link OriginCopies} that a restore stores again under {@code key}. A stream that ends
- * in an earlier origin no longer names the later clusters, so it cannot read their copies.
+ * in an earlier origin no longer names the later clusters, so it cannot read their copies. No
+ * cluster reads the entries in a bundle either.
  */
 public record InheritedCopy(Summary source, String key) {
   /** Returns those that {@code restored} and its {@code snapshots} need. */
@@ -34,6 +35,11 @@ public record InheritedCopy(Summary source, String key) {
             copiesByKey.put(key, new InheritedCopy(source, destination + key));
           }
         }
+      }
+    }
+    for (Summary source : BundleBucket.listBundledObjects(old.bucket(), streamId)) {
+      if (isNeeded(source.key(), restored, List.of())) {
+        copiesByKey.put(source.key(), new InheritedCopy(source, destination + source.key()));
       }
     }
     return List.copyOf(copiesByKey.values());

@@ -413,6 +413,7 @@ public final class Owner implements StreamRole {
     }
     chain.reserveSessions(serving.timeouts.getSessionCount());
     orderCheckpointIfDue(serving.sequencer);
+    archiver.copyDeferredEntries();
     serving.repair.update();
     if (canOrderControlEntries()) {
       serving.retentionClock.update();

@@ -2,6 +2,8 @@ package io.orderbus.broker.role;
 
 import io.orderbus.archive.Archive;
 import io.orderbus.archive.BucketGate;
+import io.orderbus.archive.bundle.BundleUnpacker;
+import io.orderbus.archive.bundle.BundleWriter;
 import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.primary.StandbyMonitor;
@@ -32,6 +34,8 @@ public record BrokerContext(
     QueueBudget queueBudget,
     BackgroundScheduler scheduler,
     OffloadPacer offloadPacer,
+    BundleWriter bundleWriter,
+    BundleUnpacker bundleUnpacker,
     TickClock clock,
     LoopMonitor loopMonitor,
     BrokerCounters counters,

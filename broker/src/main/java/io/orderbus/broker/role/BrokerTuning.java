@@ -132,4 +132,9 @@ public record BrokerTuning(
         readsTrimmedEntries,
         bytesPerSecond);
   }
+
+  /** Returns the time between a broker's bundles of the quiet streams' entries. */
+  public long getBundleIntervalNanos() {
+    return checkpointInterval.toNanos() / 10;
+  }
 }

@@ -21,6 +21,7 @@ public final class OffloadPacer {
     private final StreamTimer timer;
     private @Nullable PermitQueue queue;
     private long permitNanos;
+    private boolean isQuiet;
 
     private Request(StreamTimer timer) {
       this.timer = timer;
@@ -31,7 +32,8 @@ public final class OffloadPacer {
      * time at which they may. A permit stays valid until {@link #reset}.
      */
     public boolean tryAcquirePermit(long byteCount) {
-      if (byteCount >= busyBytes) {
+      isQuiet = byteCount < busyBytes;
+      if (!isQuiet) {
         return true;
       }
       if (queue == null || (queue == idleQueue && byteCount > 0)) {
@@ -43,6 +45,11 @@ public final class OffloadPacer {
 
     public boolean isWaiting() {
       return queue != null && clock.getTimeNanos() < permitNanos;
+    }
+
+    /** Returns whether the last {@link #tryAcquirePermit} was refused, and still would be. */
+    public boolean isDeferred() {
+      return isQuiet && isWaiting();
     }
 
     public void reset() {

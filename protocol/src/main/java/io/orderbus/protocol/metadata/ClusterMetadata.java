@@ -54,6 +54,7 @@ public final class ClusterMetadata {
   private DroppedTombstones droppedTombstones = DroppedTombstones.NONE;
   private final QuotaTable quotas = new QuotaTable();
   private long version;
+  private int lastStreamId;
   private int featureLevel = SchemaVersions.OLDEST;
   private BucketGeneration bucketGeneration = BucketGeneration.NONE;
   private ClusterTerm term = ClusterTerm.NONE;
@@ -255,6 +256,21 @@ public final class ClusterMetadata {
     return Optional.empty();
   }
 
+  /** Returns the highest id of a stream or a tombstone, or 0. */
+  public int getLastStreamId() {
+    return lastStreamId;
+  }
+
+  /** Returns whether {@code broker} is the first by id that is up. It runs the cluster's sweeps. */
+  public boolean isFirstLiveBroker(NodeInfo broker) {
+    return getNodes().stream()
+        .filter(node -> node.info().role() == Role.BROKER && node.status() == NodeStatus.UP)
+        .findFirst()
+        .map(NodeMetadata::info)
+        .filter(broker::equals)
+        .isPresent();
+  }
+
   /** Returns how many streams are being deleted. */
   public int getDeletingStreamCount() {
     return deletingStreamIds.size();
@@ -389,6 +405,7 @@ public final class ClusterMetadata {
   }
 
   private void putStream(StreamMetadata stream) {
+    lastStreamId = Math.max(lastStreamId, stream.streamId());
     bucketIndex.putStream(hashedStreamsById.get(stream.streamId()), stream);
     findStream(stream.streamId())
         .or(() -> tombstones.findTombstone(stream.streamId()))

@@ -32,6 +32,7 @@ public final class StreamArchiver {
   private final BackgroundScheduler.Task startTask = this::startArchiving;
   private @Nullable EarlierUploads earlierUploads;
   private @Nullable Offloader offloader;
+  private @Nullable TailCopier tailCopier;
   private boolean startPermitted;
   private boolean started;
 
@@ -68,6 +69,17 @@ public final class StreamArchiver {
     }
   }
 
+  /** Call it in each tick of a stream that takes appends, after its request for a permit. */
+  public void copyDeferredEntries() {
+    if (!permitRequest.isDeferred()) {
+      return;
+    }
+    if (tailCopier == null) {
+      tailCopier = new TailCopier(stream);
+    }
+    tailCopier.copyEntries();
+  }
+
   /** See {@link Offloader#needsNewEntry}. */
   public boolean needsNewEntry() {
     return offloader != null && offloader.needsNewEntry();
@@ -81,6 +93,9 @@ public final class StreamArchiver {
   public void close() {
     stream.broker().scheduler().cancelTask(WorkClass.ARCHIVE_START, startTask);
     maintenance.close();
+    if (tailCopier != null) {
+      tailCopier.cancelCopy();
+    }
     if (earlierUploads != null) {
       earlierUploads.cancel();
     }

@@ -108,6 +108,7 @@ public final class LossAssessment implements StreamRole {
 
   private Optional<ReportedProblem> lostTailProblem = Optional.empty();
   private boolean isCheckpointCopied;
+  private boolean areBundlesUnpacked;
   private @Nullable ArchiveRecovery continuationRecovery;
   private Step step = Step.SURVEY;
   private Cancellable request = Cancellable.NONE;
@@ -167,7 +168,25 @@ public final class LossAssessment implements StreamRole {
       proposer.propose(new AssessLoss(new Origin(stream.broker().config().clusterId(), end)));
     } else if (step == Step.SURVEY && survey.update()) {
       step = Step.LISTING;
+      listKeys();
+    }
+  }
+
+  private void listKeys() {
+    if (areBundlesUnpacked) {
       request = stream.broker().archive().listKeys(stream.getStreamId(), end, this::handleKeys);
+    } else {
+      request =
+          stream
+              .broker()
+              .bundleUnpacker()
+              .unpackParts(
+                  stream.getStreamId(),
+                  end.index(),
+                  () -> {
+                    areBundlesUnpacked = true;
+                    listKeys();
+                  });
     }
   }
 

@@ -1,0 +1,160 @@
+package io.orderbus.archive.bundle;
+
+import io.orderbus.archive.ObjectStore;
+import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.RateLimitedLog;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Queue;
+import java.util.SequencedMap;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores a broker's {@link TailBundle}s, one at a time and in order, and deletes each once it is
+ * obsolete. The {@link BundleSweeper} deletes those that it misses.
+ */
+public final class BundleWriter {
+  /** One bundle is collected while another is stored. */
+  private static final int MAX_BUNDLE_BYTES = 16 << 20;
+
+  private static final int MAX_TRACKED_COUNT = 4096;
+  private static final int MAX_DELETIONS_PER_ROUND = 4;
+  private static final int FEATURE_LEVEL = 4;
+
+  private record PartEnd(int streamId, LogPosition end) {}
+
+  private final String clusterId;
+  private final long runId;
+  private final EventLoop loop;
+  private final ObjectStore store;
+  private final ClusterMetadata metadata;
+  private final long intervalNanos;
+  private final RateLimitedLog log;
+  private final List<TailBundle.Part> collectedParts = new ArrayList<>();
+
+  /** The parts of each stored bundle that were not obsolete at its last check. */
+  private final SequencedMap<String, Queue<PartEnd>> neededPartsByKey = new LinkedHashMap<>();
+
+  /** The bundle that is not stored yet. It is repeated in each round. */
+  private @Nullable TailBundle currentBundle;
+
+  private long storedCount;
+  private int collectedBytes;
+  private boolean isPutRunning;
+  private boolean isRoundScheduled;
+
+  /**
+   * Creates the writer of the run {@code runId}, which starts a round each {@code intervalNanos}.
+   */
+  public BundleWriter(
+      String clusterId,
+      long runId,
+      EventLoop loop,
+      ObjectStore store,
+      ClusterMetadata metadata,
+      long intervalNanos) {
+    this.clusterId = clusterId;
+    this.runId = runId;
+    this.loop = loop;
+    this.store = store;
+    this.metadata = metadata;
+    this.intervalNanos = intervalNanos;
+    this.log = new RateLimitedLog(BundleWriter.class, loop);
+  }
+
+  /** Returns the longest time from {@link #addPart} to the start of its upload. */
+  public long getIntervalNanos() {
+    return intervalNanos;
+  }
+
+  /** Returns false while the uploads lag, or the feature level has no bundles. */
+  public boolean acceptsPart() {
+    return metadata.getFeatureLevel() >= FEATURE_LEVEL && collectedBytes < MAX_BUNDLE_BYTES;
+  }
+
+  /** Requires {@link #acceptsPart}. The entries are in a heap buffer, which needs no release. */
+  public void addPart(TailBundle.Part part) {
+    collectedParts.add(part);
+    collectedBytes += part.entries().capacity();
+    scheduleRound();
+  }
+
+  private void scheduleRound() {
+    if (!isRoundScheduled) {
+      isRoundScheduled = true;
+      loop.schedule(intervalNanos, this::runRound);
+    }
+  }
+
+  private void runRound() {
+    isRoundScheduled = false;
+    if (currentBundle == null && !collectedParts.isEmpty()) {
+      currentBundle = new TailBundle(clusterId, List.copyOf(collectedParts));
+      collectedParts.clear();
+      collectedBytes = 0;
+    }
+    if (currentBundle != null && !isPutRunning) {
+      putBundle(currentBundle);
+    }
+    deleteObsoleteBundles();
+    if (currentBundle != null || !neededPartsByKey.isEmpty()) {
+      scheduleRound();
+    }
+  }
+
+  private void putBundle(TailBundle bundle) {
+    String key =
+        TailBundle.formatPrefix(clusterId)
+            + String.format(Locale.ROOT, "%016x-%019d", runId, storedCount);
+    isPutRunning = true;
+    store.put(
+        key,
+        bundle::encode,
+        () -> handleStored(key, bundle),
+        failure -> {
+          isPutRunning = false;
+          log.logWarning("Cannot store key=%s: %s".formatted(key, failure));
+        });
+  }
+
+  private void handleStored(String key, TailBundle bundle) {
+    isPutRunning = false;
+    currentBundle = null;
+    storedCount++;
+    neededPartsByKey.put(
+        key,
+        bundle.parts().stream()
+            .map(part -> new PartEnd(part.streamId(), part.end()))
+            .collect(Collectors.toCollection(ArrayDeque::new)));
+    if (neededPartsByKey.size() > MAX_TRACKED_COUNT) {
+      neededPartsByKey.pollFirstEntry();
+    }
+  }
+
+  private void deleteObsoleteBundles() {
+    neededPartsByKey.values().forEach(this::skipObsoleteParts);
+    for (String key :
+        neededPartsByKey.entrySet().stream()
+            .filter(bundle -> bundle.getValue().isEmpty())
+            .map(Map.Entry::getKey)
+            .limit(MAX_DELETIONS_PER_ROUND)
+            .toList()) {
+      neededPartsByKey.remove(key);
+      store.delete(key, () -> {}, _ -> {});
+    }
+  }
+
+  private void skipObsoleteParts(Queue<PartEnd> parts) {
+    while (!parts.isEmpty()
+        && TailBundle.isObsolete(metadata, parts.element().streamId, parts.element().end)) {
+      parts.remove();
+    }
+  }
+}
