@@ -490,6 +490,7 @@ public final class ControllerNode implements Node {
     @Override
     public void handleProgress() {
       network.setIncarnation(state.getIncarnation());
+
       reconcileTask.request();
     }
   }

@@ -6,6 +6,8 @@ import io.orderbus.protocol.message.ControllerMessage;
 import io.orderbus.protocol.message.ControllerMessage.Heartbeat;
 import io.orderbus.protocol.message.ControllerMessage.MetadataChanged;
 import io.orderbus.protocol.metadata.ClusterMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
@@ -47,11 +49,27 @@ final class MetadataPublisher {
   /** How long the other zones' controllers wait before they send a large update. */
   private static final int BACKUP_DELAY_TICKS = 4;
 
+  /** A target takes no part in a failover, so it gets the changes of this many ticks at once. */
+  private static final int TARGET_DELAY_TICKS = 40;
+
+  /** That delay applies only to more changed streams than this. */
+  private static final int MAX_PROMPT_FAILOVER_STREAMS = 256;
+
+  private enum UpdateKind {
+    SMALL,
+    /** Also one of watermarks alone. */
+    LARGE,
+    /** A large update with new owners. */
+    FAILOVER
+  }
+
   private record UpdateKey(long baseVersion, int wireVersion) {}
 
   private static final class Subscriber {
     Heartbeat heartbeat;
     long knownVersion;
+    long heartbeatTick;
+    long publicationTick;
 
     Subscriber(Heartbeat heartbeat) {
       this.heartbeat = heartbeat;
@@ -72,12 +90,16 @@ final class MetadataPublisher {
   /** Holds the encoded updates until every writable connection has been served. */
   private final Map<UpdateKey, Publication> publications = new HashMap<>();
 
+  /** Valid within one call of {@link #publishChanges}. */
+  private final Map<Long, UpdateKind> kindsByBaseVersion = new HashMap<>();
+
   /** The metadata versions at the last ticks, oldest first. */
   private final Queue<Long> recentVersions = new ArrayDeque<>(List.of(0L));
 
   private boolean encoding;
   private boolean waitingForNextIteration;
   private long spentBytes;
+  private long tickCount;
 
   /**
    * Creates a publisher.
@@ -104,10 +126,12 @@ final class MetadataPublisher {
   void handleHeartbeat(Connection connection, Heartbeat heartbeat) {
     Subscriber subscriber = subscribers.computeIfAbsent(connection, _ -> new Subscriber(heartbeat));
     subscriber.heartbeat = heartbeat;
+    subscriber.heartbeatTick = tickCount;
     subscriber.knownVersion = Math.max(subscriber.knownVersion, heartbeat.metadataVersion());
   }
 
   void handleTick() {
+    tickCount++;
     recentVersions.add(metadata.getVersion());
     if (recentVersions.size() > BACKUP_DELAY_TICKS + 1) {
       recentVersions.remove();
@@ -135,12 +159,13 @@ final class MetadataPublisher {
       return;
     }
     spentBytes = 0;
+    kindsByBaseVersion.clear();
     Set<UpdateKey> postponedKeys = new HashSet<>();
     for (Connection connection : List.copyOf(subscribers.keySet())) {
       Subscriber subscriber = Objects.requireNonNull(subscribers.get(connection));
       if (subscriber.knownVersion >= metadata.getVersion()
           || !connection.isWritable()
-          || isLeftToLocalController(subscriber)
+          || isPostponed(subscriber)
           || hasUnknownVersion.test(subscriber.heartbeat)) {
         continue;
       }
@@ -158,6 +183,7 @@ final class MetadataPublisher {
       connection.send(message);
       spentBytes += message.countBytes();
       subscriber.knownVersion = message.version();
+      subscriber.publicationTick = tickCount;
       subscribers.putLast(connection, subscriber);
     }
     if (publications.values().stream()
@@ -167,12 +193,36 @@ final class MetadataPublisher {
     publications.clear();
   }
 
-  private boolean isLeftToLocalController(Subscriber subscriber) {
-    return !subscriber.heartbeat.node().zone().equals(zone)
-        && subscriber.knownVersion >= recentVersions.element()
-        && (state.getWatermarkHistory().hasOnlyAdvances(subscriber.knownVersion)
+  private boolean isPostponed(Subscriber subscriber) {
+    NodeInfo node = subscriber.heartbeat.node();
+    UpdateKind kind =
+        kindsByBaseVersion.computeIfAbsent(subscriber.knownVersion, this::classifyUpdate);
+    if (kind == UpdateKind.SMALL) {
+      return false;
+    }
+    // A lost zone's connections stay open for a while, and its nodes would get each update twice.
+    boolean isSilent = tickCount - subscriber.heartbeatTick > BACKUP_DELAY_TICKS;
+    boolean isLeftToLocalController =
+        !node.zone().equals(zone) && subscriber.knownVersion >= recentVersions.element();
+    return isSilent
+        || isLeftToLocalController
+        || (kind == UpdateKind.FAILOVER
+            && node.role() == Role.STORAGE
+            && tickCount - subscriber.publicationTick < TARGET_DELAY_TICKS);
+  }
+
+  private UpdateKind classifyUpdate(long baseVersion) {
+    // An operator's command waits until the targets have recorded it.
+    if (state.getLastAssignmentVersion() > baseVersion
+        && state.getLastCommandVersion() <= baseVersion
+        && metadata.hasMoreChangedStreams(baseVersion, MAX_PROMPT_FAILOVER_STREAMS)) {
+      return UpdateKind.FAILOVER;
+    }
+    return state.getWatermarkHistory().hasOnlyAdvances(baseVersion)
             || metadata.hasMoreChangedStreams(
-                subscriber.knownVersion, MAX_DUPLICATED_STREAMS / subscribers.size()));
+                baseVersion, MAX_DUPLICATED_STREAMS / subscribers.size())
+        ? UpdateKind.LARGE
+        : UpdateKind.SMALL;
   }
 
   /** A node that is too old for the metadata gets only the feature level, and then exits. */

@@ -27,7 +27,13 @@ final class RaftModels {
   }
 
   /** The operation of a MicroRaft entry. */
-  record Operation(List<Change> changes) {}
+  record Operation(List<Change> changes) {
+    /** MicroRaft formats each entry that it sends, also if its log level discards the text. */
+    @Override
+    public String toString() {
+      return changes.size() + " changes";
+    }
+  }
 
   static final String GROUP_ID = "controllers";
   static final RaftModelFactory FACTORY = new DefaultRaftModelFactory();

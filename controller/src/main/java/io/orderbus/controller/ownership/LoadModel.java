@@ -9,6 +9,7 @@ import io.orderbus.protocol.metadata.Role;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -71,8 +72,14 @@ final class LoadModel {
 
   /** Returns whether the nodes are the same as when this model was created. */
   boolean hasCurrentNodes(ClusterHealth health) {
-    return registeredNodes.equals(List.copyOf(metadata.getNodes()))
-        && upRuns.equals(collectUpRuns(health));
+    Iterator<NodeMetadata> previousNodes = registeredNodes.iterator();
+    for (NodeMetadata node : metadata.getNodes()) {
+      // The placement does not depend on the committed status, which follows that of health.
+      if (!previousNodes.hasNext() || !hasSamePlacement(previousNodes.next(), node)) {
+        return false;
+      }
+    }
+    return !previousNodes.hasNext() && upRuns.equals(collectUpRuns(health));
   }
 
   /** Replaces all loads with those of the streams that the brokers of {@code health} own. */
@@ -161,6 +168,10 @@ final class LoadModel {
         .filter(node -> node.status() == NodeStatus.UP)
         .map(NodeHealth::info)
         .collect(Collectors.toSet());
+  }
+
+  private static boolean hasSamePlacement(NodeMetadata first, NodeMetadata second) {
+    return first.rank() == second.rank() && first.info().equals(second.info());
   }
 
   private Footprint getFootprint(NodeHealth owner) {

@@ -71,12 +71,15 @@ final class StreamRates {
     for (int count = Math.min(dueCount, MAX_SAMPLES_PER_UPDATE); count > 0; count--) {
       dueCount--;
       History history = histories.remove();
+      double previousWeight = computeWeight(history);
       if (addSample(history, nowNanos)) {
         histories.add(history);
       } else {
         historiesByStreamId.remove(history.streamId);
       }
-      onWeightChanged.accept(history.streamId);
+      if (computeWeight(history) != previousWeight) {
+        onWeightChanged.accept(history.streamId);
+      }
     }
   }
 
@@ -90,7 +93,11 @@ final class StreamRates {
    */
   double getWeight(int streamId) {
     History history = historiesByStreamId.get(streamId);
-    double rate = history == null ? 0 : Math.max(history.medianRate, history.sustainedRate);
+    return history == null ? 1 : computeWeight(history);
+  }
+
+  private static double computeWeight(History history) {
+    double rate = Math.max(history.medianRate, history.sustainedRate);
     return Math.max(1, Math.floor(rate) / UNIT_BYTES_PER_SECOND);
   }
 

@@ -49,6 +49,7 @@ public final class ClusterState {
 
   private long incarnation = Incarnation.UNKNOWN;
   private long lastCommandVersion;
+  private long lastAssignmentVersion;
 
   /** Returns {@link Incarnation#UNKNOWN} until a change has been applied. */
   public long getIncarnation() {
@@ -94,6 +95,13 @@ public final class ClusterState {
     return lastCommandVersion;
   }
 
+  /**
+   * Returns the version at which this process has last applied the assignment of an owner, or 0.
+   */
+  public long getLastAssignmentVersion() {
+    return lastAssignmentVersion;
+  }
+
   /** Returns whether the metadata has or had {@code version}. */
   public boolean hasVersion(long version) {
     return version <= metadata.getVersion() && !history.isSkipped(version);
@@ -127,6 +135,7 @@ public final class ClusterState {
         dropTombstones();
       }
       case Change.ApplyCommand(OperatorCommand command) -> recordCommand(command);
+      case AssignOwner _ -> lastAssignmentVersion = update.version();
       case AddStream add -> creations.addCreation(add.command().nonce());
       case Change.RaiseFeatureLevel(int level) when level == 4 -> {
         commandHistory.setLevel4Version(update.version());

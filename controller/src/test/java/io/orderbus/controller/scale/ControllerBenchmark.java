@@ -51,6 +51,7 @@ public final class ControllerBenchmark {
   }
 
   public static void main(String[] arguments) throws IOException {
+    runWarmUp();
     boolean isRefill = arguments[0].equals("refill");
     var benchmark =
         new ControllerBenchmark(
@@ -74,6 +75,14 @@ public final class ControllerBenchmark {
             .findFirst()
             .orElseThrow();
     benchmark.measurePhase(arguments[0], () -> cluster.stopZone(zone));
+  }
+
+  /** Links the code of a failover, as the warm-up of a real controller does. */
+  private static void runWarmUp() throws IOException {
+    var cluster =
+        new ScaleCluster(
+            /* groupCount= */ 1, /* streamCount= */ 6, EmulatedNodes.ZONES, disk -> disk);
+    cluster.stopZone(cluster.getLeaderZone());
   }
 
   private void measurePhase(String label, Runnable phase) {

@@ -53,4 +53,29 @@ class ControllerScaleTest {
             cluster.nodes.getMetadata().getStreams().stream().mapToInt(StreamMetadata::epoch).sum())
         .isEqualTo(20_000 + lostCount);
   }
+
+  @Test
+  void sendsTheChangesOfAFailoverToBrokersFirstAndToNoSilentNode() throws IOException {
+    var cluster = new ScaleCluster(50, 20_000, EmulatedNodes.ZONES, disk -> disk);
+    String lostZone = cluster.getLeaderZone().equals("a") ? "b" : "a";
+    Map<String, Long> bytesByNodeId = new TreeMap<>();
+    Map<String, Long> versionsByNodeId = new TreeMap<>();
+    cluster.network.addObserver(
+        (_, destination, message) -> {
+          if (message instanceof MetadataChanged changed) {
+            bytesByNodeId.merge(destination, changed.countBytes(), Long::sum);
+            versionsByNodeId.put(destination, changed.version());
+          }
+        });
+
+    cluster.stopZone(lostZone);
+
+    long brokerBytes = bytesByNodeId.get("broker-c000");
+    assertThat(bytesByNodeId.getOrDefault("broker-" + lostZone + "000", 0L))
+        .isLessThan(brokerBytes / 20);
+    cluster.runFor(Duration.ofMillis(1200));
+    assertThat(bytesByNodeId.get("storage-c000")).isLessThan(brokerBytes * 3 / 4);
+    assertThat(versionsByNodeId)
+        .containsEntry("storage-c000", cluster.nodes.getMetadata().getVersion());
+  }
 }

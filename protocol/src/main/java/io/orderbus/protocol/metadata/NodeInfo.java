@@ -16,6 +16,9 @@ public record NodeInfo(
 
   @Override
   public boolean equals(Object other) {
+    if (this == other) {
+      return true;
+    }
     return other instanceof NodeInfo run
         && bootId == run.bootId
         && diskId == run.diskId

@@ -5,6 +5,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /**
  * Which nodes serve an owner's streams. The n-th broker of a zone works with the n-th broker and
@@ -32,11 +33,11 @@ public final class Placement {
     NodeMetadata owner = metadata.findNode(ownerId).orElse(null);
     if (owner != null && owner.info().role() == Role.BROKER && nodes.size() > 1) {
       String ownerZone = owner.info().zone();
-      int groupIndex = metadata.getZoneNodes(Role.BROKER, ownerZone).indexOf(owner);
+      int groupIndex = findIndex(metadata.getZoneNodes(Role.BROKER, ownerZone), owner);
       if (role == Role.STORAGE) {
         TargetAssignment assignment = metadata.getTargetAssignment(zone);
         nodes = new ArrayList<>(assignment.getOrderedTargets());
-        Collections.rotate(nodes, -nodes.indexOf(assignment.getTarget(groupIndex)));
+        Collections.rotate(nodes, -findIndex(nodes, assignment.getTarget(groupIndex)));
       } else {
         Collections.rotate(nodes, -groupIndex);
       }
@@ -65,8 +66,9 @@ public final class Placement {
     List<NodeMetadata> spares =
         zoneBrokers.subList(Math.min(groupCount, zoneBrokers.size()), zoneBrokers.size());
     List<NodeMetadata> ranked = rankNodes(metadata, Role.BROKER, zone, ownerId);
-    return ranked.stream()
-        .filter(node -> node.equals(ranked.get(0)) || spares.contains(node))
+    return IntStream.range(0, ranked.size())
+        .filter(index -> index == 0 || findIndex(spares, ranked.get(index)) >= 0)
+        .mapToObj(ranked::get)
         .toList();
   }
 
@@ -86,5 +88,17 @@ public final class Placement {
         .filter(node -> node.status() == NodeStatus.UP)
         .map(NodeMetadata::info)
         .findFirst();
+  }
+
+  /**
+   * A record's generated {@code equals} is slow in a controller, which has only the C1 compiler.
+   */
+  private static int findIndex(List<NodeMetadata> nodes, NodeMetadata node) {
+    for (int index = 0; index < nodes.size(); index++) {
+      if (nodes.get(index).info().equals(node.info())) {
+        return index;
+      }
+    }
+    return -1;
   }
 }
