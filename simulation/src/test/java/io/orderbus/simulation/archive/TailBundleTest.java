@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** The bucket has a quiet stream's records after one interval, also while it waits for its turn. */
@@ -43,6 +44,28 @@ final class TailBundleTest {
                       256 << 10, 4 << 20, INTERVAL, 64 << 20, 4096, 256 << 10, ofSeconds(10))),
           created -> created.setClusterId("old"));
   private final ArchiveCluster venue = new ArchiveCluster(cluster);
+
+  @Test
+  void storesEachRecordWithinOneIntervalAndOneUploadUnderLoad() {
+    List<Producer> producers = openProducers();
+    int startRequestCount = 0;
+    for (int second = 0; second < 45; second++) {
+      appendRecord(producers, /* offset= */ second);
+      cluster.runFor(ofSeconds(1));
+      // The record of each second is one second old at its end.
+      long minEndOffset = second - INTERVAL.toSeconds() + 1;
+      if (second % 4 == 0) {
+        assertThat(venue.verifyBucket())
+            .allMatch(report -> report.endOffset() >= minEndOffset && report.problems().isEmpty());
+      }
+      startRequestCount =
+          second == 24 ? cluster.getObjectStore().getRequestCount() : startRequestCount;
+    }
+
+    int requestsPerSecond = (cluster.getObjectStore().getRequestCount() - startRequestCount) / 20;
+    System.out.println("MEASURE " + requestsPerSecond + " " + listBundleKeys().size());
+    assertThat(requestsPerSecond).isLessThan(300);
+  }
 
   @Test
   void verifiesAndRestoresEntriesThatOnlyBundlesHave() {
@@ -94,20 +117,9 @@ final class TailBundleTest {
 
   /** Returns the name of a stream whose own objects lack a record one interval after the last. */
   private String appendRecords() {
-    List<Producer> producers = new ArrayList<>();
-    for (int index = 0; index < STREAM_COUNT; index++) {
-      String name = "stream-" + index;
-      venue.createStream(name);
-      venue.waitForResult(venue.client.getAdmin().moveStreamAsync(name, "broker-b1"));
-      producers.add(venue.waitForResult(venue.client.openProducerAsync(name, "gateway")));
-    }
+    List<Producer> producers = openProducers();
     for (int offset = 0; offset < RECORD_COUNT; offset++) {
-      byte[] payload = Integer.toString(offset).getBytes(StandardCharsets.US_ASCII);
-      venue.waitForResult(
-          CompletableFuture.allOf(
-              producers.stream()
-                  .map(producer -> producer.appendRecordAsync(payload))
-                  .toArray(CompletableFuture<?>[]::new)));
+      appendRecord(producers, offset);
       cluster.runFor(INTERVAL.plusSeconds(1));
     }
     Map<String, byte[]> objects = new TreeMap<>(venue.getObjects());
@@ -119,6 +131,26 @@ final class TailBundleTest {
                 .toList();
     assertThat(incomplete).hasSizeGreaterThan(STREAM_COUNT / 10);
     return incomplete.getLast().name();
+  }
+
+  /** One broker owns all streams. */
+  private List<Producer> openProducers() {
+    Admin admin = venue.client.getAdmin();
+    List<String> names =
+        IntStream.range(0, STREAM_COUNT).mapToObj(index -> "stream-" + index).toList();
+    waitForAll(names.stream().map(admin::createStreamAsync).toList());
+    waitForAll(names.stream().map(name -> admin.moveStreamAsync(name, "broker-b1")).toList());
+    return waitForAll(
+        names.stream().map(name -> venue.client.openProducerAsync(name, "gateway")).toList());
+  }
+
+  private void appendRecord(List<Producer> producers, int offset) {
+    byte[] payload = Integer.toString(offset).getBytes(StandardCharsets.US_ASCII);
+    waitForAll(producers.stream().map(producer -> producer.appendRecordAsync(payload)).toList());
+  }
+
+  private <T> List<T> waitForAll(List<CompletableFuture<T>> futures) {
+    return futures.stream().map(venue::waitForResult).toList();
   }
 
   private List<String> listBundleKeys() {

@@ -29,13 +29,14 @@ final class GroupChangeTest {
     IntStream.range(0, STREAM_COUNT).forEach(index -> cluster.createStream("stream-" + index));
     countNewSegments(ofSeconds(2));
 
+    int segmentCount = 0;
     for (Role role : List.of(Role.STORAGE, Role.BROKER)) {
       SimulatedCluster.ZONES.forEach(zone -> cluster.addServer(role, zone).start());
+      segmentCount += countNewSegments(ofSeconds(role == Role.STORAGE ? 10 : 40));
     }
-    int segmentCount = countNewSegments(ofSeconds(50));
 
     int share = STREAM_COUNT / (GROUP_COUNT + 1);
-    System.out.printf("segmentCount=%d share=%d%n", segmentCount, share);
+
     assertThat(cluster.getMetadata().getStreams())
         .filteredOn(stream -> stream.ownerId().endsWith("10"))
         .hasSizeGreaterThan(share * 3 / 4);
