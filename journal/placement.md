@@ -63,3 +63,16 @@ A broker that is slow but up keeps its share. In the 10-minute run at 0.5, one b
 and 4.4% of the orders were rejected. Owners changed 44 times, 34 of them for balance: the rates of the streams that it throttled kept
 changing, and each failover was followed by a rebalancing. So "no move under steady load" holds only while every node keeps up. The weights
 should come from the offered rate, and a node's capacity from its latency.
+
+## The order of a zone's nodes
+
+Groups followed the order of node ids. The research added a tenth group, whose ids sort after the first's, and saw 2,011 rolls for 540 streams; with ids that sort last it saw none.
+
+| Option | Verdict |
+|---|---|
+| A group number for each node, with gaps after a removal | Not built. Three zones can then have equal sizes and no complete group, so it needs a renumbering too. |
+| The order of registration | Not built. A new cluster's nodes register in any order, and a removal would still shift the later groups. |
+| **A stored rank: by id in a new cluster, then the last position for a new node, and the last node for a removed one** | `Placement` is unchanged. A removal disturbs one further group. |
+
+`GroupChangeTest` adds a tenth group to 270 streams. That opened 507 segments before, and opens one for each of the 27 streams that move.
+Its first version added all six nodes at once. Brokers and targets then shifted alike, so it passed without the change.

@@ -24,3 +24,5 @@ Only a watermark needs the [five requests of a confirmation](offload-requests.md
 A manifest for each round would replace only the two requests of the watermark marker. That is 4 instead of 6 for a quiet stream, and 1.10 instead of 1.16 for a busy one, for a further stored format. It was not built.
 
 What a bundle changes is the cost of the promise. A broker's requests no longer depend on its number of quiet streams, and a bundle costs two.
+In `TailBundleTest`, one broker with 600 streams of one record a second caused 244 requests a second. An object of each stream every 5 s would cause about 430, at the 3.6 requests for each object that 1,800 such streams cost in `OffloadRequestTest`.
+For 3,300 streams, the same 244 are 0.37 requests for each stream and interval, by calculation. No real cluster has run with bundles at that size.

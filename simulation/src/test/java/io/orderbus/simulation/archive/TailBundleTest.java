@@ -63,7 +63,7 @@ final class TailBundleTest {
     }
 
     int requestsPerSecond = (cluster.getObjectStore().getRequestCount() - startRequestCount) / 20;
-    System.out.println("MEASURE " + requestsPerSecond + " " + listBundleKeys().size());
+
     assertThat(requestsPerSecond).isLessThan(300);
   }
 
