@@ -74,3 +74,16 @@ On a busy machine, each client loop got 0.2 cores and waited for 0.3 to 0.6. Tha
 | The prefetch window halves at most once a second | Credit was rarely the limit, and the reader stayed longer on the full connection. |
 
 Six seconds of that overload leave the hot stream's matcher about 4.5 million records behind, and each order that it reads adds an output. No priority clears that in 2 s. Only slowing the producers for a reader would prevent it, and one slow reader could then stall a stream.
+
+### `peak-overload` still misses its limits
+
+These are single traced runs with TLS and emulated syncs. None was quiet, so they rank nothing. The last one precedes the field in `Subscribe`.
+
+| Version | Steal, cores | Unknown orders | Owner changes | Read p99 from 2 s after the overload, s |
+|---|---|---|---|---|
+| Before (1573fadb) | 2.0 | 0 | 0 | 13.4 |
+| Weight 16, with the two changes that were not kept | 0.5 | 0 | 14 | 15.6 in the first second |
+| Credit | 3.3 | 1,147 | 7 | 13.0 in the first second |
+
+**Credit showed no gain there.** For 6 s after the overload, appends still waited unread at up to two thirds of the commits, and the hot stream's readers got 14 to 60 MB/s.
+The matchers' outputs kept the brokers at 1.3 to 1.6 times the peak meanwhile. The owner changes are not traced. `cold-replay` was not run.
