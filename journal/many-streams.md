@@ -72,7 +72,7 @@ A target that skips a watermark holds an earlier committed state of that stream,
 
 Release 0.3.0 refuses a creation at 4,096 streams while it replays the log. So the limit rises only with the feature level. A refused creation must stay refused when a delayed copy arrives, so the state records the version of the finalization.
 
-## What remains
+## What remained after that
 
 - **`instruments.yaml` fails.** One run on a quiet host, with TLS, opened all 240,000 producers, and collapsed before the cut: 657 orders committed, and 19.2 million were rejected.
   The six brokers spent 4.1 cores in the collector, and the clients' loops were saturated. I suspect that the live heap exceeds `SoftMaxHeapSize` of 512 MiB, and did not measure it.
@@ -87,3 +87,33 @@ Release 0.3.0 refuses a creation at 4,096 streams while it replays the log. So t
 
 - A cluster still had 32,768 deletions in its life; see [stream-lifetime.md](stream-lifetime.md).
 - An iteration reads 256 KiB from each client, which can be thousands of requests. Nothing bounds their number.
+
+## 240,000 producers
+
+This followed the list above. Each row is one run of `instruments.yaml` without its cut, with TLS and a profiler, on a host that also ran other work.
+
+| Build | Rate | Result |
+|---|---|---|
+| A soft heap limit that follows the live objects, and dormant producers | 1 | Collapse 3 s into the traffic, when a broker missed its heartbeats. |
+| Also the limits below | 0.5 | 73% of the orders committed, and every order had an outcome. The host had 75 cores of run-queue wait, and the generator's own delay had a p99 of 1.7 s. |
+
+The suspicion about the heap was right: a broker had 430 MiB of live objects before the traffic, under a soft limit of 512. A larger fixed limit would cost every small cluster resident memory, or page faults in its first peak.
+With the new limit, a broker's collector took 0.2 cores at half the rate, instead of 0.7.
+
+The collapse sustained itself by work that nothing bounded:
+
+| Share of the samples in the collapse | Cause | Change |
+|---|---|---|
+| Broker: 24% in lookups | Each ranked all brokers again, and each change of a producer's broker caused one. | The streams of an owner share a ranking. |
+| Broker: 21% in new sessions | Each waiting producer added all six brokers, and restarted those sessions every second. Brokers of the other group then copied its stream. | Permits for sessions that are not urgent |
+| Broker: 87% in one phase of the iteration | A read of 256 KiB holds 6,000 such messages, for each of 24 clients. | 128 in an iteration |
+| Client: 41 to 52% in ticks | 80,000 idle ticks a second in each process, and a copy of the set of active producers after each change. | Queues, and budgets for active and dormant producers: 22% |
+| Client: 22% in timers of requests | Thousands of closes timed out in the brokers' queues, and were repeated on every broker. | A window of 256 requests for each link |
+
+I first gave that window to all requests. 4,000 opens on disks of 450 ms then missed their deadline, because the window also counts the wait for a barrier. It now covers only the requests that the client makes by itself.
+
+The second run found a bug. The tail cache evicted in steps of 128 KiB, while each of 10,000 streams has a part of 13 KiB. So a step took a small stream's newest entry, which the third target still lacked.
+That marked the target unhealthy, and rolled thousands of streams. A step is now at most an eighth of the stream.
+
+What is left is flat, and mostly cache misses: `Synced` notices and their commits are 21% of a broker's loop, ticks 8%, and relayed entries 6%. With 512 busy streams and a period of 1 ms, the loop benchmark gave the busiest
+broker 3.7 µs for each record of the cluster, or 2.7 cores, on a contended host. So a loop can carry that mix only with iterations of several milliseconds. One entry for the batches of many streams would remove that cost, and was not built.

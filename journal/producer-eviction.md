@@ -37,3 +37,16 @@ Only the last was built. The others were rejected by reasoning.
   end, and writes failed. Now `ProducerEnded` says that the epoch was evicted, and an idle client reopens at its next write.
 - Plain double hashing gave a false positive within 30 new names with filters of 16 bytes, and that open waited for the object store.
   Each hash is now mixed before it selects a bit.
+
+## 100,000 live producers: not built
+
+The table still has 10,000 rows. Every segment's header, a follower's skip and the end of each object are one checkpoint entry with the whole table, and a WAL file need not hold more than one entry of 4 MiB.
+After the filters and the named readers, that leaves 3.1 MB, or 31 bytes for each of 100,000 rows. These are calculations.
+
+| Option | Why not |
+|---|---|
+| A budget of bytes instead of rows | A row with a name of 13 characters has 84 bytes, and 204 after three reopens, which one stall causes. That is 15,000 rows. |
+| Variable-length fields, front-coded names, and only the newest epoch | About 39 bytes if the sequence, the offset and the cursor may still grow. Names such as UUIDs need 70. Each checkpoint would also hold the loop for tens of milliseconds. |
+| Entries of 16 MiB | The smallest WAL would grow to 240 MiB, and each object of 4 MiB would carry a checkpoint of 8 to 20 MB. |
+| End the epochs of live producers sooner | That is the collapse above, as soon as they write often. Readers would also see each end as an event. |
+| Page out rows whose epochs stay open | It keeps checkpoints small, and `EvictRows` and `LoadRow` could already hold an open row. But a batch names only its epoch, so each new owner must read all pages before it orders one, and session timeouts need those rows too. This is the one to build. |

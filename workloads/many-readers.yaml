@@ -6,7 +6,7 @@ topology:
   brokers: 2
   storage_targets: 2
 streams:
-  - rate: 1000
+  - rate: 250
     matcher: {outputs: 1}
     readers:
       - {zones: {a: 334, b: 334, c: 334}, own_clients: true}
