@@ -18,6 +18,12 @@ public final class ReadLimits {
   /** This lets the busiest broker of a group keep up with owners whose iterations are shorter. */
   public static final int PRIORITIZED_BYTES = 16 << 20;
 
+  /**
+   * An iteration also stops reading a connection after this time. A limit's worth of entries of
+   * thousands of streams takes longer than the timeout of the process's heartbeats.
+   */
+  public static final long MAX_READ_NANOS = 15_000_000;
+
   private static final int BROKER_INBOUND_BYTES = 256 << 10;
 
   private ReadLimits() {}

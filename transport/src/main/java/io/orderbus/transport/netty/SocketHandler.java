@@ -1,5 +1,6 @@
 package io.orderbus.transport.netty;
 
+import io.orderbus.transport.ReadLimits;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -52,6 +53,11 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   /** The input that the loop itself has read since the socket last became readable. */
   private int directBytes;
 
+  private long directStartNanos;
+
+  /** Whether that read was stopped at {@link ReadLimits#MAX_READ_NANOS}. */
+  private boolean readInterrupted;
+
   /**
    * @param socketExecutor passes a task from the loop to the socket's thread
    */
@@ -96,8 +102,7 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     int length = input.readableBytes();
     try {
       if (eventLoop.isLoopThread()) {
-        directBytes += length;
-        passInput(input);
+        passDirectInput(input);
       } else {
         // A copy, because the input occupies a whole shared buffer.
         ByteBuf copy = eventLoop.getAllocator().directBuffer(length).writeBytes(input);
@@ -117,6 +122,10 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
     // With TLS, a read at the limit yields less: records have headers, and the last is incomplete.
     if (directBytes >= readLimitBytes / 8 * 7) {
       recordUnreadInput();
+    }
+    if (readInterrupted) {
+      readInterrupted = false;
+      updateReading();
     }
     directBytes = 0;
   }
@@ -144,11 +153,15 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
   private void drainQueue() {
     drainRequested.set(false);
     int remainingBytes = readLimitBytes;
+    long startNanos = System.nanoTime();
     for (Object head = queue.peek(); head != null; head = queue.peek()) {
       if (!(head instanceof ByteBuf input)) {
         ((Runnable) queue.remove()).run();
       } else if (remainingBytes > 0) {
         remainingBytes -= passQueuedInput(input, remainingBytes);
+        if (System.nanoTime() - startNanos > ReadLimits.MAX_READ_NANOS) {
+          remainingBytes = 0;
+        }
       } else {
         recordUnreadInput();
         requestDrain();
@@ -170,6 +183,20 @@ final class SocketHandler extends ChannelInboundHandlerAdapter {
       socketExecutor.execute(this::updateReading);
     }
     return length;
+  }
+
+  private void passDirectInput(ByteBuf input) {
+    if (directBytes == 0) {
+      directStartNanos = System.nanoTime();
+    }
+    directBytes += input.readableBytes();
+    passInput(input);
+    // Netty reads again only after a full buffer, so most reads need no second look at the clock.
+    if (directBytes >= SocketBuffers.CAPACITY_BYTES / 2
+        && System.nanoTime() - directStartNanos > ReadLimits.MAX_READ_NANOS) {
+      readInterrupted = true;
+      channel.config().setAutoRead(false);
+    }
   }
 
   private void passInput(ByteBuf input) {

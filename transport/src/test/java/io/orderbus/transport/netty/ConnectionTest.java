@@ -1,5 +1,7 @@
 package io.orderbus.transport.netty;
 
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.ConcurrentSkipListSet;
 import static io.orderbus.transport.netty.TestRuntime.LONG_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -275,6 +277,31 @@ class ConnectionTest extends LoopbackTestBase {
         });
 
     assertThat(outputBytesAtRead.get()).isGreaterThan(answerBytes);
+  }
+
+  @Test
+  void interruptsPrioritizedInputThatTakesLongToHandle() throws Exception {
+    int messageCount = 128;
+    var handledCount = new AtomicInteger();
+    var countsAtIterationEnds = new ConcurrentSkipListSet<>(List.of(0));
+    var slowHandler =
+        new RecordingHandler() {
+          @Override
+          public void handleMessage(Connection connection, Message message) {
+            LockSupport.parkNanos(5_000_000);
+            handledCount.incrementAndGet();
+            server.eventLoop.defer(() -> countsAtIterationEnds.add(handledCount.get()));
+          }
+        };
+    Connection connection = openConnection(server.listen(LONG_TIMEOUT, slowHandler));
+    server.runOnLoop(slowHandler.takeOpened()::prioritizeInput);
+    Message message = createAppend(64 << 10);
+
+    client.runOnLoop(() -> IntStream.range(0, messageCount).forEach(index -> connection.send(message)));
+
+    await().until(() -> countsAtIterationEnds.contains(messageCount));
+    assertThat(countsAtIterationEnds.tailSet(1))
+        .allMatch(count -> count - countsAtIterationEnds.lower(count) <= 32);
   }
 
   @Test
