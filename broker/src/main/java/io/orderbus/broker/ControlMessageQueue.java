@@ -5,6 +5,8 @@ import io.orderbus.protocol.message.ClientMessage.AttachProducer;
 import io.orderbus.protocol.message.ClientMessage.DetachProducer;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.ReplicationMessage.Follow;
+import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.DeferredTask;
 import io.orderbus.transport.EventLoop;
@@ -16,7 +18,7 @@ import java.util.SequencedMap;
 import java.util.function.BiConsumer;
 
 /**
- * Bounds the sessions, lookups and stream commands that one iteration takes from clients. Each
+ * Bounds the sessions, lookups and stream commands that one iteration takes from its peers. Each
  * costs as much as tens of batches, so one read can hold a second of work, in which the broker
  * would miss its heartbeats. The excess waits in order, and the connections take turns.
  */
@@ -38,7 +40,7 @@ final class ControlMessageQueue {
     this.iterationEndTask = new DeferredTask(eventLoop, this::finishIteration);
   }
 
-  /** Passes a client's {@code message} to the handler: now, unless it is an excess control one. */
+  /** Passes {@code message} to the handler: now, unless it is an excess control one. */
   void submitMessage(Connection connection, Message message) {
     if (!isControlMessage(message)) {
       handler.accept(connection, message);
@@ -64,7 +66,7 @@ final class ControlMessageQueue {
   /** None of these has a buffer, which would be invalid later. A renewal has a deadline. */
   private static boolean isControlMessage(Message message) {
     return switch (message) {
-      case AttachProducer _, DetachProducer _ -> true;
+      case AttachProducer _, DetachProducer _, Follow _, Unfollow _ -> true;
       case Message.Request(_, Command.RenewSession _) -> false;
       case Message.Request(_, Command.StreamCommand _),
           Message.Request(_, Command.LookupStream _) ->

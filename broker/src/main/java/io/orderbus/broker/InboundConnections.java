@@ -40,6 +40,10 @@ final class InboundConnections implements ConnectionHandler {
   private final FeedServer feeds;
   private final ClientRegistry registry;
   private final ControlMessageQueue controlMessages;
+
+  /** Separate, so that a takeover's followers do not wait behind the clients. */
+  private final ControlMessageQueue brokerControlMessages;
+
   private final ClusterMetadata metadata;
   private final PrimaryCluster peer;
   private final PathMonitor pathMonitor;
@@ -68,6 +72,8 @@ final class InboundConnections implements ConnectionHandler {
     this.streams = streams;
     this.requests = new RequestRouter(broker, streams, pathMonitor, registry);
     this.controlMessages = new ControlMessageQueue(broker.eventLoop(), this::handleClientMessage);
+    this.brokerControlMessages =
+        new ControlMessageQueue(broker.eventLoop(), this::handleBrokerMessage);
   }
 
   ClientRegistry getRegistry() {
@@ -142,7 +148,13 @@ final class InboundConnections implements ConnectionHandler {
   public void handleMessage(Connection connection, Message message) {
     if (connection.getPeer().role() == Role.CLIENT) {
       controlMessages.submitMessage(connection, message);
-    } else if (message instanceof Request request) {
+    } else {
+      brokerControlMessages.submitMessage(connection, message);
+    }
+  }
+
+  private void handleBrokerMessage(Connection connection, Message message) {
+    if (message instanceof Request request) {
       requests.handleRequest(connection, request);
     } else {
       handleFollowerMessage(connection, message);
@@ -185,6 +197,7 @@ final class InboundConnections implements ConnectionHandler {
     } else {
       streams.getOwners().forEach(owner -> owner.removeFollower(connection));
       pathMonitor.removeFollower(connection);
+      brokerControlMessages.removeConnection(connection);
       feeds.handleClose(connection);
     }
   }

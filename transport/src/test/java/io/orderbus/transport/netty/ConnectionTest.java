@@ -1,7 +1,5 @@
 package io.orderbus.transport.netty;
 
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.ConcurrentSkipListSet;
 import static io.orderbus.transport.netty.TestRuntime.LONG_TIMEOUT;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.awaitility.Awaitility.await;
@@ -24,8 +22,10 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
@@ -297,7 +297,8 @@ class ConnectionTest extends LoopbackTestBase {
     server.runOnLoop(slowHandler.takeOpened()::prioritizeInput);
     Message message = createAppend(64 << 10);
 
-    client.runOnLoop(() -> IntStream.range(0, messageCount).forEach(index -> connection.send(message)));
+    client.runOnLoop(
+        () -> IntStream.range(0, messageCount).forEach(index -> connection.send(message)));
 
     await().until(() -> countsAtIterationEnds.contains(messageCount));
     assertThat(countsAtIterationEnds.tailSet(1))
