@@ -99,6 +99,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Trade-offs of the append path](trade-offs.md)
 - [Pacing the event loops](loop-pacing.md)
 - [The cost of a record in the event loops](loop-cost.md)
+- [An iteration in two passes](two-passes.md)
 - [Frames, notices and cache misses](cache-misses.md)
 - [Fan-out through the local target](fan-out.md)
 - [What a follower needs from the targets](header-relay.md)

@@ -64,7 +64,10 @@ public interface Connection {
     return !isWritable();
   }
 
-  /** Raises the read limit of an open connection to {@link ReadLimits#PRIORITIZED_BYTES}. */
+  /**
+   * Raises the read limit of an open connection to {@link ReadLimits#PRIORITIZED_BYTES}. Each
+   * iteration handles its input, and writes the resulting output, before it reads the others.
+   */
   default void prioritizeInput() {}
 
   /**
