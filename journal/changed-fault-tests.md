@@ -131,3 +131,6 @@ No limit, timing, workload or seed changed.
 |---|---|
 | `BrokerLinkOverloadTest.commitsAcceptedWritesWhoseBacklogNearlyReachesTheWriteTimeout`, `FailedPathTestsTest.replacesThrottledOwnerWhileOtherBrokersHaveFailedTheirTests`, `UnreachableOwnerTest.replacesOwnerWithSlowInboundLinkWhenOnlyOneOtherBrokerRuns` | No longer expected to fail. |
 | `ThrottledBrokerTest.leavesFollowerThroughWhichWritesTimeOut` | Its setup moved to a method, which a new case shares. |
+
+`PeakRecoveryTest.ownersSendHealedZoneNoCopies` is new. Its first version cut the zone for 2 s, and failed: the simulation does not scale the budget of background work, so the owners sent the whole backlog from their caches.
+It now cuts for 5 s like its neighbor, with the same limit, and fails without the change.

@@ -88,7 +88,34 @@ unlimited drain. **The limit is now 2 r + 4 MB/s**, close to the second row, and
 
 One quiet run of `peak-zone-loss.yaml`, at b8e272fe with the warm-up's fix, rejected no order outside the isolated zone. An earlier one had rejected 5,235 at 2.7 cores of steal time.
 The cut stalled for 284 ms. Ack p99 was 14 ms without the zone, 148 ms in the heal's first second, and 23 ms from its third second on, with a stall of 109 ms.
-Until their streams had rolled, the owners sent the healed zone's followers about 570 MB themselves. Nothing was changed for this.
+Until their streams had rolled, the owners sent the healed zone's followers about 570 MB themselves.
+
+Those copies loaded the owners, and a loaded owner paces its rolls: in a later run, one group's took 1.8 s. So a follower without a local member now subscribes to the member in the owner's zone, which has one copy less to forward.
+Simulated at 1.5 times the peak with bursts, after a cut of 4 s:
+
+| Seconds after the heal | Owners' copies, MB/s | Busiest loop of the other zones' brokers, % | Ack p99 of the other zones, ms |
+|---|---|---|---|
+| 0 to 0.25 | 619 before, 75 after | 82, 82 | 99, 89 |
+| 0.25 to 0.5 | 826, 106 | 98, 82 | 28, 18 |
+
+The rest of the first quarter second is the healed zone's queued writes. The change was not timed on real processes.
+
+## Eight faults of a forwarding target
+
+A run on a contended machine had rejected 140,000 orders outside its zone cut. The same workload, on an otherwise idle machine at 1.9 cores of steal time, with TLS and emulated syncs, **rejected none there** (one run of 1573fadb):
+
+| Fault, of the hot owner's local target unless stated | Longest stall, ms | Worst ack p99 of half a second, ms |
+|---|---|---|
+| None | 90 | 24 to 66 |
+| Cut from the other targets | 54 | 32 |
+| Pause | 143 | 106 |
+| Syncs of 300 ms | 51 | 33 |
+| 5% loss between all targets | 89 | 45 |
+| Power loss | 37 | 25 |
+| The owner pauses while the targets' links take 300 ms | 342 | 311 |
+
+The other group's target substituted in three of these, so its load is not the cause. On a machine that also ran builds, the workload rejected orders in most seconds, and from before its first fault. So the earlier rejections
+were probably contention, which is not proven.
 
 ## A planned handover
 

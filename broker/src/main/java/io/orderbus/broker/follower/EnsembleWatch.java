@@ -14,17 +14,21 @@ import java.util.stream.LongStream;
  * Zone-local commit: a follower's subscription to the members of the open segment. All of them send
  * their sync notices, and the one in the follower's zone also relays the entries. So the follower
  * sees a quorum one cross-zone round trip before the owner could report it.
+ *
+ * <p>If the follower's zone has no member, the one in the owner's zone relays. It has one copy less
+ * to forward then, and the owner's event loop is the busier one.
  */
 final class EnsembleWatch {
   private final StreamContext stream;
   private final Segment segment;
   private final long segmentId;
+  private final String relayZone;
 
   /** The boot id and the synced index of each member. A notice reads no other object. */
   private final long[] memberStates;
 
   private long quorumIndex;
-  private WatchLevel localLevel = WatchLevel.ENTRIES;
+  private WatchLevel relayLevel = WatchLevel.ENTRIES;
 
   /** What has been relayed since the stream last had a reader on this broker. */
   private long unreadBytes;
@@ -36,6 +40,15 @@ final class EnsembleWatch {
     this.stream = stream;
     this.segment = segment;
     this.segmentId = segment.segmentId();
+    this.relayZone =
+        segment.ensemble().stream().anyMatch(this::isLocal)
+            ? stream.broker().self().zone()
+            : stream
+                .broker()
+                .metadata()
+                .findNode(stream.getMetadata().ownerId())
+                .map(owner -> owner.info().zone())
+                .orElse("");
     this.memberStates =
         segment.ensemble().stream()
             .flatMapToLong(member -> LongStream.of(member.bootId(), 0))
@@ -93,9 +106,9 @@ final class EnsembleWatch {
     return true;
   }
 
-  boolean hasReachableLocalMember() {
+  boolean hasReachableRelay() {
     return segment.ensemble().stream()
-        .anyMatch(member -> isLocal(member) && getTarget(member).isReachableAs(member));
+        .anyMatch(member -> isRelay(member) && getTarget(member).isReachableAs(member));
   }
 
   /** Subscribes again. A target forgets a subscription when its connection closes. */
@@ -106,7 +119,7 @@ final class EnsembleWatch {
   }
 
   void handleRelayedEntry(StoreEntry relayed) {
-    updateLocalLevel(relayed.entry().getLength());
+    updateRelayLevel(relayed.entry().getLength());
     if (relayed.soleSegment() && relayed.segmentId() == segmentId) {
       soleSegmentIndex = Math.max(soleSegmentIndex, relayed.entry().getIndex());
     }
@@ -132,25 +145,29 @@ final class EnsembleWatch {
    * A loaded broker does without the records that nobody reads from it. A quiet stream, or one
    * whose readers come and go, keeps them: each return costs a read of the targets.
    */
-  private void updateLocalLevel(int relayedBytes) {
+  private void updateRelayLevel(int relayedBytes) {
     unreadBytes = stream.listener().getReaderCount() > 0 ? 0 : unreadBytes + relayedBytes;
     WatchLevel level =
         unreadBytes >= stream.broker().tuning().checkpointBytes()
                 && stream.broker().targets().getForwardingPolicy().isBrokerLoaded()
             ? WatchLevel.BATCH_HEADERS
             : WatchLevel.ENTRIES;
-    if (level != localLevel) {
-      localLevel = level;
-      segment.ensemble().stream().filter(this::isLocal).forEach(this::subscribe);
+    if (level != relayLevel) {
+      relayLevel = level;
+      segment.ensemble().stream().filter(this::isRelay).forEach(this::subscribe);
     }
   }
 
   private void subscribe(Member member) {
-    setLevel(member, isLocal(member) ? localLevel : WatchLevel.NOTICES);
+    setLevel(member, isRelay(member) ? relayLevel : WatchLevel.NOTICES);
   }
 
   private void setLevel(Member member, WatchLevel level) {
     getTarget(member).getLink().send(new WatchStream(stream.getStreamId(), level));
+  }
+
+  private boolean isRelay(Member member) {
+    return member.zone().equals(relayZone);
   }
 
   private boolean isLocal(Member member) {

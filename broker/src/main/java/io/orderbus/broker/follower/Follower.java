@@ -184,7 +184,7 @@ public final class Follower implements StreamRole {
     }
   }
 
-  /** Handles an entry that the owner sent to the target in this broker's zone. */
+  /** Handles an entry that the owner sent to the target that relays to this broker. */
   public void handleRelayedEntry(StoreEntry relayed) {
     EnsembleWatch currentWatch = watch;
     long index = relayed.entry().getIndex();
@@ -324,8 +324,8 @@ public final class Follower implements StreamRole {
     }
 
     @Override
-    public boolean hasLocalMember() {
-      return watch != null && watch.hasReachableLocalMember();
+    public boolean hasRelay() {
+      return watch != null && watch.hasReachableRelay();
     }
 
     @Override

@@ -28,8 +28,8 @@ final class RelayPolicy {
     /** Returns the time of a round trip to another zone and a sync there. */
     long getNetworkLatencyNanos();
 
-    /** Returns whether the open segment has a reachable member in the follower's zone. */
-    boolean hasLocalMember();
+    /** Returns whether the open segment has a reachable member that relays to the follower. */
+    boolean hasRelay();
 
     /** Returns whether the owner has reported that its loop is saturated. */
     boolean isOwnerSaturated();
@@ -166,9 +166,7 @@ final class RelayPolicy {
     relayTimer = null;
     if (missingIndex <= log.getLastIndex()) {
       expectIndex(knownIndex);
-    } else if (waitedNanos < maxTimeoutNanos
-        && isEitherBrokerSaturated()
-        && sources.hasLocalMember()) {
+    } else if (waitedNanos < maxTimeoutNanos && isEitherBrokerSaturated() && sources.hasRelay()) {
       startRelayTimer(missingIndex, waitedNanos);
     } else {
       disableRelay();

@@ -5,6 +5,8 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore.Fault;
+import io.orderbus.protocol.message.ReplicationMessage.Replicate;
+import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
@@ -48,6 +50,25 @@ final class PeakRecoveryTest {
             .toList(),
         healNanos,
         healNanos + ofSeconds(1).toNanos());
+  }
+
+  /** Its streams take over a second to roll back to three zones. */
+  @Test
+  void ownersSendHealedZoneNoCopies() {
+    peak.setRateFactor(RATE_FACTOR);
+    peak.runFor(ofSeconds(2));
+    Cancellable cut = cluster.getNetworkFaults().isolateZone(cluster.getOwner(hotStream).getZone());
+    // The backlog then exceeds the tail cache, so the followers start at a checkpoint.
+    peak.runFor(ofSeconds(5));
+    cut.cancel();
+    peak.runFor(ofMillis(600));
+
+    peak.traffic.reset();
+    peak.runFor(ofMillis(300));
+
+    assertThat(cluster.getMetadata(hotStream).chain().getLast().ensemble()).hasSize(2);
+    assertThat(peak.traffic.getTraffic(flow -> flow.messageType() == Replicate.class).byteCount())
+        .isLessThan(peak.traffic.getTraffic(Role.CLIENT, Role.BROKER).byteCount() / 100);
   }
 
   @Test
