@@ -43,6 +43,20 @@ The last row showed that the operator would lose a diagnosis, so the owner now r
 
 **A wrong guess.** The test after a lost comparison first used twice the rate at the comparison's end. Backpressure had lowered that rate, so a throttled broker passed, and got its stream back. It now uses the higher of the rates at the start and the end.
 
+## Real processes
+
+One stream of 2.4 MB/s ran in network namespaces, and nftables policed each link for 10 s. Each cell is one run on a contended machine: the changes of owner, and the longest stall of any zone.
+
+| Policed | Expected | Before | After |
+|---|---|---|---|
+| One follower to the owner, 500 kB/s | 0 | 0; 442 ms | 0; 307 ms |
+| Both followers to the owner, 500 kB/s | 1 | 1; 666 ms | 1; 426 ms |
+| The uplink of the owner's zone, 2.5 MB/s | 1 | 1; 860 ms | 1; 1,844 ms |
+| The uplinks of all zones, 2.5 MB/s | 0 | **1**; 1,977 ms | **1**; 3,007 ms |
+
+Both builds moved the stream once without need. The probable cause is that this policer lets an idle link send a second's worth at once, so the other broker passes a test of 1 s. For the same reason, the owner of the second row passed its own test while it was still
+policed, which the old test at a higher rate did not. Its hold-down then still keeps streams away for 30 s. A longer test would delay every handover.
+
 ## Counts
 
 | | Before | After |
