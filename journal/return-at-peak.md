@@ -143,3 +143,13 @@ Nine servers, six streams, 50,000 orders/s, real disks and an outage of 3.3 s, i
 
 So the goal of 5 s is missed narrowly, and over half of the time is the start of nine JVMs. Two streams moved again 7 and 8 s after the start, from brokers that were saturated because they were cold.
 A target's postponed warm-up then made it miss its heartbeats once, which caused one roll of each stream.
+
+**An AOT cache would shorten the start, and was not built.** With a cache from an earlier start of the same role, without TLS, the CPU time until the log line `started` fell by about a quarter. These are three alternating runs on a contended machine:
+
+| CPU time, s | Without | With |
+|---|---|---|
+| Controller | 2.3 to 2.6 | 1.8 to 2.0 |
+| Target | 4.9 to 5.1 | 3.2 to 4.0 |
+| Broker | 7.0 to 7.5 | 5.1 to 6.2 |
+
+A quarter of the 2.8 s above would leave the last producer at about 5.2 s. The cache is valid only for one JDK and one set of jars, so each machine would have to create it after an installation or an upgrade.
