@@ -77,7 +77,7 @@ public final class ArchivedObject {
    *
    * @throws MalformedDataException if it is not the intact object of {@code key}
    */
-  static ArchivedObject decode(ObjectKey key, ByteBuf content) {
+  public static ArchivedObject decode(ObjectKey key, ByteBuf content) {
     return new ArchivedObject(key, skipHeader(key, content));
   }
 
@@ -129,7 +129,7 @@ public final class ArchivedObject {
    * Returns the entries from the first that {@code position} is within: at least one, and as many
    * more as fit in {@code maxBytes}. The key must cover {@code position}.
    */
-  Range findRange(LogPosition position, int maxBytes) {
+  public Range findRange(LogPosition position, int maxBytes) {
     int entryCount = entryStarts.length - 1;
     int first = 0;
     int last = entryCount - 1;
@@ -149,7 +149,7 @@ public final class ArchivedObject {
   }
 
   /** Returns the length of an object's header and its first entry's header. */
-  static int getPrefixBytes(ObjectKey key) {
+  public static int getPrefixBytes(ObjectKey key) {
     return FIXED_HEADER_BYTES + key.toString().length() + Entry.HEADER_BYTES;
   }
 
@@ -158,7 +158,7 @@ public final class ArchivedObject {
    *
    * @throws MalformedDataException if they do not end with that entry's header
    */
-  static long readFirstTimestamp(ObjectKey key, ByteBuf prefix) {
+  public static long readFirstTimestamp(ObjectKey key, ByteBuf prefix) {
     int entryIndex = getPrefixBytes(key) - Entry.HEADER_BYTES;
     if (prefix.readableBytes() == getPrefixBytes(key)) {
       Entry header = new Entry(prefix.slice(prefix.readerIndex() + entryIndex, Entry.HEADER_BYTES));
@@ -169,16 +169,16 @@ public final class ArchivedObject {
     throw new MalformedDataException("the object does not start with an entry at " + key.start());
   }
 
-  void retain() {
+  public void retain() {
     entries.retain();
   }
 
-  void release() {
+  public void release() {
     entries.release();
   }
 
   /** Consecutive entries, and whether they include the object's last. */
-  record Range(ByteBuf entries, boolean includesLastEntry) {}
+  public record Range(ByteBuf entries, boolean includesLastEntry) {}
 
   private ByteBuf sliceEntries(int first, int end) {
     return entries.slice(entryStarts[first], entryStarts[end] - entryStarts[first]);

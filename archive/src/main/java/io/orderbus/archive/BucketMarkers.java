@@ -20,7 +20,7 @@ public record BucketMarkers(String clusterId, long incarnation) {
   /** The prefix of the keys that admit clusters to a bucket. */
   public static final String CLUSTER_PREFIX = ".clusters/";
 
-  static final String DIRECTORY_CLAIM_SUFFIX = "_claim";
+  public static final String DIRECTORY_CLAIM_SUFFIX = "_claim";
 
   private static final String REQUEST_INFIX = ".request-";
   private static final String LOCATION_INFIX = ".location-";
@@ -86,7 +86,7 @@ public record BucketMarkers(String clusterId, long incarnation) {
   }
 
   /** Returns the key of the empty object with which a broker tests its uploads. */
-  static String formatProbeKey(String clusterId) {
+  public static String formatProbeKey(String clusterId) {
     return clusterId + "/probe";
   }
 
@@ -117,40 +117,40 @@ public record BucketMarkers(String clusterId, long incarnation) {
    * Returns whether {@code key}, which has the claim prefix, is another incarnation's claim or
    * vote.
    */
-  boolean isForeignClaim(String key) {
+  public boolean isForeignClaim(String key) {
     int infixIndex = key.indexOf('.', formatClaimPrefix().length());
     return !key.startsWith(formatClaimKey())
         && (infixIndex < 0 || key.startsWith(VOTE_INFIX, infixIndex));
   }
 
   /** Returns the key which states that a request was stored in the cluster's bucket. */
-  String formatLocationKey(long requestId) {
+  public String formatLocationKey(long requestId) {
     return formatClaimKey() + LOCATION_INFIX + HexFormat.of().toHexDigits(requestId);
   }
 
   /** Returns the key that asks the brokers of this bucket for {@link #formatLocationKey}. */
-  String formatRequestKey(long requestId) {
+  public String formatRequestKey(long requestId) {
     return formatClaimKey() + REQUEST_INFIX + HexFormat.of().toHexDigits(requestId);
   }
 
   /**
    * Returns the key that adopts {@code location} until the offload after {@code offloadVersion}.
    */
-  String formatAdoptionKey(String location, long offloadVersion) {
+  public String formatAdoptionKey(String location, long offloadVersion) {
     return formatClaimKey() + ADOPTION_INFIX + offloadVersion + "-" + computeHash(location);
   }
 
-  boolean isVote(String key) {
+  public boolean isVote(String key) {
     return key.startsWith(formatClaimKey() + VOTE_INFIX);
   }
 
   /** Returns the key which states that {@code brokerId} is configured with this bucket. */
-  String formatVoteKey(String brokerId) {
+  public String formatVoteKey(String brokerId) {
     return formatClaimKey() + VOTE_INFIX + computeHash(brokerId);
   }
 
   /** Returns the location keys that the requests among {@code keys} ask for. */
-  List<String> listRequestedKeys(List<String> keys) {
+  public List<String> listRequestedKeys(List<String> keys) {
     String requestPrefix = formatClaimKey() + REQUEST_INFIX;
     return keys.stream()
         .filter(key -> key.startsWith(requestPrefix))
@@ -159,17 +159,17 @@ public record BucketMarkers(String clusterId, long incarnation) {
   }
 
   /** It precedes the objects, so a copy in key order has no marker that is newer than they are. */
-  String formatGenerationPrefix() {
+  public String formatGenerationPrefix() {
     return clusterId + "/-generations/";
   }
 
   /** Returns the prefix of the markers that were proposed as generation {@code number}. */
-  String formatGenerationPrefix(long number) {
+  public String formatGenerationPrefix(long number) {
     return formatGenerationPrefix() + String.format(Locale.ROOT, "%019d-", number);
   }
 
   /** Returns the marker of {@code generation}. The claim precedes the first one. */
-  String formatGenerationKey(BucketGeneration generation) {
+  public String formatGenerationKey(BucketGeneration generation) {
     return generation.equals(BucketGeneration.NONE)
         ? formatClaimKey()
         : formatGenerationPrefix(generation.number())
@@ -177,7 +177,7 @@ public record BucketMarkers(String clusterId, long incarnation) {
   }
 
   /** Returns a prefix among the markers, so that their sweep deletes what a proof leaves. */
-  String formatObjectProofPrefix(long generationNumber, long nonce) {
+  public String formatObjectProofPrefix(long generationNumber, long nonce) {
     return formatGenerationPrefix(generationNumber)
         + "proof-"
         + HexFormat.of().toHexDigits(nonce)
@@ -185,18 +185,18 @@ public record BucketMarkers(String clusterId, long incarnation) {
   }
 
   /** No check lists it, because a bucket that refuses deletions keeps every backup. */
-  String formatBackupPrefix() {
+  public String formatBackupPrefix() {
     return ".generations/" + clusterId + "/" + Incarnation.format(incarnation) + "/";
   }
 
   /** Returns the key of a copy of a generation's marker, for a rule that deletes the prefix. */
-  String formatBackupKey(BucketGeneration generation) {
+  public String formatBackupKey(BucketGeneration generation) {
     return formatBackupPrefix()
         + formatGenerationKey(generation).substring(formatGenerationPrefix().length());
   }
 
   /** Returns the generation of a marker. */
-  Optional<BucketGeneration> parseGenerationKey(String key) {
+  public Optional<BucketGeneration> parseGenerationKey(String key) {
     Matcher fields = GENERATION_SYNTAX.matcher(key);
     return fields.matches()
         ? Optional.of(
@@ -206,23 +206,23 @@ public record BucketMarkers(String clusterId, long incarnation) {
   }
 
   /** Returns the prefix of the objects that end at the watermark of {@code stream}. */
-  String formatLatestObjectPrefix(StreamMetadata stream) {
+  public String formatLatestObjectPrefix(StreamMetadata stream) {
     return ObjectKey.formatEndPrefix(
         clusterId,
         stream.streamId(),
         new LogPosition(stream.offloadedIndex() + 1, stream.offloadedOffset()));
   }
 
-  String formatOffloadPrefix() {
+  public String formatOffloadPrefix() {
     return ".offloads/" + clusterId + "/" + Incarnation.format(incarnation) + "/";
   }
 
   /** Returns the key which states that the bucket got every offload up to a metadata version. */
-  String formatOffloadKey(long offloadVersion) {
+  public String formatOffloadKey(long offloadVersion) {
     return formatOffloadPrefix() + String.format(Locale.ROOT, "%019d", offloadVersion);
   }
 
-  String formatAdoptionToken(String location, long offloadVersion) {
+  public String formatAdoptionToken(String location, long offloadVersion) {
     return "%s-%d-%s"
         .formatted(
             Incarnation.format(incarnation),

@@ -7,11 +7,11 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Remembers the failure of the latest copy of a marker, without which no watermark advances. */
-final class CopyMonitor implements ObjectStore {
+public final class CopyMonitor implements ObjectStore {
   private final ObjectStore store;
   private Optional<String> failure = Optional.empty();
 
-  CopyMonitor(ObjectStore store) {
+  public CopyMonitor(ObjectStore store) {
     this.store = store;
   }
 
@@ -26,7 +26,7 @@ final class CopyMonitor implements ObjectStore {
     return "cannot copy a marker: " + MonitoredObjectStore.formatFailure(error);
   }
 
-  Optional<String> findFailure() {
+  public Optional<String> findFailure() {
     return failure;
   }
 

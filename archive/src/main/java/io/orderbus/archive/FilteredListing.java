@@ -7,11 +7,11 @@ import java.util.function.Consumer;
  * Lists without the marker copies of {@link ProvenListing}. A bucket that refuses deletions keeps
  * any number of them, so they must neither count as objects nor against the limit of a search.
  */
-final class FilteredListing {
+public final class FilteredListing {
   private FilteredListing() {}
 
   /** Like {@link ObjectStore#list}. Continues while a truncated page has only marker copies. */
-  static void listObjects(
+  public static void listObjects(
       ObjectStore store,
       String prefix,
       String startAfter,

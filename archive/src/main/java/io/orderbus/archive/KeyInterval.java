@@ -6,8 +6,8 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The keys after {@code startAfter}, up to and including {@code lastKey}. */
-record KeyInterval(String startAfter, String lastKey) {
-  KeyInterval merge(@Nullable KeyInterval other) {
+public record KeyInterval(String startAfter, String lastKey) {
+  public KeyInterval merge(@Nullable KeyInterval other) {
     return other == null
         ? this
         : new KeyInterval(
@@ -21,7 +21,7 @@ record KeyInterval(String startAfter, String lastKey) {
    *
    * @param objects the listing of {@code prefix} from {@code startAfter} on
    */
-  List<KeyInterval> listGaps(String prefix, List<Summary> objects) {
+  public List<KeyInterval> listGaps(String prefix, List<Summary> objects) {
     List<KeyInterval> gaps = new ArrayList<>();
     String covered = formatEnd(prefix, startAfter);
     for (Summary object : objects) {

@@ -26,7 +26,7 @@ public record KeyRange(String clusterId, LogPosition start, LogPosition end) {
   }
 
   /** Returns the range in which a read from {@code position} starts. */
-  static KeyRange findRange(String clusterId, List<Origin> origins, LogPosition position) {
+  public static KeyRange findRange(String clusterId, List<Origin> origins, LogPosition position) {
     List<KeyRange> ranges = listRanges(clusterId, origins);
     return ranges.stream()
         .filter(range -> position.isWithin(range.end.index() - 1, range.end.offset()))
@@ -42,7 +42,7 @@ public record KeyRange(String clusterId, LogPosition start, LogPosition end) {
   }
 
   /** Returns {@code position}, or the start if it names one of the skipped indexes before that. */
-  LogPosition clampToStart(LogPosition position) {
+  public LogPosition clampToStart(LogPosition position) {
     return position.isWithin(start.index() - 1, start.offset()) ? start : position;
   }
 }

@@ -16,7 +16,7 @@ import java.util.SequencedSet;
  * sends one request at a time, and pauses after a failure, so a bucket that refuses deletions gets
  * few. No failure is reported, since readers skip these keys.
  */
-final class LeftoverKeys {
+public final class LeftoverKeys {
   /** Further keys are dropped, until a later listing finds them. */
   private static final int MAX_KEY_COUNT = 10_000;
 
@@ -27,12 +27,12 @@ final class LeftoverKeys {
   private final SequencedMap<String, KeyInterval> intervalsByPrefix = new LinkedHashMap<>();
   private boolean isActive;
 
-  LeftoverKeys(ObjectStore store, EventLoop loop) {
+  public LeftoverKeys(ObjectStore store, EventLoop loop) {
     this.store = store;
     this.loop = loop;
   }
 
-  void addKey(String key) {
+  public void addKey(String key) {
     if (keys.size() < MAX_KEY_COUNT) {
       keys.add(key);
     }
@@ -40,7 +40,7 @@ final class LeftoverKeys {
   }
 
   /** Adds all keys with {@code prefix} in {@code interval}. */
-  void addInterval(String prefix, KeyInterval interval) {
+  public void addInterval(String prefix, KeyInterval interval) {
     intervalsByPrefix.merge(prefix, interval, KeyInterval::merge);
     startIfIdle();
   }

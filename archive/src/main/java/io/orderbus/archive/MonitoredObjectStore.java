@@ -19,7 +19,7 @@ import java.util.function.Supplier;
  * lists while nothing else does, so the results are current without traffic. See
  * journal/object-store-state.md.
  */
-final class MonitoredObjectStore implements ProvingStore {
+public final class MonitoredObjectStore implements ProvingStore {
   private static final long PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(1);
   private static final long IDLE_PROBE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(4);
   private static final int MAX_FAILURE_LENGTH = 200;
@@ -117,7 +117,7 @@ final class MonitoredObjectStore implements ProvingStore {
   private boolean isScopeProbePending;
   private boolean isListingProbePending;
 
-  MonitoredObjectStore(ProvingStore store, String clusterId, EventLoop loop) {
+  public MonitoredObjectStore(ProvingStore store, String clusterId, EventLoop loop) {
     this.store = store;
     this.loop = loop;
     this.clusterPrefix = clusterId + "/";
@@ -130,27 +130,27 @@ final class MonitoredObjectStore implements ProvingStore {
   }
 
   /** Returns the latest failure of an operation that has not succeeded since, or empty. */
-  String getFailure() {
+  public String getFailure() {
     return failingOperations.isEmpty() ? "" : failingOperations.getFirst().failure;
   }
 
   /** Includes listings, because a stream's first upload follows one. */
-  long getUploadOutageNanos() {
+  public long getUploadOutageNanos() {
     return Math.max(puts.getOutageNanos(), lists.getOutageNanos());
   }
 
   /** Returns whether puts fail, but only those of the entries or markers of other streams. */
-  boolean isUnaffectedByOutage(int streamId) {
+  public boolean isUnaffectedByOutage(int streamId) {
     return hasSelectiveOutage()
         && !failingStreamIds.contains(streamId)
         && !failingMarkerStreamIds.contains(streamId);
   }
 
-  boolean hasSelectiveOutage() {
+  public boolean hasSelectiveOutage() {
     return puts.isFailing() && isFailureSelective && !lists.isFailing();
   }
 
-  long getNanosSinceUpload() {
+  public long getNanosSinceUpload() {
     return uploadNanos.isEmpty() ? Long.MAX_VALUE : loop.getTimeNanos() - uploadNanos.getAsLong();
   }
 
@@ -158,7 +158,7 @@ final class MonitoredObjectStore implements ProvingStore {
    * Stores an empty object, unless other uploads are running or being retried: its success would
    * hide that large ones fail.
    */
-  void probeUpload() {
+  public void probeUpload() {
     if (puts.isIdleFor(RetryScheduler.MAX_DELAY_NANOS)) {
       put(probeKey, () -> Unpooled.EMPTY_BUFFER, failingStreamIds::clear, _ -> {});
     }
@@ -350,7 +350,7 @@ final class MonitoredObjectStore implements ProvingStore {
     isFailureSelective = isStored;
   }
 
-  static String formatFailure(RuntimeException failure) {
+  public static String formatFailure(RuntimeException failure) {
     String message = failure.getMessage();
     String text = message == null || message.isEmpty() ? failure.toString() : message;
     return text.substring(0, Math.min(text.length(), MAX_FAILURE_LENGTH));

@@ -62,7 +62,7 @@ public record ObjectKey(String clusterId, int streamId, LogPosition start, LogPo
   }
 
   /** Returns whether the object holds the first entry that {@code position} is within. */
-  boolean covers(LogPosition position) {
+  public boolean covers(LogPosition position) {
     return !position.isWithin(start.index() - 1, start.offset())
         && position.isWithin(end.index() - 1, end.offset());
   }

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * under a new prefix, and lists that. This copies the content, so {@link ProvenListing} is cheaper
  * for large objects.
  */
-final class ObjectProof {
+public final class ObjectProof {
   private final ProofMarker marker;
   private final String key;
   private final String markerCopyKey;
@@ -23,7 +23,7 @@ final class ObjectProof {
   private @Nullable RuntimeException copyFailure;
 
   /** {@code onFailure} gets {@link NoSuchObjectException} if that server may lack {@code key}. */
-  ObjectProof(
+  public ObjectProof(
       ProofMarker marker, String key, Runnable onProven, Consumer<RuntimeException> onFailure) {
     this.marker = marker;
     this.key = key;
@@ -41,7 +41,7 @@ final class ObjectProof {
         };
   }
 
-  void proveObject() {
+  public void proveObject() {
     marker.copier().copyTo(markerCopyKey, this::finishCopy, this::failCopy);
     marker.store().copy(key, objectCopyKey, this::finishCopy, this::failCopy);
   }
@@ -93,7 +93,7 @@ final class ObjectProof {
         .list(
             prefix,
             marker.objectProofPrefix(),
-            OffloadConfirmation.MAX_KEY_COUNT,
+            ObjectStore.MAX_PAGE_KEY_COUNT,
             page -> {
               if (listKeys(page).contains(markerCopyKey)) {
                 onPage.accept(page);

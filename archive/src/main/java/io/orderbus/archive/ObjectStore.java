@@ -23,6 +23,9 @@ public interface ObjectStore {
    */
   int ALL_KEYS = Integer.MAX_VALUE;
 
+  /** The {@code maxKeyCount} of one full page. */
+  int MAX_PAGE_KEY_COUNT = 1000;
+
   /** Returns the bucket's endpoint and name. A store that is within the process has neither. */
   default String getLocation() {
     return "in-memory";
@@ -103,7 +106,7 @@ public interface ObjectStore {
       this(key, sizeBytes, /* isArchived= */ false);
     }
 
-    boolean hasModificationTime() {
+    public boolean hasModificationTime() {
       return modificationMillis != 0;
     }
   }

@@ -13,20 +13,20 @@ import java.util.function.Predicate;
 /**
  * Lists a prefix once, and deletes the selected objects. Retries each request until it succeeds.
  */
-final class ObjectSweep implements Cancellable {
+public final class ObjectSweep implements Cancellable {
   /**
    * The objects to delete: those that have {@code prefix}, sort between {@code startAfter} and
    * {@code endKey} and satisfy {@code filter}, and what a {@link ProvenListing} left among them.
    *
    * @param next the selection to sweep afterwards
    */
-  record Selection(
+  public record Selection(
       String prefix,
       String startAfter,
       String endKey,
       Predicate<String> filter,
       Optional<Selection> next) {
-    Selection(String prefix, String startAfter, String endKey, Predicate<String> filter) {
+    public Selection(String prefix, String startAfter, String endKey, Predicate<String> filter) {
       this(prefix, startAfter, endKey, filter, Optional.empty());
     }
 
@@ -34,7 +34,7 @@ final class ObjectSweep implements Cancellable {
      * Selects the keys in {@code directory} that satisfy {@code filter}, and its claim. One listing
      * of both could skip from a page of delete markers to the claim.
      */
-    static Selection ofDirectory(String directory, Predicate<String> filter) {
+    public static Selection ofDirectory(String directory, Predicate<String> filter) {
       String claimKey = BucketMarkers.formatDirectoryClaimKey(directory);
       String claimPrefix = claimKey.substring(0, claimKey.length() - 1);
       var claim = new Selection(claimPrefix, claimPrefix, claimKey + "~", claimKey::equals);
@@ -55,7 +55,7 @@ final class ObjectSweep implements Cancellable {
   private String lastListedKey;
   private boolean hasMorePages = true;
 
-  ObjectSweep(
+  public ObjectSweep(
       ObjectStore store,
       RetryScheduler retries,
       int streamId,

@@ -39,7 +39,7 @@ public record OriginCopies(int streamId, List<String> clusterIds) {
   }
 
   /** Returns the stream of a key or prefix of entries or snapshots; empty for any other. */
-  static OptionalInt parseStreamId(String key) {
+  public static OptionalInt parseStreamId(String key) {
     Matcher fields = KEY_SYNTAX.matcher(key);
     return fields.matches()
         ? OptionalInt.of(Integer.parseInt(fields.group(1)))
@@ -103,7 +103,7 @@ public record OriginCopies(int streamId, List<String> clusterIds) {
   }
 
   /** Selects the copies of {@code clusterId} whose original keys satisfy {@code filter}. */
-  static Selection selectCopies(String clusterId, int streamId, Predicate<String> filter) {
+  public static Selection selectCopies(String clusterId, int streamId, Predicate<String> filter) {
     String directory = formatDirectory(clusterId, streamId);
     return new Selection(
         directory,
@@ -112,7 +112,7 @@ public record OriginCopies(int streamId, List<String> clusterIds) {
         key -> filter.test(key.substring(directory.length())));
   }
 
-  boolean isRestored() {
+  public boolean isRestored() {
     return clusterIds.size() > 1;
   }
 }

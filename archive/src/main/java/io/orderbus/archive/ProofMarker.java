@@ -11,7 +11,7 @@ import java.util.function.Consumer;
  * @param objectProofPrefix a prefix that no other {@link ObjectProof} has used
  * @param onLeftover gets the key of a copy that could not be deleted
  */
-record ProofMarker(
+public record ProofMarker(
     ObjectStore store,
     long generationNumber,
     long nonce,
@@ -19,7 +19,7 @@ record ProofMarker(
     Copier copier,
     Consumer<String> onLeftover) {
   /** Copies the marker to {@code key}. */
-  interface Copier {
+  public interface Copier {
     void copyTo(String key, Runnable onCopied, Consumer<RuntimeException> onFailure);
   }
 

@@ -15,9 +15,9 @@ import java.util.regex.Pattern;
  * ProofMarker}. The copy is at the start of the page, so later listings start after its delete
  * marker. See journal/bugs/temporary-keys-in-stream-prefix.md.
  */
-final class ProvenListing {
+public final class ProvenListing {
   /** What the caller concludes from the page. A page of one key can prove only one of them. */
-  enum Conclusion {
+  public enum Conclusion {
     /** The cluster's server has the listed objects. */
     PRESENCE,
     /** The cluster's server has no other objects up to the end of the page. */
@@ -39,7 +39,7 @@ final class ProvenListing {
   private final Consumer<Page> onPage;
   private final Consumer<RuntimeException> onFailure;
 
-  ProvenListing(
+  public ProvenListing(
       ProofMarker marker,
       String directory,
       Conclusion conclusion,
@@ -53,7 +53,7 @@ final class ProvenListing {
   }
 
   /** Returns the key of a copy that sorts directly after {@code position}. */
-  static String formatCopyKey(String position, long order, long nonce) {
+  public static String formatCopyKey(String position, long order, long nonce) {
     HexFormat hex = HexFormat.of();
     return position + "." + hex.toHexDigits(order) + hex.toHexDigits(nonce) + PAGE_CLAIM_SUFFIX;
   }
@@ -65,14 +65,14 @@ final class ProvenListing {
   }
 
   /** Returns a position whose copies sort directly before {@code key}. */
-  static String formatPrecedingPosition(String key) {
+  public static String formatPrecedingPosition(String key) {
     // The keys of a directory have a fixed length and end in a digit, and '.' sorts before '0'.
     char lastDigit = key.charAt(key.length() - 1);
     return removeSuffix(key, 1) + (lastDigit == '0' ? "" : (char) (lastDigit - 1));
   }
 
   /** Returns the keys of the copies that are too old to belong to a listing in progress. */
-  static List<String> listAbandonedCopies(Page page) {
+  public static List<String> listAbandonedCopies(Page page) {
     return page.objects().stream()
         .filter(object -> object.key().endsWith(PAGE_CLAIM_SUFFIX))
         .filter(Summary::hasModificationTime)
@@ -87,7 +87,7 @@ final class ProvenListing {
         .toList();
   }
 
-  void listObjects(String startAfter) {
+  public void listObjects(String startAfter) {
     // The local S3 server refuses a name that starts with a dot, and '-' precedes every object.
     String position = startAfter.equals(directory) ? directory + "-" : startAfter;
     String copyKey = formatCopyKey(position, marker.generationNumber(), marker.nonce());
@@ -200,7 +200,7 @@ final class ProvenListing {
                 .list(
                     directory,
                     startAfter,
-                    OffloadConfirmation.MAX_KEY_COUNT,
+                    ObjectStore.MAX_PAGE_KEY_COUNT,
                     checkPage,
                     failure -> {
                       marker.deleteCopy(copyKey);

@@ -3,7 +3,7 @@ package io.orderbus.archive;
 import java.util.function.Consumer;
 
 /**
- * An {@link ObjectStore} that can prove which server has answered. Only a {@link BucketGate} can
+ * An {@link ObjectStore} that can prove which server has answered. Only a {@code BucketGate} can
  * tell the cluster's server from another, so every other implementation delegates to one. No method
  * has a default: a decorator that omitted one would report success without a proof.
  */

@@ -13,7 +13,7 @@ public final class RefreshInterval {
   public static final long MIN_NANOS = TimeUnit.SECONDS.toNanos(5);
 
   /** Far below one day, which is the lowest age at which a lifecycle rule deletes an object. */
-  static final long MAX_NANOS = TimeUnit.HOURS.toNanos(1);
+  public static final long MAX_NANOS = TimeUnit.HOURS.toNanos(1);
 
   private RefreshInterval() {}
 
@@ -21,7 +21,7 @@ public final class RefreshInterval {
     return computeNanos(stream.getRetention().maxAgeMillis());
   }
 
-  static long computeNanos(ClusterMetadata metadata) {
+  public static long computeNanos(ClusterMetadata metadata) {
     return metadata.getBucketIndex().getMaxAgesMillis().stream()
         .mapToLong(RefreshInterval::computeNanos)
         .min()

@@ -13,7 +13,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Retries object store requests with jittered backoff, and logs an outage without flooding. */
-final class RetryScheduler {
+public final class RetryScheduler {
   private final class PendingRetry implements Cancellable {
     private final Runnable retry;
     private Cancellable timer = Cancellable.NONE;
@@ -52,13 +52,13 @@ final class RetryScheduler {
   private long nextLogTimeNanos;
   private long failureCount;
 
-  RetryScheduler(EventLoop loop) {
+  public RetryScheduler(EventLoop loop) {
     this.loop = loop;
     this.nextLogTimeNanos = loop.getTimeNanos();
   }
 
   /** Runs {@code retry} after 25 ms to 1.6 s, depending on the number of earlier retries. */
-  Cancellable scheduleRetry(int retryCount, Runnable retry) {
+  public Cancellable scheduleRetry(int retryCount, Runnable retry) {
     long delayNanos = backoff.computeDelayNanos(retryCount);
     var pending = new PendingRetry(retry);
     pending.scheduleAfter(Backoff.applyJitter(delayNanos, loop.getRandom()));
@@ -66,16 +66,16 @@ final class RetryScheduler {
   }
 
   /** Ends the delay of each pending retry, because the cause of the failures has ended. */
-  void skipDelays() {
+  public void skipDelays() {
     List.copyOf(pendingRetries).forEach(pending -> pending.scheduleAfter(0));
   }
 
-  long getFailureCount() {
+  public long getFailureCount() {
     return failureCount;
   }
 
   /** Repeats {@code request} until it succeeds. It gets the callbacks for success and failure. */
-  <T> Cancellable retryRequest(
+  public <T> Cancellable retryRequest(
       String operation,
       int streamId,
       BiConsumer<Consumer<T>, Consumer<RuntimeException>> request,
@@ -114,7 +114,7 @@ final class RetryScheduler {
   }
 
   /** Like {@link #retryRequest}, for a request without a result. */
-  Cancellable retryCommand(
+  public Cancellable retryCommand(
       String operation,
       int streamId,
       BiConsumer<Runnable, Consumer<RuntimeException>> command,
@@ -126,7 +126,7 @@ final class RetryScheduler {
         _ -> onSuccess.run());
   }
 
-  void logFailure(String operation, int streamId, RuntimeException failure) {
+  public void logFailure(String operation, int streamId, RuntimeException failure) {
     failureCount++;
     long nowNanos = loop.getTimeNanos();
     if (nowNanos - nextLogTimeNanos >= 0) {

@@ -76,7 +76,7 @@ public final class SnapshotObjects {
         formatPartPrefix(clusterId, part.streamId(), part.snapshotId()), part.partIndex());
   }
 
-  static String formatPartKey(String partPrefix, int partIndex) {
+  public static String formatPartKey(String partPrefix, int partIndex) {
     return partPrefix + String.format(Locale.ROOT, "%05d", partIndex);
   }
 
@@ -124,7 +124,7 @@ public final class SnapshotObjects {
   }
 
   /** Returns empty unless {@code key} is that of a part. */
-  static Optional<SnapshotPart> parsePart(String key) {
+  public static Optional<SnapshotPart> parsePart(String key) {
     var fields = PART_KEY_SYNTAX.matcher(key);
     return fields.matches()
         ? Optional.of(
@@ -135,7 +135,7 @@ public final class SnapshotObjects {
         : Optional.empty();
   }
 
-  static String formatPrefix(String clusterId, int streamId) {
+  public static String formatPrefix(String clusterId, int streamId) {
     return String.format(Locale.ROOT, "%s/snapshots/%010d/", clusterId, streamId);
   }
 

@@ -46,7 +46,7 @@ public record WatermarkMarkers(String clusterId, int streamId) {
     return fields.lookingAt() ? Optional.of(Integer.valueOf(fields.group(1))) : Optional.empty();
   }
 
-  String formatKey(LogPosition position) {
+  public String formatKey(LogPosition position) {
     return formatStartAfter(position.index())
         + String.format(Locale.ROOT, "-%019d", position.offset());
   }
@@ -54,7 +54,7 @@ public record WatermarkMarkers(String clusterId, int streamId) {
   /**
    * Passes on the position of the last marker, unless it is below {@code minIndex}. One attempt.
    */
-  void findLastPosition(
+  public void findLastPosition(
       ProvingStore store,
       long minIndex,
       Consumer<Optional<LogPosition>> onFound,

@@ -35,7 +35,7 @@ import java.util.stream.StreamSupport;
  * it. All of its event loops must run on one thread.
  */
 public final class InMemoryObjectStore {
-  /** After this time a request that hangs fails, as with the timeout of {@link S3ObjectStore}. */
+  /** After this time a request that hangs fails, as with the timeout of {@code S3ObjectStore}. */
   public static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(4);
 
   private static final long START_MILLIS = 1_000_000_000_000L;
@@ -392,7 +392,7 @@ public final class InMemoryObjectStore {
         Consumer<Page> onPage,
         Consumer<RuntimeException> onFailure) {
       int maxKeyCount =
-          requestedKeyCount == ALL_KEYS ? OffloadConfirmation.MAX_KEY_COUNT : requestedKeyCount;
+          requestedKeyCount == ALL_KEYS ? ObjectStore.MAX_PAGE_KEY_COUNT : requestedKeyCount;
       boolean isClaimCheck =
           prefix.startsWith(".")
               || prefix.contains("/-generations/")
@@ -403,7 +403,7 @@ public final class InMemoryObjectStore {
               ? prefix.matches("[^/]+/[0-9]{10}/")
                   && !startAfter.equals(prefix)
                   && !smallPageStartKeys.remove(startAfter)
-              : maxKeyCount == OffloadConfirmation.MAX_KEY_COUNT;
+              : maxKeyCount == ObjectStore.MAX_PAGE_KEY_COUNT;
       if (startAfter.matches(".*\\.[0-9a-f]{32}")) {
         provenListCount++;
       } else if (!isClaimCheck && isFullPage) {
@@ -424,7 +424,7 @@ public final class InMemoryObjectStore {
         String startAfter,
         Consumer<Page> onPage,
         Consumer<RuntimeException> onFailure) {
-      list(directory, startAfter, OffloadConfirmation.MAX_KEY_COUNT, onPage, onFailure);
+      list(directory, startAfter, ObjectStore.MAX_PAGE_KEY_COUNT, onPage, onFailure);
     }
 
     @Override

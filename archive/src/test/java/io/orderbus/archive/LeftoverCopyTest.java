@@ -5,9 +5,13 @@ import static io.orderbus.archive.SampleLog.getKey;
 import static io.orderbus.archive.SampleLog.getPosition;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.archive.RangeCheck.Depth;
-import io.orderbus.archive.RangeCheck.Outcome;
-import io.orderbus.archive.RangeCheck.Passed;
+import io.orderbus.archive.identity.BucketGate;
+import io.orderbus.archive.read.OffsetRange;
+import io.orderbus.archive.read.RangeCheck;
+import io.orderbus.archive.read.RangeCheck.Depth;
+import io.orderbus.archive.read.RangeCheck.Outcome;
+import io.orderbus.archive.read.RangeCheck.Passed;
+import io.orderbus.archive.stream.Archive;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;

@@ -9,18 +9,18 @@ import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 
 /** An endless log. Of every four entries, the first two have three records, and the others none. */
-record SampleLog(int bodyBytes) {
-  static final String CLUSTER_ID = "test";
+public record SampleLog(int bodyBytes) {
+  public static final String CLUSTER_ID = "test";
 
-  static LogPosition getPosition(long index) {
+  public static LogPosition getPosition(long index) {
     return new LogPosition(index, (index - 1) / 4 * 6 + Math.min(2, (index - 1) % 4) * 3);
   }
 
-  static ObjectKey getKey(int streamId, long startIndex, long endIndex) {
+  public static ObjectKey getKey(int streamId, long startIndex, long endIndex) {
     return new ObjectKey(CLUSTER_ID, streamId, getPosition(startIndex), getPosition(endIndex));
   }
 
-  ByteBuf createEntries(int streamId, long startIndex, long endIndex) {
+  public ByteBuf createEntries(int streamId, long startIndex, long endIndex) {
     ByteBuf entries = Unpooled.buffer();
     for (long index = startIndex; index < endIndex; index++) {
       long offset = getPosition(index).offset();
@@ -40,7 +40,7 @@ record SampleLog(int bodyBytes) {
     return entries;
   }
 
-  byte[] createObject(int streamId, long startIndex, long endIndex) {
+  public byte[] createObject(int streamId, long startIndex, long endIndex) {
     ByteBuf entries = createEntries(streamId, startIndex, endIndex);
     ByteBuf object = ArchivedObject.encode(getKey(streamId, startIndex, endIndex), entries);
     byte[] content = ByteBufUtil.getBytes(object);

@@ -1,11 +1,11 @@
 package io.orderbus.broker;
 
-import io.orderbus.archive.Archive;
-import io.orderbus.archive.BucketGate;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.bundle.BundleSweeper;
 import io.orderbus.archive.bundle.BundleUnpacker;
 import io.orderbus.archive.bundle.BundleWriter;
+import io.orderbus.archive.identity.BucketGate;
+import io.orderbus.archive.stream.Archive;
 import io.orderbus.broker.feed.FeedServer;
 import io.orderbus.broker.follower.Follower;
 import io.orderbus.broker.follower.PeerPool;

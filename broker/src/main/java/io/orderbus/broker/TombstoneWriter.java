@@ -1,6 +1,6 @@
 package io.orderbus.broker;
 
-import io.orderbus.archive.Archive;
+import io.orderbus.archive.stream.Archive;
 import java.util.ArrayDeque;
 import java.util.Queue;
 

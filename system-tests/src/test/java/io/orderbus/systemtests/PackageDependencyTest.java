@@ -49,6 +49,11 @@ class PackageDependencyTest {
             "protocol.health",
             "protocol.message"),
         List.of("transport", "transport.tls", "transport.netty"),
+        List.of(
+            "archive",
+            "archive.coverage archive.identity archive.read archive.renewal archive.s3",
+            "archive.stream",
+            "archive.bundle"),
         List.of("storage.file", "storage.index", "storage.wal", "storage.spill", "storage"),
         List.of("controller.state", "controller.consensus controller.ownership", "controller"),
         List.of(

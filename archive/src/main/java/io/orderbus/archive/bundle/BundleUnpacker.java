@@ -1,8 +1,8 @@
 package io.orderbus.archive.bundle;
 
-import io.orderbus.archive.Archive;
 import io.orderbus.archive.ObjectStore;
 import io.orderbus.archive.ObjectStore.Summary;
+import io.orderbus.archive.stream.Archive;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayDeque;

@@ -1,9 +1,9 @@
 package io.orderbus.broker.history;
 
-import io.orderbus.archive.RangeCheck.Depth;
-import io.orderbus.archive.RangeCheck.Inconclusive;
-import io.orderbus.archive.RangeCheck.Passed;
-import io.orderbus.archive.RangeCheck.Unreadable;
+import io.orderbus.archive.read.RangeCheck.Depth;
+import io.orderbus.archive.read.RangeCheck.Inconclusive;
+import io.orderbus.archive.read.RangeCheck.Passed;
+import io.orderbus.archive.read.RangeCheck.Unreadable;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;

@@ -1,13 +1,13 @@
 package io.orderbus.broker.history;
 
-import io.orderbus.archive.Archive;
-import io.orderbus.archive.FindingMarkers;
-import io.orderbus.archive.FindingMarkers.Marker;
-import io.orderbus.archive.RangeCheck.Depth;
-import io.orderbus.archive.RangeCheck.Inconclusive;
-import io.orderbus.archive.RangeCheck.Outcome;
-import io.orderbus.archive.RangeCheck.Passed;
-import io.orderbus.archive.RangeCheck.Unreadable;
+import io.orderbus.archive.read.FindingMarkers;
+import io.orderbus.archive.read.FindingMarkers.Marker;
+import io.orderbus.archive.read.RangeCheck.Depth;
+import io.orderbus.archive.read.RangeCheck.Inconclusive;
+import io.orderbus.archive.read.RangeCheck.Outcome;
+import io.orderbus.archive.read.RangeCheck.Passed;
+import io.orderbus.archive.read.RangeCheck.Unreadable;
+import io.orderbus.archive.stream.Archive;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.health.ReportedProblem;

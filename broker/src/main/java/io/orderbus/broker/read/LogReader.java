@@ -1,8 +1,8 @@
 package io.orderbus.broker.read;
 
 import io.netty.buffer.ByteBuf;
-import io.orderbus.archive.Archive;
-import io.orderbus.archive.OffsetRange;
+import io.orderbus.archive.read.OffsetRange;
+import io.orderbus.archive.stream.Archive;
 import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.StreamLog;
 import io.orderbus.broker.targets.Target;

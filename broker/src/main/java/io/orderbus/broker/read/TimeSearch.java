@@ -1,6 +1,6 @@
 package io.orderbus.broker.read;
 
-import io.orderbus.archive.OffsetRange;
+import io.orderbus.archive.read.OffsetRange;
 import io.orderbus.protocol.log.Checkpoint;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.LogPosition;

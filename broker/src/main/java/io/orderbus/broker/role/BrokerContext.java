@@ -1,9 +1,9 @@
 package io.orderbus.broker.role;
 
-import io.orderbus.archive.Archive;
-import io.orderbus.archive.BucketGate;
 import io.orderbus.archive.bundle.BundleUnpacker;
 import io.orderbus.archive.bundle.BundleWriter;
+import io.orderbus.archive.identity.BucketGate;
+import io.orderbus.archive.stream.Archive;
 import io.orderbus.broker.history.UnreadableHistory;
 import io.orderbus.broker.log.TailCache;
 import io.orderbus.broker.primary.StandbyMonitor;

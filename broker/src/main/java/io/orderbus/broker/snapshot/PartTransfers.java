@@ -1,7 +1,7 @@
 package io.orderbus.broker.snapshot;
 
 import io.netty.buffer.ByteBuf;
-import io.orderbus.archive.SnapshotArchive;
+import io.orderbus.archive.stream.SnapshotArchive;
 import io.orderbus.protocol.log.SnapshotPart;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;

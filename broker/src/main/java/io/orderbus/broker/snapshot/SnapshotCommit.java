@@ -1,7 +1,7 @@
 package io.orderbus.broker.snapshot;
 
-import io.orderbus.archive.SnapshotArchive;
 import io.orderbus.archive.SnapshotObjects.Marker;
+import io.orderbus.archive.stream.SnapshotArchive;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.log.LogPosition;

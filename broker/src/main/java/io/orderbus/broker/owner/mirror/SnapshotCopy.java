@@ -1,7 +1,7 @@
 package io.orderbus.broker.owner.mirror;
 
 import io.netty.buffer.ByteBuf;
-import io.orderbus.archive.SnapshotArchive;
+import io.orderbus.archive.stream.SnapshotArchive;
 import io.orderbus.broker.primary.PrimaryCluster;
 import io.orderbus.broker.primary.StandbyMonitor;
 import io.orderbus.broker.role.StreamContext;

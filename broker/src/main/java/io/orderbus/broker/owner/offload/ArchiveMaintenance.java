@@ -1,8 +1,8 @@
 package io.orderbus.broker.owner.offload;
 
-import io.orderbus.archive.ExpirySweeper;
 import io.orderbus.archive.RefreshInterval;
 import io.orderbus.archive.StreamDescriptor;
+import io.orderbus.archive.stream.ExpirySweeper;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.log.LogPosition;

@@ -1,7 +1,7 @@
 package io.orderbus.broker.owner.offload;
 
 import io.orderbus.archive.RefreshInterval;
-import io.orderbus.archive.RenewalRequest;
+import io.orderbus.archive.renewal.RenewalRequest;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.node.TickClock;
 import io.orderbus.protocol.log.LogPosition;

@@ -1,6 +1,6 @@
 package io.orderbus.broker.owner.offload;
 
-import io.orderbus.archive.ArchiveUpload;
+import io.orderbus.archive.stream.ArchiveUpload;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.node.background.WorkClass;

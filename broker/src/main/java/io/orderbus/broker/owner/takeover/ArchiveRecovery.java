@@ -1,7 +1,7 @@
 package io.orderbus.broker.owner.takeover;
 
-import io.orderbus.archive.Archive;
 import io.orderbus.archive.StreamDescriptor;
+import io.orderbus.archive.stream.Archive;
 import io.orderbus.broker.log.Continuation;
 import io.orderbus.broker.owner.proposal.ChangeProposer;
 import io.orderbus.broker.role.StreamContext;

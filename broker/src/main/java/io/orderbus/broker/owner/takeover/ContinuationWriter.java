@@ -2,8 +2,8 @@ package io.orderbus.broker.owner.takeover;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
-import io.orderbus.archive.Archive;
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.stream.Archive;
 import io.orderbus.broker.log.Continuation;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.Entry;

@@ -1,8 +1,8 @@
 package io.orderbus.broker.owner.takeover;
 
 import io.netty.buffer.ByteBuf;
-import io.orderbus.archive.ArchiveUpload;
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.stream.ArchiveUpload;
 import io.orderbus.broker.owner.offload.BucketRecorder;
 import io.orderbus.broker.owner.offload.UploadBufferPolicy;
 import io.orderbus.broker.owner.proposal.ChangeProposer;

@@ -1,8 +1,8 @@
 package io.orderbus.broker.owner.takeover;
 
 import io.orderbus.archive.StreamDescriptor;
-import io.orderbus.archive.WatermarkWriter;
 import io.orderbus.archive.coverage.Coverage;
+import io.orderbus.archive.stream.WatermarkWriter;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.GetWatermark;

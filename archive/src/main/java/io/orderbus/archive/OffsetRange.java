@@ -1,4 +1,0 @@
-package io.orderbus.archive;
-
-/** The offsets from {@code startOffset} to {@code endOffset}, exclusive. */
-public record OffsetRange(long startOffset, long endOffset) {}

@@ -1,0 +1,4 @@
+package io.orderbus.archive.read;
+
+/** The offsets from {@code startOffset} to {@code endOffset}, exclusive. */
+public record OffsetRange(long startOffset, long endOffset) {}
