@@ -88,6 +88,7 @@ final class NettyNetwork implements Network {
     }
     Channel channel = driver.createServerChannel();
     channel.config().setOption(ChannelOption.SO_REUSEADDR, true);
+    channel.config().setRecvByteBufAllocator(new AcceptQueue.AcceptLimit());
     channel.pipeline().addLast(new Acceptor(handler));
     // On the loop's thread, both operations are complete when they return.
     eventLoop.register(channel).syncUninterruptibly();
@@ -152,6 +153,7 @@ final class NettyNetwork implements Network {
 
   private final class Acceptor extends ChannelInboundHandlerAdapter {
     private final ConnectionHandler handler;
+    private final AcceptQueue queue = new AcceptQueue(eventLoop, this::startConnection);
 
     Acceptor(ConnectionHandler handler) {
       this.handler = handler;
@@ -159,7 +161,15 @@ final class NettyNetwork implements Network {
 
     @Override
     public void channelRead(ChannelHandlerContext context, Object accepted) {
-      Channel channel = (Channel) accepted;
+      queue.addChannel((Channel) accepted);
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+      queue.closeChannels();
+    }
+
+    private void startConnection(Channel channel) {
       NettyConnection connection = createConnection(handler, /* outbound= */ false);
       try {
         attachSocket(connection, channel);

@@ -16,6 +16,9 @@ import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.netty.RecordingHandler.Closed;
 import io.orderbus.transport.netty.RecordingHandler.Writable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.Socket;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,6 +26,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -277,6 +281,52 @@ class ConnectionTest extends LoopbackTestBase {
         });
 
     assertThat(outputBytesAtRead.get()).isGreaterThan(answerBytes);
+  }
+
+  @Test
+  void greetsTheNewestOfManyWaitingConnectionsFirst() throws Exception {
+    Address address = server.listen(LONG_TIMEOUT, serverHandler);
+    List<Socket> sockets = new CopyOnWriteArrayList<>();
+    var greetedFlags = new CompletableFuture<List<Boolean>>();
+    try {
+      server.runOnLoop(
+          () -> {
+            IntStream.range(0, 100).forEach(index -> sockets.add(connectSocket(address)));
+            reportFirstGreetings(sockets, greetedFlags);
+          });
+
+      assertThat(greetedFlags.get()).startsWith(false).endsWith(true);
+      await().until(() -> sockets.stream().allMatch(ConnectionTest::hasInput));
+    } finally {
+      for (Socket socket : sockets) {
+        socket.close();
+      }
+    }
+  }
+
+  private void reportFirstGreetings(List<Socket> sockets, CompletableFuture<List<Boolean>> result) {
+    List<Boolean> flags = sockets.stream().map(ConnectionTest::hasInput).toList();
+    if (flags.contains(true)) {
+      result.complete(flags);
+    } else {
+      server.eventLoop.execute(() -> reportFirstGreetings(sockets, result));
+    }
+  }
+
+  private static Socket connectSocket(Address address) {
+    try {
+      return new Socket(address.host(), address.port());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static boolean hasInput(Socket socket) {
+    try {
+      return socket.getInputStream().available() > 0;
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   @Test
