@@ -134,3 +134,6 @@ No limit, timing, workload or seed changed.
 
 `PeakRecoveryTest.ownersSendHealedZoneNoCopies` is new. Its first version cut the zone for 2 s, and failed: the simulation does not scale the budget of background work, so the owners sent the whole backlog from their caches.
 It now cuts for 5 s like its neighbor, with the same limit, and fails without the change.
+## The faults during a fence and a failback
+
+Their first version created new injectors for each phase. Those forgot the earlier damage, so seeds 11, 36 and 48 of `--clusters 2` destroyed both identity files of one disk, which the fault model excludes. All phases now share the injectors. No check has changed.

@@ -1,6 +1,6 @@
 # A standby cluster in a second region
 
-[docs/standby.md](../docs/standby.md) describes what is built. This entry has the reasons, and the design of the rest.
+[docs/standby.md](../docs/standby.md) describes what is built. This entry has the reasons.
 
 ## The problem
 
@@ -41,9 +41,9 @@ Findings on the way:
 | Question | Chosen, and why |
 |---|---|
 | One change for all streams, or a mark that each owner acts on? | A mark. A loss that starts in any state of a stream needs special cases for an empty chain. A serving mirror already ends its generation for the primary's origins, so the promotion is the same proposal. |
-| Where is the mark? | In a tombstone, like the skipped ids after a loss of metadata. It needs no new field in `MetadataUpdate`. The terms below should replace it. |
+| Where is the mark? | At first in a tombstone, like the skipped ids after a loss of metadata. It needed no new field in `MetadataUpdate`. The term has replaced it. |
 | The outcome of a missing write | `DATA_LOST` for every epoch of the old primary. An epoch's summary does not say whether the cut has ended it, and a false "rejected" makes a gateway send an order twice. The price is that a true rejection becomes `DATA_LOST` too. |
-| Positions below the cut | They fail too, because a position names its incarnation. The lineage below would let them continue. |
+| Positions below the cut | They fail too, because a promotion changes the history id. To let them continue, a position would need the id of its last origin. |
 | A running primary | A broker that it has answered within 2 s refuses. That catches the wrong address and the forgotten step, and proves nothing in a partition. |
 
 A second model's review found that [a promotion waited for a target that was down](bugs/promotion-waits-for-target.md), and reproduced that [an abandoned restart misled `restore`](bugs/abandoned-restart-misleads-restore.md).
@@ -54,29 +54,41 @@ A second model's review found that [a promotion waited for a target that was dow
 The code is safe from that, because an origin is a change of the metadata that requires a mirror, and the model now has it as a rule.
 Two rules that I expected to need have no counterexample within the bounds: a tie-break between equal terms, and a fence before the promotion's origin. Both stay, without a negative case.
 
-## Design of the rest
+`spec/survey.pml` models the survey of a promotion. It found nothing, and each of its four rules has a counterexample.
 
-**Terms.** A cluster has a term: the number of changes of the primary, and the incarnation that is to be the primary. A standby adopts the term of a primary that it follows. It is cluster-wide state, like the feature level.
+## Decisions for the switchover
 
-**Switchover.** It adds no origin, so generations, epochs and open producers continue.
+The first design, before any code, moved each stream by itself, let the operator promote if the standby never answered, and needed the key `primary` in both files. None of the three survived.
 
-1. The primary commits the next term with its peer's incarnation, and gives every stream a `Mirror` and the next epoch. Each takeover fences the old owner, and its end is then final.
-2. The standby reads that offer. A mirror whose feed comes from such an epoch, and which has committed up to its status, proposes to drop its `Mirror`, with the next epoch. The controllers accept an offer's term once.
-3. The old primary needs the key `primary` too, and is now a standby that lacks nothing. If step 2 never happens, the operator promotes either cluster.
+| Question | Options | Chosen, and why |
+|---|---|---|
+| What changes roles? | Each stream when it is ready; the cluster at once | The cluster. A half-moved cluster would be primary and standby together, so creations, positions and clients would each need a state for it. The price is that the slowest stream sets the stall. |
+| A stream never becomes ready | Wait for the operator; the old primary times out; the standby cancels | The standby cancels after 3 s without progress. Only its controllers can exclude an acceptance: without `RESUME_NEEDS_CANCELLATION`, the model has two writers after 22 states. |
+| Where is the command given? | At the primary; at the standby | At the standby, like a promotion. It names the successor without a registry of standbys, and it can send its brokers' addresses, so the old primary needs no new file and no restart. |
+| Who fences? | The old primary reads its peer; the promoted cluster tells it | The promoted one tells it, since the old one may not know any address. Its dials are slow (up to 5 s apart for each link), because the region can be gone for good. |
+| How does a client wait for the other region? | Close and redial; keep the connection idle | Idle. Thousands of clients would repeat TLS handshakes forever, and the move would wait for one at 60 ms. The standby's announcement on that connection is what moves the client. |
+| What does a position name? | The incarnation; the lineage; a history id | A history id. With the lineage, an accepted loss in one cluster and a promotion of the other both have generation 1, with different records. |
+| Retention | Count all records as new; carry the marks | Carry them. Otherwise a daily switchover would keep a retention of a week from ever expiring anything. |
 
-Clients need three changes. They must accept both incarnations, so the handshake and `ReaderPosition` need a *lineage*: the first primary's incarnation, which `Mirror` already records.
-A mirror must suspend producer sessions, so that the client tries the other region. And the new owner must restart the session timers, as after any takeover.
+Findings on the way:
 
-**The old primary returns.** Brokers of both clusters keep reading their peer's metadata. One that sees a primary with a higher term proposes to fence its own cluster: every stream gets a `Mirror` and the next epoch, and no feed.
-A client remembers the highest term that it has seen, and refuses a lower one. Until they meet, both primaries acknowledge writes at the same offsets, in different generations.
+- **The random runs found a stale answer** in 2 of the first 60 seeds. A restarted client listed both regions, reached only the standby, and took itself for a reader of the standby: it got end offset 1241 where 2478 was known.
+  A standby now announces its peer's addresses, and a client that lists one of them never uses it. Other names for the same brokers defeat that, which the manual says.
+- **A broker and its stream's owner can know different terms.** So a primary's broker turns a mirror's refusal or end offset into `UNAVAILABLE`.
+- **The rig's first lag was wrong.** It counted from an order's scheduled send, so it included the switchover's stall: a p99 of 989 ms. It now counts from the acknowledgement, which is what a promotion can lose.
 
-**Failback.** A promotion must skip the stream ids that the old primary may have assigned, which it does not yet. Each origin needs a random id, which a mirror copies, since a promotion and a loss can have the same end (`ORIGIN_HAS_IDENTITY`). A position then needs that id instead of the generation's number.
-The common history ends at the first origin that either side lacks. A command exports the records after it, and only then allows the truncation. To truncate, the owner uploads the entries from the last object boundary up to that end,
-because an origin ignores an object that passes it, and proposes the peer's origins with that watermark. The same steps repair a standby that has diverged. The hard part is a cluster with an origin of its own to remove: its objects are in the index range that the peer's generation uses.
-So they must be deleted, and the deletion confirmed, before the feed starts, or the new origin must skip a multiple of 2^40 that depends on the term.
+## Decisions for the failback
 
-**Renewal.** A mirror has no retention marks, so `SnapshotRenewal` would copy all its objects. It needs the primary's marks before a standby's bucket can have an expiry rule.
+| Question | Options | Chosen, and why |
+|---|---|---|
+| How is a stream cut? | Rewind to a checkpoint, and copy from there; take the peer's origin at once | The origin. After a rewind, the objects of the discarded entries would still be in the stream's index range, where a takeover or a read would accept them. |
+| The old primary's own origins | Delete their objects first; let the promotion skip their indexes | The skip, which also fixes [the late descriptor](bugs/abandoned-restart-misleads-restore.md). No deletion has to be confirmed, and a late put changes nothing. |
+| When does the history id change? | At the command; after the last cut | After the last cut, with a new epoch. Until then a position of the peer could name a discarded record. |
+| A snapshot beyond the cut | Delete it; ignore it by the origin | Both. Its manifest can arrive late, so `restore` compares each snapshot with the origins. |
 
-**Measured only in the simulation,** at 400 records/s and a round trip of 60 ms: a lag of 30 to 100 ms, and a promotion of 48 idle streams within 30 s.
+**Not built.** A failback refuses a cluster that lacks entries before the cut, or has deleted a stream that its peer has, and it does not repair a diverged standby. It cannot copy a snapshot whose id it had made obsolete.
+A mirror keeps no current retention marks, so `SnapshotRenewal` would copy all its objects, and a standby's bucket can have no expiry rule.
 
-**Not measured:** lag and the primary's latency at half the venue's peak. That needs a second region in the rig. I expect a feed to cost its owner as much as one more unfiltered reader.
+## Measurements
+
+One run of `workloads/region-change.yaml` at a quarter of its rate, with TLS and emulated disks on a busy machine, rejected none of 200,377 orders. Its longest stall was 990 ms, a switchover took at most 1.2 s, the promotion 8.5 s from the cut, and the fence 0.7 s.

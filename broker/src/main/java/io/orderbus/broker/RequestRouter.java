@@ -105,6 +105,11 @@ final class RequestRouter {
       case TestPath test -> pathMonitor.handleTestRequest(test, callback);
       case ProbeLink probe ->
           pathMonitor.handleProbeRequest(connection.getPeer().nodeId(), probe, callback);
+      case Command.RequestFailback failback ->
+          broker
+              .standby()
+              .getTerms()
+              .requestFailback(broker.config().clusterId(), failback, callback);
       case ListBatches list -> callback.accept(listBatches(list));
       case LookupStream lookup -> lookUpStream(lookup, callback);
       case TargetCommand command -> throw MalformedDataException.createUnexpected(command);

@@ -387,8 +387,11 @@ final class StreamRegistry {
   }
 
   private static boolean hasEnded(BrokerStream stream, StreamMetadata metadata) {
+    StreamMetadata known = stream.getContext().getMetadata();
     return metadata.isDeleted()
-        || metadata.getGeneration() != stream.getContext().getMetadata().getGeneration();
+        || metadata.getGeneration() != known.getGeneration()
+        // A failback can replace an origin.
+        || (!known.isLossAccepted() && !metadata.getOrigins().equals(known.getOrigins()));
   }
 
   private boolean isBrokerSuspect(String brokerId) {

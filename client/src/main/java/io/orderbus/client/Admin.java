@@ -141,6 +141,25 @@ public interface Admin {
   CompletableFuture<Void> switchOverAsync();
 
   /**
+   * Returns what {@link #failBack} would discard. The client must have only the addresses of the
+   * old primary. Fails with {@code PRECONDITION_FAILED} unless that is fenced, or if it needs a
+   * full copy.
+   */
+  List<UnreplicatedRecords> listUnreplicatedRecords();
+
+  CompletableFuture<List<UnreplicatedRecords>> listUnreplicatedRecordsAsync();
+
+  /**
+   * Makes a fenced cluster the standby of the promoted one. <b>It discards its unreplicated
+   * records</b>, so read them first. After {@code UNAVAILABLE}, call it again.
+   *
+   * @param exported the result of {@link #listUnreplicatedRecords}
+   */
+  void failBack(List<UnreplicatedRecords> exported);
+
+  CompletableFuture<Void> failBackAsync(List<UnreplicatedRecords> exported);
+
+  /**
    * Moves the work of a broker or target to other nodes, and keeps it away across restarts. Returns
    * at once; {@link #getClusterStatus} shows the progress. Fails with {@code PRECONDITION_FAILED}
    * unless two zones have another active node of the same role.

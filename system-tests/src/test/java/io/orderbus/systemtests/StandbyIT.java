@@ -72,7 +72,10 @@ class StandbyIT {
     primary.runClient("admin", "", "cluster", "switchover").assertSuccess();
     standby.waitForStatus("HEALTHY", "[standby]");
 
+    standby.killServers();
+    primary.produceRecords("lost\n").assertSuccess();
     primary.killServers();
+    standby.startNodes();
     standby.waitForStatus("DEGRADED", "[standby_lagging] orders");
     assertThat(standby.consumeRecords(3)).isEqualTo("1\n2\n3\n");
 
@@ -84,6 +87,18 @@ class StandbyIT {
         .containsPattern("orders +1 +3\\n");
     standby.produceRecords("4\n").assertSuccess();
     assertThat(standby.consumeRecords(4)).isEqualTo("1\n2\n3\n4\n");
+
+    primary.startNodes();
+    primary.waitForStatus("part of a fenced cluster");
+    Path export = directory.resolve("lost.jsonl");
+    primary
+        .runClient("admin", "", "cluster", "failback", "--force", "--export=" + export)
+        .assertSuccess();
+    assertThat(Files.readAllLines(export))
+        .singleElement()
+        .asString()
+        .contains("\"stream\":\"orders\"", "\"offset\":3", "\"producer\":\"gateway\"", "lost");
+    assertThat(primary.consumeRecords(4)).isEqualTo("1\n2\n3\n4\n");
   }
 
   private Path getVenue() {
@@ -136,6 +151,10 @@ class StandbyIT {
               "object-store",
               "--listen=127.0.0.1:" + (basePort + OBJECT_STORE_PORT_OFFSET),
               "--directory=" + directory.resolve(nodePrefix + "objects")));
+      startNodes();
+    }
+
+    void startNodes() {
       for (String role : List.of("controller", "storage", "broker")) {
         for (String zone : List.of("a", "b", "c")) {
           nodes.add(
@@ -152,6 +171,9 @@ class StandbyIT {
 
     void killServers() {
       nodes.forEach(node -> node.process().destroyForcibly());
+      nodes.forEach(node -> node.process().onExit().join());
+      servers.removeAll(nodes);
+      nodes.clear();
     }
 
     void waitForStatus(String... expectedTexts) {

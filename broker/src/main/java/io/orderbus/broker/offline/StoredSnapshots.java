@@ -107,6 +107,7 @@ final class StoredSnapshots {
             .collect(Collectors.toMap(Snapshot::getProducerName, Snapshot::getId, Math::max));
     return listManifests()
         .flatMap(manifest -> readManifest(manifest.key(), commitKeys).stream())
+        .filter(snapshot -> !snapshot.isDiscardedBy(stream.origins()))
         .filter(
             snapshot ->
                 snapshot.getId()

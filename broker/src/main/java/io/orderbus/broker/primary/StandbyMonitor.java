@@ -156,7 +156,7 @@ public final class StandbyMonitor {
               ReportedProblem.ofNode(
                   Kind.STANDBY_STOPPED,
                   "part of a fenced cluster: the other one was promoted. This one may have acknowledged records that the other lacks.",
-                  "Read those records from this cluster, and then replace it with an empty standby."));
+                  "To export those records and make it a standby, run here: orderbus cluster failback --export FILE"));
     }
   }
 

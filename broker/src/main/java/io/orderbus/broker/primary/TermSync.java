@@ -3,9 +3,11 @@ package io.orderbus.broker.primary;
 import io.orderbus.node.ControllerClient;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.message.Command.AdminCommand;
+import io.orderbus.protocol.message.Command.AdvanceFailback;
 import io.orderbus.protocol.message.Command.EndHandover;
 import io.orderbus.protocol.message.Command.JoinPrimary;
 import io.orderbus.protocol.message.Command.ReportPeerTerm;
+import io.orderbus.protocol.message.Command.RequestFailback;
 import io.orderbus.protocol.message.Command.RequestSwitchover;
 import io.orderbus.protocol.message.Command.StartHandover;
 import io.orderbus.protocol.message.ErrorCode;
@@ -20,6 +22,7 @@ import io.orderbus.transport.EventLoop;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 
 /**
@@ -87,6 +90,36 @@ public final class TermSync {
                   result instanceof Failure
                       ? result
                       : Failure.createUnavailable("the switchover is in progress")));
+    }
+  }
+
+  /** Makes one attempt. The client repeats it while the result is {@code UNAVAILABLE}. */
+  public void requestFailback(
+      String clusterId, RequestFailback request, Consumer<Result> callback) {
+    ClusterTerm term = metadata.getTerm();
+    ClusterTerm peerTerm = peer.getMetadata().getTerm();
+    if (term.role() != ClusterRole.FENCED) {
+      callback.accept(
+          term.role() == ClusterRole.STANDBY && !request.isDryRun()
+              ? new Result.Done()
+              : createRefusal(
+                  "this cluster is not fenced: use only the addresses of the old primary, after the promoted cluster has reached it"));
+      return;
+    }
+    if (!peer.isAnswering() || !peerTerm.isPrimary() || peerTerm.number() != term.number()) {
+      callback.accept(Failure.createUnavailable("the broker does not reach the primary"));
+      return;
+    }
+    var plan = new FailbackPlan(clusterId, metadata, peer.getMetadata());
+    if (plan.findObstacle().isPresent()) {
+      callback.accept(plan.findObstacle().get());
+    } else if (request.isDryRun()) {
+      callback.accept(new Result.RangesListed(plan.getRanges()));
+    } else if (!Set.copyOf(request.exportedRanges()).containsAll(plan.getRanges())) {
+      callback.accept(createRefusal("the exported ranges lack some unreplicated records"));
+    } else {
+      controllers.call(
+          new AdvanceFailback(term.number(), peerTerm.historyId(), plan.getCuts()), callback);
     }
   }
 

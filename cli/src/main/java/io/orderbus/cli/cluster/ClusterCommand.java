@@ -7,7 +7,7 @@ import picocli.CommandLine.Command;
 
 @Command(
     name = "cluster",
-    description = "Set up, inspect, upgrade and promote a cluster.",
+    description = "Set up, inspect, and upgrade a cluster, and change its role.",
     subcommands = {
       InitCommand.class,
       CheckCommand.class,
@@ -16,6 +16,7 @@ import picocli.CommandLine.Command;
       FinalizeUpgradeCommand.class,
       SwitchoverCommand.class,
       PromoteCommand.class,
+      FailbackCommand.class,
     },
     footer = "%nExample:%n  ./orderbus cluster status --local /tmp/bus")
 public final class ClusterCommand {}

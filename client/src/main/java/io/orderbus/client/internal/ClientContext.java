@@ -121,15 +121,15 @@ final class ClientContext {
   }
 
   private void handleSelectionChange(boolean isOtherCluster, boolean isOtherHistory) {
-    routes.handleSelectionChange(isOtherHistory);
-    sessions.resumeAllTicks();
-    if (isOtherHistory) {
-      // The producers and readers end before a broker of that history can answer them.
-      sessions.handleTick(eventLoop.getTimeNanos());
-    }
     if (isOtherCluster) {
+      routes.forgetVersions();
+      sessions.resumeAllTicks();
       sessions.getQuota().clearQuota();
       operations.failClusterOperations();
+    }
+    if (isOtherHistory) {
+      // The producers and readers end before a broker of that history can answer them.
+      sessions.tickAllParticipants(eventLoop.getTimeNanos());
     }
   }
 

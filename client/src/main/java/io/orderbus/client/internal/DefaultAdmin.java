@@ -5,12 +5,14 @@ import io.orderbus.client.ClusterDescription;
 import io.orderbus.client.ClusterStatus;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.StreamDescription;
+import io.orderbus.client.UnreplicatedRecords;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.InspectCluster.Requirement;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.UnreplicatedRange;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -302,6 +304,48 @@ final class DefaultAdmin implements Admin {
                 new Command.InspectCluster(0, Requirement.LEADER),
                 Result.ClusterInspected.class,
                 inspected -> requestSwitchover(operation, inspected.report())));
+  }
+
+  @Override
+  public List<UnreplicatedRecords> listUnreplicatedRecords() {
+    return operations.awaitResult(this::listUnreplicatedRecordsAsync);
+  }
+
+  @Override
+  public CompletableFuture<List<UnreplicatedRecords>> listUnreplicatedRecordsAsync() {
+    return operations.submitToCluster(
+        operation ->
+            operation.call(
+                context.getBrokers()::getBrokers,
+                new Command.RequestFailback(List.of(), /* isDryRun= */ true),
+                Result.RangesListed.class,
+                listed ->
+                    operation.complete(
+                        listed.ranges().stream()
+                            .map(
+                                range ->
+                                    new UnreplicatedRecords(
+                                        range.streamName(), range.streamId(), range.startOffset()))
+                            .toList())));
+  }
+
+  @Override
+  public void failBack(List<UnreplicatedRecords> exported) {
+    operations.awaitResult(() -> failBackAsync(exported));
+  }
+
+  @Override
+  public CompletableFuture<Void> failBackAsync(List<UnreplicatedRecords> exported) {
+    List<UnreplicatedRange> ranges =
+        exported.stream()
+            .map(
+                records ->
+                    new UnreplicatedRange(
+                        records.streamId(), records.streamName(), records.startOffset()))
+            .toList();
+    return operations.submitToCluster(
+        operation ->
+            executeCommand(operation, new Command.RequestFailback(ranges, /* isDryRun= */ false)));
   }
 
   /** A standby that is behind would stall the appends, and then cancel the switchover. */

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,8 @@ final class Route {
   private final BrokerPool pool;
   private final RouteChanges changes;
   private final IntSupplier routeCount;
+  private final LongSupplier currentHistoryId;
+  private final long historyId;
   private final Command.LookupStream lookup;
   private final int streamId;
   private final int generation;
@@ -65,6 +68,7 @@ final class Route {
       BrokerPool pool,
       RouteChanges changes,
       IntSupplier routeCount,
+      LongSupplier currentHistoryId,
       Command.LookupStream lookup,
       Result.StreamRoute result) {
     this.eventLoop = eventLoop;
@@ -73,6 +77,8 @@ final class Route {
     this.metadataVersion = result.metadataVersion();
     this.lastUseNanos = eventLoop.getTimeNanos();
     this.routeCount = routeCount;
+    this.currentHistoryId = currentHistoryId;
+    this.historyId = currentHistoryId.getAsLong();
     this.lookup = lookup;
     this.streamId = result.streamId();
     this.generation = result.generation();
@@ -128,21 +134,18 @@ final class Route {
 
   /** Returns null while the stream continues. */
   @Nullable End findEnd() {
+    if (end == null && historyId != currentHistoryId.getAsLong()) {
+      end =
+          new End(
+              Code.DATA_LOST,
+              "stream \"%s\" continues after a promotion, a failback or a standby's accepted loss, so its offsets can name other records"
+                  .formatted(lookup.name()));
+    }
     return end;
   }
 
   void markDeleted() {
     end = new End(Code.STREAM_NOT_FOUND, "stream \"%s\" was deleted".formatted(lookup.name()));
-  }
-
-  void markHistoryEnded() {
-    if (end == null) {
-      end =
-          new End(
-              Code.DATA_LOST,
-              "stream \"%s\" continues after a promotion or a standby's accepted loss, so its offsets can name other records"
-                  .formatted(lookup.name()));
-    }
   }
 
   /** Makes a refresh due, at a cluster that has other brokers and metadata versions. */
@@ -163,7 +166,7 @@ final class Route {
         end =
             new End(
                 Code.DATA_LOST,
-                "stream \"%s\" was restored, or an operator has accepted a loss of its records"
+                "stream \"%s\" was restored, or an operator has accepted a loss of its records, as a promotion or a failback does"
                     .formatted(lookup.name()));
       } else if (route.streamId() == streamId) {
         brokers = pool.rankBrokers(route.brokers());

@@ -89,7 +89,8 @@ final class RouteTable {
           if (route == null || route.findEnd() != null) {
             // A refresh ignores a stale result.
             var refresh = new Command.LookupStream(streamName, zone, /* allowsStale= */ true);
-            route = new Route(eventLoop, brokers, changes, routes::size, refresh, result);
+            route =
+                new Route(eventLoop, brokers, changes, routes::size, historyId, refresh, result);
             Optional.ofNullable(routes.put(streamName, route)).ifPresent(changes::removeRoute);
             changes.addRoute(route);
           }
@@ -103,10 +104,10 @@ final class RouteTable {
         });
   }
 
-  /** The client now uses another cluster, or its cluster has started another history. */
-  void handleSelectionChange(boolean isOtherHistory) {
+  /** Call it when the client has moved to another cluster. */
+  void forgetVersions() {
     changes.forgetVersions();
-    routes.values().forEach(isOtherHistory ? Route::markHistoryEnded : Route::forgetVersions);
+    routes.values().forEach(Route::forgetVersions);
   }
 
   /** Drops unused routes, whose number would lengthen the delays of every failover. */

@@ -184,6 +184,14 @@ final class SessionTable {
     participants.handleTick(nowNanos);
   }
 
+  /** Gives each participant a tick now, also a dormant one. */
+  void tickAllParticipants(long nowNanos) {
+    for (Participant participant : participants.listParticipants()) {
+      resumeTicks(participant);
+      participant.handleTick(nowNanos);
+    }
+  }
+
   void handleLinkChange(BrokerLink broker) {
     for (Participant participant : participants.listParticipants()) {
       participant.handleLinkChange(broker);

@@ -11,6 +11,7 @@ import io.orderbus.protocol.message.StreamChange.EndGeneration;
 import io.orderbus.protocol.message.StreamChange.FollowSnapshots;
 import io.orderbus.protocol.message.StreamChange.MirrorChange;
 import io.orderbus.protocol.message.StreamChange.RestartMirror;
+import io.orderbus.protocol.message.StreamChange.TruncateMirror;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
@@ -26,6 +27,7 @@ import io.orderbus.protocol.metadata.StreamAttribute.PreferredZone;
 import io.orderbus.protocol.metadata.StreamAttribute.RetainedStart;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import io.orderbus.protocol.metadata.StreamAttribute.Snapshots;
+import io.orderbus.protocol.metadata.StreamAttribute.Truncation;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import java.util.Optional;
@@ -101,6 +103,7 @@ final class MirrorTransitions {
     return SnapshotTransitions.abortUploads(stream, version)
         .withoutAttribute(Mirror.class, version)
         .withoutAttribute(ConfirmedHandover.class, version)
+        .withoutAttribute(Truncation.class, version)
         .withAttribute(
             new Retention(retention.maxAgeMillis(), retention.clockMillis(), marks), version);
   }
@@ -154,9 +157,34 @@ final class MirrorTransitions {
               metadata.getTerm().isPrimary()
                   ? promoteStream(metadata.getTerm(), stream, end, version)
                   : endGeneration(stream, end, skipCount, historyId, version));
+      case TruncateMirror() ->
+          stream
+              .findPendingTruncation()
+              .filter(_ -> metadata.getTerm().role() == ClusterRole.FENCED)
+              .map(truncation -> truncateMirror(stream, truncation, version));
       case ConfirmHandover confirmation ->
           confirmHandover(metadata.getTerm(), stream, confirmation, version);
     };
+  }
+
+  /** The stream has not caught up yet, so it may restart at the primary's retained start. */
+  private static StreamMetadata truncateMirror(
+      StreamMetadata stream, Truncation truncation, long version) {
+    LogPosition end = truncation.getEnd();
+    Snapshots old = stream.getSnapshots();
+    List<Snapshot> kept =
+        old.committed().stream()
+            .filter(snapshot -> !snapshot.isDiscardedBy(truncation.origins()))
+            .toList();
+    StreamMetadata truncated =
+        SnapshotTransitions.withSnapshots(
+                stream, new Snapshots(old.lastSnapshotId(), List.of(), kept), version)
+            .withLog(List.of(), end.index() - 1, end.offset(), version)
+            .withNextEpoch(stream.ownerId(), stream.ownerBootId(), version)
+            .withoutAttribute(StreamAttribute.Gap.class, version)
+            .withAttribute(new Origins(truncation.origins()), version)
+            .withAttribute(getMirror(stream).withPhase(Phase.COPYING), version);
+    return RetentionTransitions.dropMarksAboveWatermark(truncated, version);
   }
 
   private static Optional<StreamMetadata> confirmHandover(

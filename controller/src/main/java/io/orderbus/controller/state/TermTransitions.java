@@ -1,6 +1,7 @@
 package io.orderbus.controller.state;
 
 import io.orderbus.controller.state.Decision.PutTerm;
+import io.orderbus.protocol.message.Command.AdvanceFailback;
 import io.orderbus.protocol.message.Command.EndHandover;
 import io.orderbus.protocol.message.Command.JoinPrimary;
 import io.orderbus.protocol.message.Command.PromoteStandby;
@@ -12,6 +13,9 @@ import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.ClusterTerm.Transition;
+import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.StreamAttribute.Deleting;
+import io.orderbus.protocol.metadata.StreamAttribute.Truncation;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import java.util.Optional;
@@ -48,6 +52,7 @@ record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStrea
               .orElse(Decision.DONE);
       case StartHandover start -> startHandover(term, start);
       case EndHandover end -> endHandover(term, end);
+      case AdvanceFailback failback -> advanceFailback(term, failback);
       case PromoteStandby promote -> promoteStandby(term, promote);
     };
   }
@@ -141,6 +146,60 @@ record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStrea
         List.of());
   }
 
+  /**
+   * The cluster keeps its history id until no stream has an unreplicated record. The next epoch
+   * then keeps the new records from each broker that has not announced the new id.
+   */
+  private Decision advanceFailback(ClusterTerm term, AdvanceFailback command) {
+    if (term.role() != ClusterRole.FENCED || term.number() != command.termNumber()) {
+      return term.role() == ClusterRole.STANDBY
+          ? Decision.DONE
+          : Decision.createFailure(ErrorCode.UNAVAILABLE, "the cluster's term has changed");
+    }
+    List<StreamMetadata> cutStreams =
+        command.cuts().stream()
+            .flatMap(
+                cut ->
+                    metadata
+                        .findStream(cut.streamId())
+                        .filter(
+                            stream ->
+                                !stream.isDeleting()
+                                    && stream.findAttribute(Truncation.class).isEmpty())
+                        .map(stream -> orderCut(stream, cut.origins()))
+                        .stream())
+            .toList();
+    if (!cutStreams.isEmpty()) {
+      return new PutTerm(term.withRole(term.number(), term.role(), version), cutStreams);
+    }
+    for (StreamMetadata stream : metadata.getStreams()) {
+      if (stream.isDeleting() || stream.findPendingTruncation().isPresent()) {
+        return Decision.createFailure(
+            ErrorCode.UNAVAILABLE,
+            "the failback has yet to truncate or delete stream \"%s\"".formatted(stream.name()));
+      }
+    }
+    return new PutTerm(
+        term.withRole(term.number(), ClusterRole.STANDBY, version)
+            .withHistoryId(command.historyId()),
+        metadata.getStreams().stream()
+            .map(stream -> stream.withoutAttribute(Truncation.class, version))
+            .map(this::grantNextEpoch)
+            .toList());
+  }
+
+  private StreamMetadata orderCut(StreamMetadata stream, List<Origin> origins) {
+    return origins.isEmpty()
+        ? stream
+            .withNextEpoch("", 0, version)
+            .withAttribute(new Deleting(/* deleteObjects= */ true), version)
+        : stream.withAttribute(new Truncation(origins), version);
+  }
+
+  private StreamMetadata grantNextEpoch(StreamMetadata stream) {
+    return stream.withNextEpoch(stream.ownerId(), stream.ownerBootId(), version);
+  }
+
   private Decision changeRole(ClusterTerm term, ClusterTerm next) {
     if (term.isPrimary() == next.isPrimary()) {
       return new PutTerm(next, List.of());
@@ -152,7 +211,7 @@ record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStrea
         metadata.getStreams().stream()
             .filter(stream -> !stream.isDeleting())
             .map(stream -> change.apply(stream, version))
-            .map(stream -> stream.withNextEpoch(stream.ownerId(), stream.ownerBootId(), version))
+            .map(this::grantNextEpoch)
             .toList());
   }
 }

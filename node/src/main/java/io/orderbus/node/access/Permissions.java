@@ -47,9 +47,10 @@ public final class Permissions {
       case ClientCommands.SetQuota _, ClientCommands.DisconnectClient _ -> Right.ADMINISTER_CLUSTER;
       case ClientCommands.ListQuotas _, ClientCommands.ListClients _ -> Right.MONITOR;
       case ClientCommands.ChargeQuotas _ -> Sender.BROKER;
-      case Command.RequestSwitchover _ -> Right.ADMINISTER_CLUSTER;
+      case Command.RequestSwitchover _, Command.RequestFailback _ -> Right.ADMINISTER_CLUSTER;
       case Command.PutMirror _, Command.DeleteMirror _ -> Sender.BROKER;
       case Command.JoinPrimary _, Command.ReportPeerTerm _ -> Sender.BROKER;
+      case Command.AdvanceFailback _ -> Sender.BROKER;
       case Command.StartHandover _, Command.EndHandover _ -> Sender.BROKER;
       case Command.SkipExpiredRecords skip -> new RightById(Action.ADMINISTER, skip.streamId());
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());

@@ -8,6 +8,7 @@ import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.NodeMode;
+import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
@@ -703,4 +704,27 @@ public sealed interface Command {
   @Since(4)
   @TypeId(252)
   record RequestSwitchover(long baseVersion) implements Command {}
+
+  /**
+   * Makes a fenced cluster a standby, and discards its unreplicated records. Its broker answers
+   * with {@code UNAVAILABLE} until that is complete.
+   *
+   * @param exportedRanges must include all those records
+   * @param isDryRun if set, nothing changes, and the result is {@link Result.RangesListed}
+   */
+  @Since(4)
+  @TypeId(253)
+  record RequestFailback(List<UnreplicatedRange> exportedRanges, boolean isDryRun)
+      implements Command {}
+
+  /**
+   * From a fenced cluster's broker: orders the {@code cuts}, and makes the cluster a standby with
+   * the peer's {@code historyId} once they are complete. Requires the term {@code termNumber}.
+   */
+  @Since(4)
+  @TypeId(254)
+  record AdvanceFailback(long termNumber, long historyId, List<Cut> cuts) implements TermCommand {
+    /** A stream's new origins. Without any, the peer lacks the stream, so it is deleted. */
+    public record Cut(int streamId, List<Origin> origins) {}
+  }
 }

@@ -306,6 +306,11 @@ public sealed interface Result {
   @TypeId(115)
   record PathReported(PathStatus pathStatus) implements Result {}
 
+  /** What a failback would discard. A range can be empty. */
+  @Since(4)
+  @TypeId(248)
+  record RangesListed(List<UnreplicatedRange> ranges) implements Result {}
+
   /** The cluster has {@code featureLevel}, which no node exceeds. */
   @Since(4)
   @TypeId(240)

@@ -192,6 +192,14 @@ public sealed interface StreamChange {
   record ConfirmHandover(long termNumber, long settingsVersion, StreamAttribute.Retention retention)
       implements MirrorChange {}
 
+  /**
+   * Applies the stream's pending truncation, like an {@link AssessLoss}. The object store has all
+   * entries before its end, in objects that do not pass it.
+   */
+  @Since(4)
+  @TypeId(249)
+  record TruncateMirror() implements MirrorChange {}
+
   /** Adds the primary's new snapshots as uploads, and removes what it has removed. */
   @Since(4)
   @TypeId(245)

@@ -38,6 +38,16 @@ public record Origin(
     return new Origin(newClusterId, end, skipCount, historyId);
   }
 
+  /** Returns the length of the common prefix. The two can be in different buckets. */
+  public static int countCommon(List<Origin> first, List<Origin> second) {
+    int count = 0;
+    while (count < Math.min(first.size(), second.size())
+        && first.get(count).withClusterId(second.get(count).clusterId).equals(second.get(count))) {
+      count++;
+    }
+    return count;
+  }
+
   /** Returns the sum of the skip counts, which orders the generations of a stream. */
   public static int countSkips(List<Origin> origins) {
     return origins.stream().mapToInt(Origin::skipCount).sum();

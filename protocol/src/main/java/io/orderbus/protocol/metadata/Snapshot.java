@@ -1,6 +1,7 @@
 package io.orderbus.protocol.metadata;
 
 import io.orderbus.protocol.log.SnapshotPart;
+import java.util.List;
 
 /**
  * An application's committed snapshot, whose parts are in the object store.
@@ -27,5 +28,16 @@ public record Snapshot(SnapshotUpload upload, String clusterId, long sizeBytes, 
     long remainingBytes = sizeBytes - (long) partIndex * SnapshotPart.MAX_PAYLOAD_BYTES;
     return SnapshotPart.HEADER_BYTES
         + (int) Math.min(remainingBytes, SnapshotPart.MAX_PAYLOAD_BYTES);
+  }
+
+  /**
+   * Returns whether it reflects records that one of {@code origins} has removed from the stream.
+   */
+  public boolean isDiscardedBy(List<Origin> origins) {
+    return origins.stream()
+        .anyMatch(
+            origin ->
+                upload.instanceEpoch() < origin.getNextStart().index()
+                    && !upload.isCoveredBy(origin.end()));
   }
 }

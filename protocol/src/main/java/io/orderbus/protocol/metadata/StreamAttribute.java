@@ -240,6 +240,18 @@ public sealed interface StreamAttribute {
     }
   }
 
+  /**
+   * The failback of a fenced cluster gives the mirror these origins, and discards its entries from
+   * the last one's end on. An operator has exported their records.
+   */
+  @Since(4)
+  @TypeId(250)
+  record Truncation(List<Origin> origins) implements StreamAttribute {
+    public LogPosition getEnd() {
+      return origins.get(origins.size() - 1).end();
+    }
+  }
+
   /** The mirror has all that its primary had when that offered the term {@code termNumber}. */
   @Since(4)
   @TypeId(249)

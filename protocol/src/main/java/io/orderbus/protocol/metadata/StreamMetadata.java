@@ -219,6 +219,12 @@ public record StreamMetadata(
         && !isDeleting();
   }
 
+  /** Returns the truncation that a failback has ordered, until the stream has its origins. */
+  public Optional<StreamAttribute.Truncation> findPendingTruncation() {
+    return findAttribute(StreamAttribute.Truncation.class)
+        .filter(truncation -> !truncation.origins().equals(getOrigins()));
+  }
+
   /** Returns whether any segment of the chain has {@code targetId} as a member. */
   public boolean isStoredOn(String targetId) {
     return chain.stream()

@@ -4,6 +4,7 @@ import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusException;
 import io.orderbus.client.OrderbusException.Code;
 import io.orderbus.client.StreamDescription;
+import io.orderbus.client.UnreplicatedRecords;
 import io.orderbus.rig.environment.Polling;
 import io.orderbus.rig.history.RunHistory;
 import io.orderbus.rig.plan.StreamPlan;
@@ -199,6 +200,24 @@ public final class RegionOperator implements AutoCloseable {
       errors.accept("the old primary is not fenced after the heal");
     }
     recordMaximum("fence", getTimeNanos() - healNanos);
+    checkFailback(oldPrimary);
+  }
+
+  /** Each promoted stream has one new record, after its cut. */
+  private void checkFailback(Admin oldPrimary) {
+    long startNanos = getTimeNanos();
+    List<UnreplicatedRecords> cuts = oldPrimary.listUnreplicatedRecords();
+    oldPrimary.failBack(cuts);
+    for (String name : streamNames) {
+      long endOffset = standby.operator().getEndOffset(name);
+      if (cuts.stream()
+              .noneMatch(cut -> cut.streamName().equals(name) && cut.startOffset() == endOffset - 1)
+          || !Polling.waitUntil(
+              () -> primary.operator().getEndOffset(name) == endOffset, CHANGE_TIMEOUT)) {
+        errors.accept("the failback of %s does not end at offset=%d".formatted(name, endOffset));
+      }
+    }
+    recordMaximum("failback", getTimeNanos() - startNanos);
   }
 
   private void checkLagLimit(String figureName, long nanos) {

@@ -63,18 +63,12 @@ final class PromotionCheck {
       selectWrites(stream, cutOffset)
           .forEach(write -> verifyOutcome(client, stream, write, cutOffset));
     }
-    verifyFence();
   }
 
   /** Lets the clusters meet during further faults. */
-  private void verifyFence() {
-    var faults = new RegionFaults(regions, sampler);
-    faults.replaceLinkFault();
+  void verifyFence(RegionFaults faults) {
     cut.cancel();
-    regions.primary.runFor(Duration.ofSeconds(sampler.drawInt(1, 3)));
-    faults.healLink();
-    faults.healClusters();
-    faults.correctAllClocks();
+    faults.repeatFaults(Duration.ofSeconds(sampler.drawInt(1, 3)));
     regions.waitForRole(regions.primary, ClusterRole.FENCED);
     assertThat(regions.primary.getMetadata().getStreams()).allMatch(StreamMetadata::isMirror);
     assertThat(regions.standby.getMetadata().getTerm().role()).isEqualTo(ClusterRole.PROMOTED);

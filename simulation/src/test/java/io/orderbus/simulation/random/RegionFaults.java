@@ -5,9 +5,11 @@ import io.orderbus.simulation.cluster.NetworkFaults;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.standby.Regions;
 import io.orderbus.transport.Cancellable;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 
 /** Overlapping faults in two clusters, and on the link between them. */
 final class RegionFaults {
@@ -15,6 +17,7 @@ final class RegionFaults {
   private final Sampler sampler;
   private final List<FaultInjector> injectors = new ArrayList<>();
   private final List<FaultSchedule> schedules = new ArrayList<>();
+  private final List<Supplier<FaultSchedule>> scheduleFactories = new ArrayList<>();
   private Cancellable linkFault = Cancellable.NONE;
   private Cancellable linkTimer = Cancellable.NONE;
 
@@ -24,9 +27,25 @@ final class RegionFaults {
     this.sampler = sampler;
     for (SimulatedCluster cluster : List.of(regions.primary, regions.standby)) {
       List<Host> hosts = cluster.getHosts().stream().filter(Host::isRunning).toList();
-      injectors.add(new FaultInjector(cluster, sampler, hosts));
-      schedules.add(new FaultSchedule(cluster, sampler, injectors.getLast(), hosts));
+      var injector = new FaultInjector(cluster, sampler, hosts);
+      injectors.add(injector);
+      scheduleFactories.add(() -> new FaultSchedule(cluster, sampler, injector, hosts));
+      schedules.add(scheduleFactories.getLast().get());
     }
+  }
+
+  /**
+   * Runs all kinds of faults again for {@code duration}, and heals them. The injectors stay, since
+   * they keep the damage of the disks within the fault model.
+   */
+  void repeatFaults(Duration duration) {
+    schedules.clear();
+    scheduleFactories.forEach(factory -> schedules.add(factory.get()));
+    replaceLinkFault();
+    regions.primary.runFor(duration);
+    healLink();
+    healClusters();
+    correctAllClocks();
   }
 
   /** Draws a fault of the link, and then the next ones until {@link #healLink}. */

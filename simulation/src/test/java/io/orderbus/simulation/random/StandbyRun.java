@@ -33,6 +33,7 @@ final class StandbyRun {
   private final SimulatedCluster primary;
   private final Workload workload;
   private final Regions regions;
+  private final boolean hasRetention;
   private final List<RecordingReader> standbyReaders = new ArrayList<>();
 
   private StandbyRun(long seed) {
@@ -41,7 +42,8 @@ final class StandbyRun {
     LOG.info("seed={}, {}", seed, primary.getConfig());
     primary.getNetwork().setHighWatermarkBytes(sampler.drawLogUniform(16 << 10, 256 << 10));
     workload = new Workload(primary, sampler);
-    if (sampler.drawBoolean(RETENTION_PROBABILITY)) {
+    hasRetention = sampler.drawBoolean(RETENTION_PROBABILITY);
+    if (hasRetention) {
       new RetentionWorkload(primary, sampler, workload.getClients()).start();
     }
     primary.runFor(Duration.ofNanos(sampler.drawNanos(10, 6000)));
@@ -84,6 +86,11 @@ final class StandbyRun {
     primary.verifyHistories();
     faults.correctAllClocks();
     promotion.ifPresentOrElse(PromotionCheck::verifyPromotion, this::verifyStandby);
+    promotion.ifPresent(check -> check.verifyFence(faults));
+    // The checks of a retention follow one history, and the cut can expire in the old primary.
+    if (promotion.isPresent() && !hasRetention) {
+      new FailbackCheck(regions, sampler).verifyFailback(faults);
+    }
     return new RandomRun.Summary(
         /* traceHash= */ 0,
         primary.getTimeNanos(),

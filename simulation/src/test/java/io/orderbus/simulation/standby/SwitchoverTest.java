@@ -110,6 +110,21 @@ final class SwitchoverTest {
   }
 
   @Test
+  void dormantProducerContinuesInItsEpoch() {
+    producer.stopLoad();
+    east.runFor(Duration.ofSeconds(10));
+    regions.switchOver(west);
+    east.runFor(Duration.ofSeconds(90));
+
+    Write write = producer.append(1, 100);
+
+    east.verifyHistories();
+    assertThat(write.getAckNanos()).isNotEqualTo(Write.NONE);
+    assertThat(write.getWriteId().producerEpoch())
+        .isEqualTo(producer.getWrites().getFirst().getWriteId().producerEpoch());
+  }
+
+  @Test
   void cancelsIfStandbyCannotStoreTheLastRecords() {
     CompletableFuture<Void> switchover = regions.startSwitchover(west);
     regions.waitForRole(east, ClusterRole.HANDING_OVER);

@@ -3,7 +3,6 @@ package io.orderbus.broker.owner.mirror;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamMetadata;
-import java.util.List;
 import java.util.Optional;
 
 /**
@@ -15,16 +14,8 @@ import java.util.Optional;
  */
 record HistoryComparison(StreamMetadata mirror, StreamMetadata source, LogPosition next) {
   boolean hasDiverged() {
-    List<Origin> origins = mirror.getOrigins();
-    List<Origin> sourceOrigins = source.getOrigins();
-    for (int index = 0; index < origins.size(); index++) {
-      if (index == sourceOrigins.size()
-          || !origins
-              .get(index)
-              .withClusterId(sourceOrigins.get(index).clusterId())
-              .equals(sourceOrigins.get(index))) {
-        return true;
-      }
+    if (Origin.countCommon(mirror.getOrigins(), source.getOrigins()) < mirror.getOrigins().size()) {
+      return true;
     }
     return findOriginEnd()
         .filter(end -> next.index() >= end.index() && !next.equals(end))

@@ -34,6 +34,7 @@ final class MirrorSnapshots {
   private final Map<Long, SnapshotCopy> copiesById = new TreeMap<>();
 
   private @Nullable SnapshotCopy runningCopy;
+  private Optional<Snapshot> obsoleteSnapshot = Optional.empty();
   private long lastStartedId;
   private long retryNanos;
 
@@ -49,6 +50,7 @@ final class MirrorSnapshots {
     if (source.getSnapshots().lastSnapshotId() == 0) {
       return;
     }
+    obsoleteSnapshot = findObsoleteSnapshot(source);
     if (!local.followPrimary(source.getSnapshots()).equals(local)) {
       proposer.propose(new FollowSnapshots(source.getSnapshots()));
     }
@@ -73,18 +75,27 @@ final class MirrorSnapshots {
   /** Returns whether the mirror has exactly the snapshots of {@code source}, and its last id. */
   boolean hasAllOf(StreamMetadata source) {
     Snapshots local = stream.getMetadata().getSnapshots();
-    return !hasUploads() && local.followPrimary(source.getSnapshots()).equals(local);
+    return !hasUploads()
+        && obsoleteSnapshot.isEmpty()
+        && local.followPrimary(source.getSnapshots()).equals(local);
   }
 
+  /** Returns whether a snapshot is being copied, or cannot be. */
   boolean hasCopies() {
-    return !copiesById.isEmpty();
+    return !copiesById.isEmpty() || obsoleteSnapshot.isPresent();
   }
 
   /** Returns why a snapshot has not been copied for longer than the permitted lag. */
   Optional<String> findLastingFailure() {
     return copiesById.values().stream()
         .flatMap(copy -> copy.findLastingFailure().stream())
-        .findFirst();
+        .findFirst()
+        .or(
+            () ->
+                obsoleteSnapshot.map(
+                    snapshot ->
+                        "this cluster had replaced or deleted the snapshot of %s before its failback, so the primary must store a new one"
+                            .formatted(snapshot.getProducerName())));
   }
 
   void cancel() {
@@ -92,6 +103,22 @@ final class MirrorSnapshots {
     if (runningCopy != null) {
       runningCopy.cancel();
     }
+  }
+
+  /** An id that was obsolete in this cluster never returns, since a delayed sweep can delete it. */
+  private Optional<Snapshot> findObsoleteSnapshot(StreamMetadata source) {
+    Snapshots local = stream.getMetadata().getSnapshots();
+    return source.getSnapshots().committed().stream()
+        .filter(snapshot -> local.isObsolete(snapshot.getId()))
+        .filter(
+            snapshot ->
+                source.getOrigins().stream()
+                    .anyMatch(
+                        origin ->
+                            origin.isPromotion()
+                                && snapshot.upload().instanceEpoch()
+                                    < origin.getNextStart().index()))
+        .findFirst();
   }
 
   /** A snapshot of a later generation has a producer epoch that the mirror's own could precede. */

@@ -50,6 +50,8 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
   /** Once it exists, this owner appends nothing more. */
   private @Nullable MirrorRestart restart;
 
+  private @Nullable MirrorTruncation truncation;
+
   /** The feed's history continues this log only up to here. */
   private long feedEndIndex;
 
@@ -110,6 +112,8 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     StreamMetadata source = primary.findStream(stream.getStreamId()).orElse(null);
     if (stream.broker().metadata().getTerm().role() == ClusterRole.PROMOTED) {
       completePromotion();
+    } else if (stream.getMetadata().findPendingTruncation().isPresent()) {
+      truncateLog(stream.getMetadata().findPendingTruncation().get().getEnd());
     } else if (source == null) {
       stopFeed(
           primary.hasMetadata() && primary.isFollowed()
@@ -135,6 +139,9 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
     stopFeed("");
     if (restart != null) {
       restart.cancel();
+    }
+    if (truncation != null) {
+      truncation.cancel();
     }
     monitor.removeMember(stream.getStreamId());
   }
@@ -252,6 +259,15 @@ public final class MirrorWriter implements Feed.Listener, StandbyMonitor.Member 
         && !metadata.hasConfirmedHandover(termNumber)) {
       proposer.propose(
           new ConfirmHandover(termNumber, source.version(), offload.selectRetention(source)));
+    }
+  }
+
+  private void truncateLog(LogPosition end) {
+    if (truncation == null && end.index() <= log.getCommitIndex() + 1) {
+      truncation = new MirrorTruncation(stream, proposer, end);
+    }
+    if (truncation != null) {
+      truncation.update();
     }
   }
 
