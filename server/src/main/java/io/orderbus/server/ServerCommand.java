@@ -127,7 +127,7 @@ abstract class ServerCommand implements Callable<Void> {
         SchedulerCalls.find()
             .map(
                 calls ->
-                    new ThreadScheduling(calls, runtime.invokeAndWait(calls::getCurrentThreadId)));
+                    new ThreadScheduling(calls, role, runtime.invokeOnEachThread(calls::getCurrentThreadId)));
     Network network = security.createNetwork(runtime, config.getIdleTimeout());
     Supplier<Node> starter =
         () -> runtime.invokeAndWait(() -> nodeStarter.startNode(network, security));
@@ -155,7 +155,7 @@ abstract class ServerCommand implements Callable<Void> {
     CompletableFuture<?> prepared =
         role == Role.CONTROLLER ? CompletableFuture.completedFuture(null) : warmedUp;
     httpPort.ifPresent(server -> server.serveNode(config, role, loop, node, prepared));
-    scheduling.ifPresent(threads -> threads.startUpdating(role != Role.CONTROLLER));
+    scheduling.ifPresent(ThreadScheduling::startUpdating);
     security.reportToStatus(loop, node);
     NodeProblems.Source configProblems =
         sink ->
@@ -224,7 +224,7 @@ abstract class ServerCommand implements Callable<Void> {
         ? NettyRuntime.Options.DEFAULT
         : new NettyRuntime.Options(
             MAX_POLL_TIME,
-            ThreadScheduling.countSocketThreads(Runtime.getRuntime().availableProcessors()));
+            CoreLayout.countSocketThreads(Runtime.getRuntime().availableProcessors()));
   }
 
   private static ReportedProblem createConfigProblem(String error) {

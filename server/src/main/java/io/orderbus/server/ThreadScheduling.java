@@ -1,11 +1,13 @@
 package io.orderbus.server;
 
+import io.orderbus.protocol.metadata.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -17,8 +19,8 @@ import java.util.regex.Pattern;
  * Keeps Linux from queueing the append path behind a thread that runs for milliseconds. Those
  * background threads get a lower priority, and may not use the first core of the process. All
  * others get a short time slice, with which they preempt when they wake. If the operator has
- * assigned three cores to the process, a loaded append path is pinned to the first. See
- * journal/background-threads.md.
+ * assigned cores to the process, its loaded event loop and socket threads are pinned as {@link
+ * CoreLayout} says. See journal/background-threads.md.
  */
 final class ThreadScheduling {
   private static final Pattern COMPILER_NAMES = Pattern.compile("C[12] Compiler.*");
@@ -41,15 +43,6 @@ final class ThreadScheduling {
    */
   private static final int TRANSFER_NICE_VALUE = 5;
 
-  /** With fewer, the background threads need the first core too. */
-  private static final int MIN_CORE_COUNT = 3;
-
-  /** With more, a loaded loop polls, and so keeps its core. A pinned loop does not poll. */
-  private static final int MAX_ASSIGNED_CORE_COUNT = 3;
-
-  /** The event loop is the limit beyond these. */
-  private static final int MAX_SOCKET_THREAD_COUNT = 4;
-
   private static final int MIN_NICE_VALUE = -20;
   private static final long SHORT_SLICE_NANOS = 200_000;
   private static final long UPDATE_INTERVAL_MILLIS = 100;
@@ -57,41 +50,32 @@ final class ThreadScheduling {
   private static final Path THREAD_DIRECTORY = Path.of("/proc/self/task");
 
   private final SchedulerCalls scheduler;
-  private final String loopThreadId;
+  private final Role role;
+  private final List<Integer> ioThreadIds;
   private final Set<String> knownThreadIds = new HashSet<>();
-  private BitSet processCores = new BitSet();
-  private boolean pinned;
+  private CoreLayout layout = new CoreLayout(new BitSet(), false, new BitSet());
 
-  ThreadScheduling(SchedulerCalls scheduler, int loopThreadId) {
+  /**
+   * @param ioThreadIds those of the event loop, and then of its socket threads
+   */
+  ThreadScheduling(SchedulerCalls scheduler, Role role, List<Integer> ioThreadIds) {
     this.scheduler = scheduler;
-    this.loopThreadId = Integer.toString(loopThreadId);
+    this.role = role;
+    this.ioThreadIds = List.copyOf(ioThreadIds);
   }
 
-  /**
-   * Returns how many socket threads a broker or target with {@code coreCount} cores gets. They
-   * leave one core to the loop and one to the background. With three cores, a socket thread starves
-   * the uploads; see journal/socket-thread.md.
-   */
-  static int countSocketThreads(int coreCount) {
-    return coreCount <= MAX_ASSIGNED_CORE_COUNT
-        ? 0
-        : Math.min(coreCount - 2, MAX_SOCKET_THREAD_COUNT);
-  }
-
-  /**
-   * Updates the threads periodically, since the JVM starts some on demand.
-   *
-   * @param isOnAppendPath whether the loop may be pinned
-   */
-  void startUpdating(boolean isOnAppendPath) {
-    var policy = new PinningPolicy(new PinningPolicy.Sample(System.nanoTime(), 0, 0));
-    long maxCoreCount = Math.min(MAX_ASSIGNED_CORE_COUNT, countMachineCores() - 1);
+  /** Updates the threads periodically, since the JVM starts some on demand. */
+  void startUpdating() {
+    var firstSample = new PinningPolicy.Sample(System.nanoTime(), 0, 0);
+    List<PinningPolicy> policies =
+        ioThreadIds.stream().map(_ -> new PinningPolicy(firstSample)).toList();
+    long machineCoreCount = countMachineCores();
     Runnable update =
         () ->
             updateThreads(
-                isOnAppendPath
-                    && processCores.cardinality() <= maxCoreCount
-                    && sampleLoop().map(policy::shouldPin).orElse(false));
+                role != Role.CONTROLLER && scheduler.getCores(PROCESS_ID).cardinality() < machineCoreCount
+                    ? selectPinnedThreads(policies)
+                    : new BitSet());
     var _ =
         Executors.newSingleThreadScheduledExecutor(
                 Thread.ofPlatform().name("thread-scheduling").daemon().factory())
@@ -110,11 +94,11 @@ final class ThreadScheduling {
         .forEach(id -> scheduler.setPriority(Integer.parseInt(id), COMPILER_NICE_VALUE, 0));
   }
 
-  void updateThreads(boolean pinsAppendPath) {
-    BitSet cores = scheduler.getCores(PROCESS_ID);
-    if (!cores.equals(processCores) || pinned != pinsAppendPath) {
-      processCores = cores;
-      pinned = pinsAppendPath;
+  /** {@code pinnedNumbers} are indexes in the list of I/O threads. */
+  void updateThreads(BitSet pinnedNumbers) {
+    var next = new CoreLayout(scheduler.getCores(PROCESS_ID), role == Role.STORAGE, pinnedNumbers);
+    if (!next.equals(layout)) {
+      layout = next;
       knownThreadIds.clear();
     }
     Set<String> threadIds = listThreadIds();
@@ -139,27 +123,31 @@ final class ThreadScheduling {
     if (id != PROCESS_ID) {
       scheduler.setCores(
           id,
-          selectCores(
-              isBackground || name.startsWith(COLLECTOR_NAME_PREFIX),
-              pinned && (threadId.equals(loopThreadId) || name.equals(WAL_WRITER_NAME))));
+          isBackground || name.startsWith(COLLECTOR_NAME_PREFIX)
+              ? layout.getBackgroundCores()
+              : selectForegroundCores(id, name));
     }
   }
 
-  private BitSet selectCores(boolean avoidsFirstCore, boolean isPinned) {
-    BitSet cores = (BitSet) processCores.clone();
-    if (cores.cardinality() >= MIN_CORE_COUNT) {
-      int firstCore = cores.nextSetBit(0);
-      if (avoidsFirstCore) {
-        cores.clear(firstCore);
-      } else if (isPinned) {
-        cores.clear(firstCore + 1, cores.length());
-      }
+  private BitSet selectForegroundCores(int threadId, String name) {
+    if (ioThreadIds.contains(threadId)) {
+      return layout.getIoThreadCores(ioThreadIds.indexOf(threadId));
     }
-    return cores;
+    return name.equals(WAL_WRITER_NAME) ? layout.getWalWriterCores() : layout.cores();
   }
 
-  private Optional<PinningPolicy.Sample> sampleLoop() {
-    return readFile(THREAD_DIRECTORY.resolve(loopThreadId, "schedstat"))
+  private BitSet selectPinnedThreads(List<PinningPolicy> policies) {
+    BitSet numbers = new BitSet();
+    for (int number = 0; number < policies.size(); number++) {
+      numbers.set(
+          number,
+          sampleThread(ioThreadIds.get(number)).map(policies.get(number)::shouldPin).orElse(false));
+    }
+    return numbers;
+  }
+
+  private static Optional<PinningPolicy.Sample> sampleThread(int threadId) {
+    return readFile(THREAD_DIRECTORY.resolve(Integer.toString(threadId), "schedstat"))
         .map(line -> line.split(" ", -1))
         .map(
             fields ->

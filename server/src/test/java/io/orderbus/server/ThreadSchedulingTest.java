@@ -2,11 +2,13 @@ package io.orderbus.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.protocol.metadata.Role;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.BitSet;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.Executors;
@@ -66,7 +68,7 @@ class ThreadSchedulingTest {
   @Test
   void lowersPriorityOfThreadsThatAWarmUpStarts() throws Exception {
     SchedulerCalls calls = SchedulerCalls.find().orElseThrow();
-    var scheduling = new ThreadScheduling(calls, calls.getCurrentThreadId());
+    var scheduling = createScheduling(calls);
 
     Scheduling child =
         callOnThread(
@@ -86,14 +88,31 @@ class ThreadSchedulingTest {
   void followsChangesOfTheCpuset() {
     CpusetCalls calls = new CpusetCalls();
     int loopThreadId = calls.getCurrentThreadId();
-    var scheduling = new ThreadScheduling(calls, loopThreadId);
+    var scheduling = createScheduling(calls);
 
     for (long cpuset : new long[] {0b00111, 0b11100, 0b11111, 0b00011, 0b00110}) {
       calls.cpuset = cpuset;
-      scheduling.updateThreads(false);
+      scheduling.updateThreads(new BitSet());
 
       assertThat(calls.getCores(loopThreadId)).isEqualTo(BitSet.valueOf(new long[] {cpuset}));
     }
+  }
+
+  @Test
+  void pinsSocketThreadToSecondCore() {
+    CpusetCalls calls = new CpusetCalls();
+    calls.cpuset = 0b11110;
+    int threadId = calls.getCurrentThreadId();
+    var scheduling = new ThreadScheduling(calls, Role.BROKER, List.of(-1, threadId));
+
+    scheduling.updateThreads(BitSet.valueOf(new long[] {0b11}));
+
+    assertThat(calls.getCores(threadId)).hasToString("{2}");
+  }
+
+  /** Takes the calling thread for the event loop. */
+  private static ThreadScheduling createScheduling(SchedulerCalls calls) {
+    return new ThreadScheduling(calls, Role.BROKER, List.of(calls.getCurrentThreadId()));
   }
 
   private static Scheduling getSchedulingAfterUpdate(String threadName, boolean... pinnedStates)
@@ -102,9 +121,9 @@ class ThreadSchedulingTest {
         threadName,
         () -> {
           SchedulerCalls calls = SchedulerCalls.find().orElseThrow();
-          var scheduling = new ThreadScheduling(calls, calls.getCurrentThreadId());
+          var scheduling = createScheduling(calls);
           for (boolean pinned : pinnedStates) {
-            scheduling.updateThreads(pinned);
+            scheduling.updateThreads(BitSet.valueOf(new long[] {pinned ? 1 : 0}));
           }
           return readScheduling();
         });

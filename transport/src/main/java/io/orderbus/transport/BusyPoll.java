@@ -26,7 +26,8 @@ public final class BusyPoll {
   private long meanIdleNanos;
   private long intervalStartNanos = System.nanoTime();
   private long totalWaitNanos;
-  private boolean contended = hasFewCores();
+  private int coreCount = Runtime.getRuntime().availableProcessors();
+  private boolean contended = coreCount < MIN_CORE_COUNT;
 
   /** Polls for at most {@code maxPollNanos} at a time; 0 disables polling. */
   public BusyPoll(long maxPollNanos) {
@@ -39,7 +40,8 @@ public final class BusyPoll {
     long intervalNanos = idleStartNanos - intervalStartNanos;
     if (isLoaded() && intervalNanos >= CONTENTION_INTERVAL_NANOS) {
       long waitNanos = readWaitNanos() - totalWaitNanos;
-      contended = hasFewCores() || waitNanos > intervalNanos / 100 * MAX_WAIT_PERCENT;
+      updateCoreCount();
+      contended = coreCount < MIN_CORE_COUNT || waitNanos > intervalNanos / 100 * MAX_WAIT_PERCENT;
       totalWaitNanos += waitNanos;
       intervalStartNanos = idleStartNanos;
     }
@@ -71,9 +73,13 @@ public final class BusyPoll {
     return meanIdleNanos < maxPollNanos / 2;
   }
 
-  /** The affinity of a running process can change. */
-  private static boolean hasFewCores() {
-    return Runtime.getRuntime().availableProcessors() < MIN_CORE_COUNT;
+  /**
+   * The affinity of a running process can change. The JVM counts the cores of the calling thread,
+   * so a pinned thread keeps the last count of its process.
+   */
+  private void updateCoreCount() {
+    int count = Runtime.getRuntime().availableProcessors();
+    coreCount = count > 1 ? count : coreCount;
   }
 
   private long readWaitNanos() {

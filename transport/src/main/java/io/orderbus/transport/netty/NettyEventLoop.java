@@ -89,7 +89,7 @@ final class NettyEventLoop implements EventLoop {
     this.ioLoop = new IoLoop(threadName, driver);
     List<SocketThread> threads = new ArrayList<>(List.of(ioLoop));
     for (int number = 1; number <= options.socketThreadCount(); number++) {
-      String name = NettyRuntime.SOCKET_THREAD_PREFIX + number + "-" + threadName;
+      String name = "socket-" + number + "-" + threadName;
       threads.add(
           new SocketThread(
               name,

@@ -10,6 +10,7 @@ import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.tls.CredentialStore;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Consumer;
@@ -41,9 +42,6 @@ public final class NettyRuntime implements AutoCloseable {
       return new Options(maxPollTime, socketThreadCount, /* hasSmallBuffers= */ true);
     }
   }
-
-  /** Starts the name of each socket thread. */
-  public static final String SOCKET_THREAD_PREFIX = "socket-";
 
   private final NettyEventLoop eventLoop;
   private final SocketDriver driver;
@@ -152,6 +150,16 @@ public final class NettyRuntime implements AutoCloseable {
       throw new IllegalStateException("the event loop has stopped");
     }
     return result.join();
+  }
+
+  /**
+   * Runs {@code task} on the loop and then on each socket thread, from another thread, and returns
+   * the results in that order. Call it before {@link #close}.
+   */
+  public <T> List<T> invokeOnEachThread(Supplier<T> task) {
+    return eventLoop.getSocketThreads().getThreads().stream()
+        .map(thread -> CompletableFuture.supplyAsync(task, thread).join())
+        .toList();
   }
 
   /**

@@ -71,6 +71,11 @@ final class SocketThreads {
     return threads.get(index);
   }
 
+  /** Thread-safe. */
+  List<SocketThread> getThreads() {
+    return threads;
+  }
+
   boolean hasOtherThreads() {
     return threads.size() > 1;
   }
