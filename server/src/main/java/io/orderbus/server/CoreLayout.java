@@ -33,7 +33,8 @@ record CoreLayout(BitSet cores, boolean startsAtLastCore, BitSet pinnedNumbers) 
     int[] numbers = cores.stream().toArray();
     BitSet result = new BitSet();
     result.set(
-        numbers[threadNumber > 0 && startsAtLastCore ? numbers.length - threadNumber : threadNumber]);
+        numbers[
+            threadNumber > 0 && startsAtLastCore ? numbers.length - threadNumber : threadNumber]);
     return result;
   }
 

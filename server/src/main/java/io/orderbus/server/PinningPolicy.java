@@ -4,8 +4,8 @@ import io.orderbus.transport.Backoff;
 import java.time.Duration;
 
 /**
- * Decides whether a thread is pinned to one core. Another process may have chosen the same
- * core, so the thread is pinned only under load, and backs off if it then waits for that core.
+ * Decides whether a thread is pinned to one core. Another process may have chosen the same core, so
+ * the thread is pinned only under load, and backs off if it then waits for that core.
  */
 final class PinningPolicy {
   /** A thread's total time on a core and in a run queue, at {@code timeNanos}. */

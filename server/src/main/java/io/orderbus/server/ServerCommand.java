@@ -127,7 +127,8 @@ abstract class ServerCommand implements Callable<Void> {
         SchedulerCalls.find()
             .map(
                 calls ->
-                    new ThreadScheduling(calls, role, runtime.invokeOnEachThread(calls::getCurrentThreadId)));
+                    new ThreadScheduling(
+                        calls, role, runtime.invokeOnEachThread(calls::getCurrentThreadId)));
     Network network = security.createNetwork(runtime, config.getIdleTimeout());
     Supplier<Node> starter =
         () -> runtime.invokeAndWait(() -> nodeStarter.startNode(network, security));

@@ -73,7 +73,8 @@ final class ThreadScheduling {
     Runnable update =
         () ->
             updateThreads(
-                role != Role.CONTROLLER && scheduler.getCores(PROCESS_ID).cardinality() < machineCoreCount
+                role != Role.CONTROLLER
+                        && scheduler.getCores(PROCESS_ID).cardinality() < machineCoreCount
                     ? selectPinnedThreads(policies)
                     : new BitSet());
     var _ =

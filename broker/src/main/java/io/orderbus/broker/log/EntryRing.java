@@ -16,6 +16,9 @@ final class EntryRing {
   /** A new chunk is this fraction of the ring, and an entry at most this fraction of a chunk. */
   private static final int SIZE_DIVISOR = 8;
 
+  /** From this length, an entry is never packed, and is {@linkplain Entry#isShared shared}. */
+  private static final int MIN_SHARED_BYTES = MAX_CHUNK_BYTES / SIZE_DIVISOR;
+
   /** The heap memory of a slot, of which up to half are unused. */
   static final int SLOT_BYTES = 32;
 
@@ -83,6 +86,13 @@ final class EntryRing {
       doubleSlots();
     }
     int length = entry.getLength();
+    if (length >= MIN_SHARED_BYTES) {
+      int slot = getSlot(nextIndex++);
+      chunks[slot] = entry.copyForSharing(allocator).bytes();
+      ranges[slot] = length;
+      chunkBytes += length;
+      return;
+    }
     ByteBuf chunk = retainChunk(length);
     int slot = getSlot(nextIndex++);
     chunks[slot] = chunk;
@@ -137,7 +147,9 @@ final class EntryRing {
 
   private void releaseChunk(ByteBuf chunk) {
     int capacity = chunk.capacity();
-    chunkBytes -= chunk.release() ? capacity : 0;
+    // A socket or an upload can still hold a shared entry, and then accounts for it.
+    boolean isShared = chunk.isReadOnly();
+    chunkBytes -= chunk.release() || isShared ? capacity : 0;
   }
 
   /** Releases the chunk of a removed entry, unless its run continues at {@code neighborIndex}. */

@@ -84,6 +84,21 @@ final class EntryRingTest {
     removeAll();
   }
 
+  @Test
+  void stopsCountingARemovedEntryThatIsStillShared() {
+    addEntry(new SplittableRandom(1), 100_000);
+    byte[] expectedBytes = expectedEntries.getFirst();
+    Entry entry = ring.get(1);
+    entry.bytes().retain();
+
+    removeFirst();
+
+    assertThat(entry.isShared()).isTrue();
+    assertThat(ring.getMemoryBytes()).isZero();
+    assertThat(entry.bytes()).isEqualTo(Unpooled.wrappedBuffer(expectedBytes));
+    assertThat(entry.bytes().release()).isTrue();
+  }
+
   /** Returns mostly small lengths, some around the limit for packing, and a few above a chunk. */
   private static int drawLength(SplittableRandom random) {
     int permille = random.nextInt(1000);

@@ -128,6 +128,19 @@ public record Entry(ByteBuf bytes) {
         allocator.buffer(length, length).writeBytes(bytes, bytes.readerIndex(), length));
   }
 
+  /** Returns a copy that {@link #isShared}. The caller releases its bytes. */
+  public Entry copyForSharing(ByteBufAllocator allocator) {
+    return new Entry(copy(allocator).bytes.asReadOnly());
+  }
+
+  /**
+   * Returns whether the bytes never change, and have a buffer of their own. They may then be
+   * retained instead of copied, also for another thread.
+   */
+  public boolean isShared() {
+    return bytes.isReadOnly();
+  }
+
   public int getLength() {
     return bytes.readableBytes();
   }

@@ -216,7 +216,12 @@ public sealed interface ClientMessage extends Message {
 
   /** Broker to client: the next entry of a subscription. */
   @TypeId(20)
-  record Deliver(int subscriptionId, Entry entry) implements ClientMessage {}
+  record Deliver(int subscriptionId, Entry entry) implements ClientMessage, EntryMessage {
+    @Override
+    public Deliver withEntry(Entry newEntry) {
+      return new Deliver(subscriptionId, newEntry);
+    }
+  }
 
   /**
    * Broker to client: whether the broker receives the stream's new commits, and can fetch the

@@ -47,7 +47,13 @@ public sealed interface ReplicationMessage extends Message {
 
   /** Owner to follower: the next entry, which may be uncommitted. */
   @TypeId(34)
-  record Replicate(int streamId, int epoch, Entry entry) implements ReplicationMessage {}
+  record Replicate(int streamId, int epoch, Entry entry)
+      implements ReplicationMessage, EntryMessage {
+    @Override
+    public Replicate withEntry(Entry newEntry) {
+      return new Replicate(streamId, epoch, newEntry);
+    }
+  }
 
   /**
    * Owner to follower: entries up to {@code commitIndex} are committed.

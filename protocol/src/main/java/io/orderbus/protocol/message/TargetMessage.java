@@ -35,7 +35,8 @@ public sealed interface TargetMessage extends Message {
       long checkpointIndex,
       boolean soleSegment,
       Entry entry)
-      implements TargetMessage {
+      implements TargetMessage, EntryMessage {
+    @Override
     public StoreEntry withEntry(Entry newEntry) {
       return new StoreEntry(
           streamId,

@@ -3,10 +3,13 @@ package io.orderbus.transport.netty;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.log.Entry;
+import io.orderbus.protocol.message.EntryMessage;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.LinkMeter;
@@ -30,10 +33,13 @@ final class FrameWriter {
   /** One for each write in flight, and one to encode into. */
   private static final int MAX_SPARE_BUFFERS = 3;
 
+  private static final Entry EMPTY_ENTRY = new Entry(Unpooled.EMPTY_BUFFER);
+
   private final ByteBufAllocator allocator;
   private final Deque<ByteBuf> buffers = new ArrayDeque<>(2);
   private final Deque<ByteBuf> spareBuffers = new ArrayDeque<>(MAX_SPARE_BUFFERS);
   private int queuedBytes;
+  private boolean hasSharedEntry;
 
   FrameWriter(ByteBufAllocator allocator) {
     this.allocator = allocator;
@@ -70,6 +76,22 @@ final class FrameWriter {
     return added;
   }
 
+  /** Like {@link #addMessage}, but retains the message's entry, which must be shared. */
+  boolean addSharedEntry(Codec<Message> codec, EntryMessage message, int maxFrameBytes) {
+    int length = message.entry().getLength();
+    ByteBuf output = getOutput();
+    int start = output.writerIndex();
+    if (!addMessage(codec, message.withEntry(EMPTY_ENTRY), maxFrameBytes - length)) {
+      return false;
+    }
+    output.setInt(start, output.getInt(start) + length);
+    output.setInt(output.writerIndex() - Integer.BYTES, length);
+    buffers.addLast(message.entry().bytes().retainedSlice());
+    queuedBytes += length;
+    hasSharedEntry = true;
+    return true;
+  }
+
   void addKeepalive(boolean standby, LinkMeter.@Nullable Report report) {
     ByteBuf output = getOutput();
     int start = beginFrame(output, standby ? WireFormat.STANDBY : WireFormat.KEEPALIVE);
@@ -95,14 +117,21 @@ final class FrameWriter {
   /** Passes all queued frames, at least one, to {@code channel} for one gathering write. */
   ChannelFuture writeTo(Channel channel) {
     queuedBytes = 0;
-    while (buffers.size() > 1) {
+    while (!hasSharedEntry && buffers.size() > 1) {
       channel.write(buffers.removeFirst());
     }
     if (spareBuffers.size() == MAX_SPARE_BUFFERS) {
       spareBuffers.removeFirst().release();
     }
     spareBuffers.addLast(buffers.getFirst().retain());
-    return channel.writeAndFlush(buffers.removeFirst());
+    // TLS would allocate an output buffer for each write, however small.
+    ByteBuf frames =
+        hasSharedEntry
+            ? allocator.compositeDirectBuffer(buffers.size()).addComponents(true, buffers)
+            : buffers.getFirst();
+    buffers.clear();
+    hasSharedEntry = false;
+    return channel.writeAndFlush(frames);
   }
 
   void releaseSpareBuffers() {
@@ -117,11 +146,16 @@ final class FrameWriter {
       buffers.removeFirst().release();
     }
     queuedBytes = 0;
+    hasSharedEntry = false;
   }
 
   private ByteBuf getOutput() {
     ByteBuf output = buffers.peekLast();
-    if (output == null || output.writerIndex() >= FULL_BUFFER_BYTES) {
+    if (output != null && output.isReadOnly()) {
+      // The next frame probably has a shared entry too.
+      output = allocateBufferAfter(null);
+      buffers.addLast(output);
+    } else if (output == null || output.writerIndex() >= FULL_BUFFER_BYTES) {
       // The channel releases its reference once the socket has taken all bytes.
       if (!spareBuffers.isEmpty() && spareBuffers.getFirst().refCnt() == 1) {
         output = spareBuffers.removeFirst().clear();

@@ -1,6 +1,7 @@
 package io.orderbus.transport.netty;
 
 import io.orderbus.protocol.codec.Codec;
+import io.orderbus.protocol.message.EntryMessage;
 import io.orderbus.protocol.message.Message;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -59,7 +60,7 @@ final class SendQueue {
 
   /** Adds nothing and returns false if the frame would exceed {@code maxFrameBytes}. */
   boolean addMessage(Codec<Message> codec, Message message, int maxFrameBytes) {
-    if (!writer.addMessage(codec, message, maxFrameBytes)) {
+    if (!encodeMessage(codec, message, maxFrameBytes)) {
       return false;
     }
     hasSentSinceTick = true;
@@ -117,6 +118,17 @@ final class SendQueue {
   void release() {
     onSessionEnd = null;
     writer.release();
+  }
+
+  /** For its own sockets, the loop's copy is cheap, and brings the entry into its CPU cache. */
+  private boolean encodeMessage(Codec<Message> codec, Message message, int maxFrameBytes) {
+    if (socket != null
+        && !socket.getThread().inEventLoop()
+        && message instanceof EntryMessage entryMessage
+        && entryMessage.entry().isShared()) {
+      return writer.addSharedEntry(codec, entryMessage, maxFrameBytes);
+    }
+    return writer.addMessage(codec, message, maxFrameBytes);
   }
 
   private void writeFrames() {

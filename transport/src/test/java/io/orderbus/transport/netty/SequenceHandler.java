@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
+import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ClientMessage;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.transport.Connection;
@@ -11,7 +12,10 @@ import io.orderbus.transport.EventLoop;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 
-/** Sends numbered messages of many sizes as fast as it can, and checks those that it receives. */
+/**
+ * Sends numbered messages of many sizes as fast as it can, and checks those that it receives. Two
+ * of three have a shared entry.
+ */
 @SuppressWarnings("NonAtomicVolatileUpdate") // Only the loop writes.
 class SequenceHandler extends RecordingHandler {
   private final boolean sends;
@@ -46,13 +50,21 @@ class SequenceHandler extends RecordingHandler {
   }
 
   final void sendMessage(Connection connection) {
-    ByteBuf body = Unpooled.wrappedBuffer(new byte[getMessageBytes(sentCount)]);
-    connection.send(new ClientMessage.Append(body.setLong(0, sentCount++)));
+    int length = getMessageBytes(sentCount);
+    ByteBuf body = Unpooled.directBuffer(length).writeZero(length).setLong(0, sentCount++);
+    connection.send(
+        sentCount % 3 == 0
+            ? new ClientMessage.Append(body)
+            : new ClientMessage.Deliver(0, new Entry(body.asReadOnly())));
+    body.release();
   }
 
   @Override
   public void handleMessage(Connection connection, Message message) {
-    ByteBuf body = ((ClientMessage.Append) message).batches();
+    ByteBuf body =
+        message instanceof ClientMessage.Deliver deliver
+            ? deliver.entry().bytes()
+            : ((ClientMessage.Append) message).batches();
     assertThat(body.readableBytes()).isEqualTo(getMessageBytes(receivedCount));
     assertThat(body.getLong(body.readerIndex())).isEqualTo(receivedCount++);
     receivedBytes += body.readableBytes();

@@ -1,8 +1,6 @@
 package io.orderbus.broker.owner.offload;
 
 import io.netty.buffer.ByteBuf;
-import io.netty.buffer.ByteBufAllocator;
-import io.netty.buffer.Unpooled;
 import io.orderbus.archive.identity.OffloadConfirmation;
 import io.orderbus.archive.stream.ArchiveUpload;
 import io.orderbus.archive.stream.WatermarkWriter;
@@ -17,9 +15,7 @@ import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -46,8 +42,6 @@ final class Offloader {
     }
   }
 
-  private static final int CHUNK_BYTES = 128 << 10;
-
   /** The size of a large object, in full ones. It fits in a chunk of the download pool. */
   private static final int LARGE_OBJECT_FACTOR = 3;
 
@@ -55,15 +49,12 @@ final class Offloader {
   private final ChangeProposer proposer;
   private final ArchiveMaintenance maintenance;
   private final BackgroundScheduler scheduler;
-  private final ByteBufAllocator allocator;
+  private final ObjectBuilder builder;
   private final BackgroundScheduler.Task startTask = this::startObject;
   private final UploadBufferPolicy bufferPolicy;
 
   /** The objects after {@code storedEnd} in log order, without the one being built. */
   private final Deque<Upload> uploads = new ArrayDeque<>();
-
-  /** The object being built, in pooled chunks: one large buffer would stall on page faults. */
-  private final List<ByteBuf> chunks = new ArrayList<>();
 
   /**
    * A log that started at a checkpoint or a header does not know the checkpoints before it. So the
@@ -110,7 +101,7 @@ final class Offloader {
     this.proposer = proposer;
     this.scheduler = stream.broker().scheduler();
     this.bufferPolicy = new UploadBufferPolicy(stream);
-    this.allocator = stream.broker().eventLoop().getAllocator();
+    this.builder = new ObjectBuilder(stream.broker().eventLoop().getAllocator());
     StreamMetadata metadata = stream.getMetadata();
     confirmedEnd = new LogPosition(metadata.offloadedIndex() + 1, metadata.offloadedOffset());
     candidateEnd = confirmedEnd;
@@ -232,7 +223,6 @@ final class Offloader {
 
   private void restartUploads() {
     cancelUploads();
-    chunks.clear();
     uploads.clear();
     building = false;
     searchEndIndex = Math.max(searchEndIndex, objectStart.index() - 1);
@@ -254,7 +244,7 @@ final class Offloader {
   private void cancelUploads() {
     scheduler.cancelTask(WorkClass.UPLOAD, startTask);
     cursor.cancel();
-    chunks.forEach(ByteBuf::release);
+    builder.takeEntries().release();
     uploads.forEach(Upload::cancel);
     long runningCount = uploads.stream().filter(upload -> !upload.stored).count();
     scheduler.releaseBuffers(WorkClass.UPLOAD, (int) runningCount + (building ? 1 : 0));
@@ -284,13 +274,8 @@ final class Offloader {
   }
 
   private boolean addEntry(Entry entry) {
-    int length = entry.getLength();
-    if (chunks.isEmpty() || chunks.getLast().writableBytes() < length) {
-      // Large entries would leave up to half of each shared chunk unused.
-      chunks.add(allocator.buffer(length > CHUNK_BYTES / 4 ? length : CHUNK_BYTES));
-    }
-    chunks.getLast().writeBytes(entry.bytes(), entry.bytes().readerIndex(), length);
-    objectBytes += length;
+    builder.addEntry(entry);
+    objectBytes += entry.getLength();
     boolean isDue = entry.getIndex() >= dueIndex || objectBytes >= getMinObjectBytes();
     if ((isDue && entry.getType() == EntryType.CHECKPOINT) || entry.getIndex() == headerIndex) {
       uploadObject(entry.getNextPosition());
@@ -323,8 +308,7 @@ final class Offloader {
 
   /** Gives up an object that no committed checkpoint ends yet, so that it holds no buffer. */
   private void discardObject() {
-    chunks.forEach(ByteBuf::release);
-    chunks.clear();
+    builder.takeEntries().release();
     building = false;
     searchEndIndex = 0;
     cursor.cancel();
@@ -333,8 +317,7 @@ final class Offloader {
   }
 
   private void uploadObject(LogPosition end) {
-    ByteBuf entries = Unpooled.wrappedBuffer(chunks.toArray(ByteBuf[]::new));
-    chunks.clear();
+    ByteBuf entries = builder.takeEntries();
     building = false;
     uploadedBytes += objectBytes;
     Upload upload = new Upload(end, objectBytes);
