@@ -19,11 +19,11 @@ record CoreLayout(BitSet cores, boolean startsAtLastCore, BitSet pinnedNumbers) 
 
   /**
    * Returns how many socket threads a broker or target with {@code coreCount} cores gets. They
-   * leave one core to the loop and one to the background. With three cores, a socket thread starves
-   * the uploads; see journal/socket-thread.md.
+   * leave one core to the loop, one to the uploads, and one to the disk or to another server's
+   * socket thread. See journal/hot-stream.md.
    */
   static int countSocketThreads(int coreCount) {
-    return coreCount <= MIN_CORE_COUNT ? 0 : Math.min(coreCount - 2, MAX_SOCKET_THREAD_COUNT);
+    return Math.clamp(coreCount - MIN_CORE_COUNT, 0, MAX_SOCKET_THREAD_COUNT);
   }
 
   BitSet getIoThreadCores(int threadNumber) {
@@ -55,10 +55,13 @@ record CoreLayout(BitSet cores, boolean startsAtLastCore, BitSet pinnedNumbers) 
     return result;
   }
 
-  /** The cores can have become fewer since the socket threads started. */
   private boolean isPinned(int threadNumber) {
-    return pinnedNumbers.get(threadNumber)
-        && cores.cardinality() >= MIN_CORE_COUNT
-        && threadNumber <= countSocketThreads(cores.cardinality());
+    // The cores can have become fewer since the socket threads started.
+    if (!pinnedNumbers.get(threadNumber) || threadNumber > countSocketThreads(cores.cardinality())) {
+      return false;
+    }
+    // With more cores, a loaded loop polls, and so keeps its core unless a socket thread wakes.
+    return cores.cardinality() == MIN_CORE_COUNT
+        || (cores.cardinality() > MIN_CORE_COUNT && pinnedNumbers.nextSetBit(1) > 0);
   }
 }

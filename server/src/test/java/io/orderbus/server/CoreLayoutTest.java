@@ -9,27 +9,27 @@ import org.junit.jupiter.api.Test;
 class CoreLayoutTest {
   @Test
   void givesEachPinnedThreadOfABrokerItsOwnCore() {
-    var layout = new CoreLayout(createSet(0, 2, 3, 4), false, createSet(0, 1, 2));
+    var layout = new CoreLayout(createSet(0, 2, 3, 4, 5), false, createSet(0, 1, 2));
 
     assertThat(IntStream.range(0, 3).mapToObj(layout::getIoThreadCores))
         .containsExactly(createSet(0), createSet(2), createSet(3));
-    assertThat(layout.getBackgroundCores()).isEqualTo(createSet(4));
+    assertThat(layout.getBackgroundCores()).isEqualTo(createSet(4, 5));
   }
 
   @Test
   void leavesTheCoreOfAnIdleSocketThreadToTheBackground() {
-    var layout = new CoreLayout(createSet(0, 2, 3, 4), false, createSet(0, 1));
+    var layout = new CoreLayout(createSet(0, 2, 3, 4, 5), false, createSet(0, 1));
 
     assertThat(layout.getIoThreadCores(2)).isEqualTo(layout.cores());
-    assertThat(layout.getBackgroundCores()).isEqualTo(createSet(3, 4));
+    assertThat(layout.getBackgroundCores()).isEqualTo(createSet(3, 4, 5));
   }
 
   @Test
   void pinsTheSocketThreadsOfATargetFromItsLastCore() {
-    var layout = new CoreLayout(createSet(1, 2, 3, 4), true, createSet(0, 1, 2));
+    var layout = new CoreLayout(createSet(1, 2, 3, 4, 5), true, createSet(0, 1, 2));
 
     assertThat(IntStream.range(0, 3).mapToObj(layout::getIoThreadCores))
-        .containsExactly(createSet(1), createSet(4), createSet(3));
+        .containsExactly(createSet(1), createSet(5), createSet(4));
   }
 
   @Test
@@ -38,6 +38,14 @@ class CoreLayoutTest {
 
     assertThat(layout.getIoThreadCores(4)).isEqualTo(layout.cores());
     assertThat(layout.getBackgroundCores()).isEqualTo(createSet(1, 2));
+  }
+
+  @Test
+  void pinsALoopWithoutLoadedSocketThreadsOnlyOnThreeCores() {
+    assertThat(new CoreLayout(createSet(1, 2, 3), false, createSet(0)).getIoThreadCores(0))
+        .isEqualTo(createSet(1));
+    assertThat(new CoreLayout(createSet(1, 2, 3, 4), false, createSet(0)).getIoThreadCores(0))
+        .isEqualTo(createSet(1, 2, 3, 4));
   }
 
   @Test

@@ -123,7 +123,7 @@ class ThreadSchedulingTest {
           SchedulerCalls calls = SchedulerCalls.find().orElseThrow();
           var scheduling = createScheduling(calls);
           for (boolean pinned : pinnedStates) {
-            scheduling.updateThreads(BitSet.valueOf(new long[] {pinned ? 1 : 0}));
+            scheduling.updateThreads(BitSet.valueOf(new long[] {pinned ? 0b11 : 0}));
           }
           return readScheduling();
         });

@@ -22,15 +22,23 @@ public final class BusyPoll {
   private static final int MIN_CORE_COUNT = 4;
 
   private final long maxPollNanos;
+  private final boolean needsOwnCore;
   private long idleStartNanos;
   private long meanIdleNanos;
   private long intervalStartNanos = System.nanoTime();
   private long totalWaitNanos;
-  private int coreCount = Runtime.getRuntime().availableProcessors();
-  private boolean contended = coreCount < MIN_CORE_COUNT;
+  private int processCoreCount = 1;
+  private boolean contended;
 
   /** Polls for at most {@code maxPollNanos} at a time; 0 disables polling. */
   public BusyPoll(long maxPollNanos) {
+    this(maxPollNanos, /* needsOwnCore= */ false);
+  }
+
+  /** With {@code needsOwnCore}, it polls only while the thread is pinned to one core. */
+  public BusyPoll(long maxPollNanos, boolean needsOwnCore) {
+    this.needsOwnCore = needsOwnCore;
+    this.contended = lacksCores();
     this.maxPollNanos = Files.exists(SCHEDULER_STATISTICS) ? maxPollNanos : 0;
     this.meanIdleNanos = maxPollNanos;
   }
@@ -40,8 +48,7 @@ public final class BusyPoll {
     long intervalNanos = idleStartNanos - intervalStartNanos;
     if (isLoaded() && intervalNanos >= CONTENTION_INTERVAL_NANOS) {
       long waitNanos = readWaitNanos() - totalWaitNanos;
-      updateCoreCount();
-      contended = coreCount < MIN_CORE_COUNT || waitNanos > intervalNanos / 100 * MAX_WAIT_PERCENT;
+      contended = lacksCores() || waitNanos > intervalNanos / 100 * MAX_WAIT_PERCENT;
       totalWaitNanos += waitNanos;
       intervalStartNanos = idleStartNanos;
     }
@@ -77,9 +84,10 @@ public final class BusyPoll {
    * The affinity of a running process can change. The JVM counts the cores of the calling thread,
    * so a pinned thread keeps the last count of its process.
    */
-  private void updateCoreCount() {
+  private boolean lacksCores() {
     int count = Runtime.getRuntime().availableProcessors();
-    coreCount = count > 1 ? count : coreCount;
+    processCoreCount = count > 1 ? count : processCoreCount;
+    return processCoreCount < MIN_CORE_COUNT || (needsOwnCore && count > 1);
   }
 
   private long readWaitNanos() {

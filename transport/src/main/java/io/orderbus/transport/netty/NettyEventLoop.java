@@ -91,10 +91,11 @@ final class NettyEventLoop implements EventLoop {
     for (int number = 1; number <= options.socketThreadCount(); number++) {
       String name = "socket-" + number + "-" + threadName;
       threads.add(
-          new SocketThread(
+          new PollingSocketThread(
               name,
               driver.createIoHandlerFactory(),
               allocator,
+              maxPollNanos,
               error -> runOnLoop(() -> fail(error))));
     }
     this.socketThreads = new SocketThreads(threads, placement);
