@@ -214,7 +214,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   /** Takes {@code channel}, whose pipeline is empty, and registers it with the event loop. */
   NettySocket attach(
       Channel channel, @Nullable CredentialStore credentials, TlsKeyLimits keyLimits) {
-    NettySocket attached = new NettySocket(eventLoop, channel, this);
+    NettySocket attached = new NettySocket(eventLoop, channel, credentials != null, this);
     socket = attached;
     output.attach(attached);
     if (credentials != null) {

@@ -50,12 +50,12 @@ final class NettySocket {
   private int writesInFlight;
   private boolean closed;
 
-  NettySocket(NettyEventLoop eventLoop, Channel channel, Listener listener) {
+  NettySocket(NettyEventLoop eventLoop, Channel channel, boolean usesTls, Listener listener) {
     this.eventLoop = eventLoop;
     this.channel = channel;
     this.listener = listener;
     this.thread = eventLoop.getSocketThreads().getThread(0);
-    this.meter = eventLoop.getSocketThreads().createMeter(this);
+    this.meter = eventLoop.getSocketThreads().createMeter(this, usesTls);
     this.handler = new SocketHandler(eventLoop, channel, this::execute, listener);
     thread.getBuffers().configureChannel(channel.config());
   }

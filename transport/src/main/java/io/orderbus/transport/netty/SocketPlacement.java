@@ -4,7 +4,7 @@ import java.util.List;
 
 /** Selects the thread of each socket. Thread 0 is the event loop itself. */
 interface SocketPlacement {
-  /** A socket's current thread, and its recent input plus output. */
+  /** A socket's current thread, and its recent input plus output, weighted by their cost. */
   record Load(int threadIndex, double bytesPerSecond) {}
 
   /** Moves every socket each time, so that a warm-up takes all the code paths. */

@@ -16,19 +16,27 @@ final class SocketThreads {
   /** The weight of the last interval in a socket's rate. */
   private static final double SMOOTHING = 0.2;
 
+  /**
+   * What a byte without TLS counts for. A socket thread then saves the loop little more than the
+   * hand-off costs; see journal/hot-stream.md.
+   */
+  private static final double PLAINTEXT_WEIGHT = 1.0 / 6;
+
   /** The traffic of one socket. */
   final class Meter {
     private final NettySocket socket;
-    private long intervalBytes;
+    private final double weight;
+    private double intervalBytes;
     private double bytesPerSecond;
     private boolean active;
 
-    private Meter(NettySocket socket) {
+    private Meter(NettySocket socket, double weight) {
+      this.weight = weight;
       this.socket = socket;
     }
 
     void recordBytes(int byteCount) {
-      intervalBytes += byteCount;
+      intervalBytes += weight * byteCount;
       if (!active && intervalBytes >= activationBytes) {
         active = true;
         meters.add(this);
@@ -84,8 +92,8 @@ final class SocketThreads {
     return otherThreadsInUse;
   }
 
-  Meter createMeter(NettySocket socket) {
-    return new Meter(socket);
+  Meter createMeter(NettySocket socket, boolean usesTls) {
+    return new Meter(socket, usesTls ? 1 : PLAINTEXT_WEIGHT);
   }
 
   /** Counts the sockets that are between two threads. No thread would close those. */
