@@ -51,8 +51,9 @@ public final class ForwardingPolicy {
      * blamed.
      */
     public boolean hasExpired() {
+      long minTimeoutNanos = (long) (MIN_TIMEOUT_NANOS * Math.max(1, bytesPerSecond / HIGH_RATE));
       long timeoutNanos =
-          Math.max(MIN_TIMEOUT_NANOS, SYNC_DELAYS_PER_TIMEOUT * destination.getProbeLatencyNanos());
+          Math.max(minTimeoutNanos, SYNC_DELAYS_PER_TIMEOUT * destination.getProbeLatencyNanos());
       return clock.hasElapsed(timeouts.congestedNanos(), startNanos)
           || (!loopMonitor.isSaturated() && fineClock.hasElapsed(timeoutNanos, fineStartNanos));
     }
@@ -61,6 +62,13 @@ public final class ForwardingPolicy {
   private static final Logger LOG = LoggerFactory.getLogger(ForwardingPolicy.class);
   private static final long TICK_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
   private static final long MIN_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+
+  /**
+   * In bytes per second. Above it, the shortest timeout grows with the rate, as does the queue that
+   * a burst causes. Further copies would only lengthen that queue.
+   */
+  private static final double HIGH_RATE = 100e6;
+
   private static final int SYNC_DELAYS_PER_TIMEOUT = 2;
   private static final Duration MIN_HOLD_DOWN = Duration.ofMillis(25);
   private static final Duration MAX_HOLD_DOWN = Duration.ofMillis(3200);

@@ -128,6 +128,24 @@ final class ForwardingTest {
     verifyWrites(faultNanos, endNanos);
   }
 
+  /** A burst delays the entries of such an owner for as long. */
+  @Test
+  void ownerOfHotStreamKeepsForwardingThroughShortDelay() {
+    load.setTotalRate(340_000_000);
+    // The owner samples its rate with each probe.
+    cluster.runFor(ofMillis(250));
+    verifyForwarding();
+    traffic.reset();
+
+    forwarder.setPaused(true);
+    cluster.runFor(ofMillis(10));
+    forwarder.setPaused(false);
+    cluster.runFor(ofMillis(20));
+
+    assertThat(countEntryBytes(owner, forwarder::equals)).isGreaterThan(8_000_000);
+    assertThat(countEntryBytes(owner, destinations::contains)).as("direct bytes").isZero();
+  }
+
   @Test
   void forwardsAgainSoonAfterEachShortPauseOfForwarder() {
     for (int count = 0; count < 10; count++) {
