@@ -57,7 +57,8 @@ record CoreLayout(BitSet cores, boolean startsAtLastCore, BitSet pinnedNumbers) 
 
   private boolean isPinned(int threadNumber) {
     // The cores can have become fewer since the socket threads started.
-    if (!pinnedNumbers.get(threadNumber) || threadNumber > countSocketThreads(cores.cardinality())) {
+    if (!pinnedNumbers.get(threadNumber)
+        || threadNumber > countSocketThreads(cores.cardinality())) {
       return false;
     }
     // With more cores, a loaded loop polls, and so keeps its core unless a socket thread wakes.
