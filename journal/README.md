@@ -108,6 +108,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Development runs of the scorecard](scorecard-runs.md)
 - [Performance before the scorecard](performance-before-the-scorecard.md)
 - [Socket threads](socket-thread.md)
+- [One stream on five cores](hot-stream.md)
 - [A reader's window](reader-window.md)
 - [Background threads and the tail](background-threads.md)
 - [The warm-up](warm-up.md)

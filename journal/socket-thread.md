@@ -108,6 +108,8 @@ Whether the read limit [cost one stream 15%](collapse.md) of its rate beyond sat
 
 ### What is left
 
+[Later work](hot-stream.md) covers the first two steps, and pinning.
+
 | Step | Reason |
 |---|---|
 | Pass an entry's bytes to the socket thread without a copy | Encoding is 12 to 21% of the owner's loop. The codec would have to know which buffers are immutable. A third of it was the growth of buffers, which is fixed. |
