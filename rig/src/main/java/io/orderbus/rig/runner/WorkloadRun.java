@@ -67,6 +67,7 @@ final class WorkloadRun {
 
   private static final long HEAP_BYTES_PER_CLIENT = 1024 << 10;
 
+  private static final List<String> IDLE_PRIORITY_COMMAND = List.of("chrt", "--idle", "0");
   private static final List<String> OBJECT_STORE_JVM_OPTIONS =
       List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-Xmx1g");
   private static final List<String> WORKER_JVM_OPTIONS =
@@ -311,7 +312,7 @@ final class WorkloadRun {
             Duration.ofNanos(workload.topology().maxObjectStoreLatencyNanos()).toString());
     // The floor's probes share the store's cores, and must not wait for its time slices.
     List<String> command =
-        new ArrayList<>(assignment.isDivided() ? List.of("chrt", "--idle", "0") : List.of());
+        new ArrayList<>(assignment.isDivided() ? IDLE_PRIORITY_COMMAND : List.of());
     command.addAll(JavaCommand.buildCommand(OBJECT_STORE_JVM_OPTIONS, arguments));
     store.startProcess(command);
     waitDuringStartup("the object store", () -> store.getHost().isListening(OBJECT_STORE_PORT));
@@ -328,7 +329,7 @@ final class WorkloadRun {
       List<String> arguments = load.getWorkerArguments(worker, bootstrapAddresses);
       // Hundreds of clients' threads stand for other machines, so the other processes go first.
       List<String> command =
-          new ArrayList<>(worker.hasManyClients() ? List.of("nice", "-n", "10") : List.of());
+          new ArrayList<>(worker.hasManyClients() ? IDLE_PRIORITY_COMMAND : List.of());
       command.addAll(JavaCommand.buildCommand(jvmOptions, arguments));
       testbed.getMachine(worker.name()).startProcess(command);
     }

@@ -47,7 +47,8 @@ final class AcceptQueue {
 
   private static final int ACCEPTS_PER_ITERATION = 1024;
 
-  private static final int HANDSHAKES_PER_ITERATION = 16;
+  /** In a process that has just started, each takes the loop milliseconds. */
+  private static final int HANDSHAKES_PER_ITERATION = 4;
 
   /** A dialer gives a TLS handshake little more. */
   private static final long MAX_WAIT_NANOS = TimeUnit.SECONDS.toNanos(1);
