@@ -44,7 +44,7 @@ That change has returned; see [the next section](#5000-clients-with-tls).
 
 ## 5,000 clients with TLS
 
-`idle-clients.yaml` had four causes, each of which hid the next. All runs shared their host with other work, at a load average of 60 to 130 before they began.
+`idle-clients.yaml` had several causes, each of which hid the next. All runs shared their host with other work, at a load average of 60 to 130 before they began.
 
 | Run | Observation | Change |
 |---|---|---|
@@ -52,6 +52,9 @@ That change has returned; see [the next section](#5000-clients-with-tls).
 | 1 | The clients connected, at 0.2 cores for each process. Then the rig opened all their producers at once. An open keeps a link out of standby for 2 s, so thousands were active, and their threads took 16 cores. | The rig spaces the opens. This is no gain of the product. |
 | 2 | All opened, and a process of 1,667 idle clients took 0.3 to 0.4 cores. A timer of 100 ms for each producer's connection was about 5% of a broker's samples. | That timer stops in standby. |
 | 2 | After the restart, the brokers' loops stayed at 0.95 cores, and 32% of the orders were rejected. Each lost session activated its link, the heartbeats woke 250 producers a second for 5 s each, and a timeout then kept a link active for a minute. | A dormant producer sends nothing on a closed link, and restores its session without leaving standby. |
+| 3 | The same collapse. Each heartbeat without a session still made a client dial three brokers for 5 s, which was 4.5 cores for each process by calculation. | Heartbeats no longer end the dormancy. |
+| 4 | Even the busy stream's clients never returned, although its owner served 12 s after the restart. A test then showed that Netty's epoll transport accepts one socket in each iteration. So a slow loop met only sockets that had timed out in the kernel's queue. | An iteration accepts all, and greets the newest. |
+| 5 | No return either, and 22 epochs. The brokers' loops got 37% of the time that they were runnable, and their compilers 8%. I had let the 5,000 client threads use the servers' cores at nice 10, which is the compilers' priority. | Those threads get only idle cores, and an iteration starts 4 handshakes instead of 16. Not run since. |
 
 My first dormant producer started no session at all. That failed two tests for good reasons: after a move it kept its old broker copying the stream, and a producer that had just lost its session never found the only working broker.
 So it follows a route change, and becomes dormant for the first time only with a session.
