@@ -38,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * index identifies an entry, and messages that an earlier {@link Follow} caused are harmless.
  */
 public final class Follower implements StreamRole {
-  /** With the interval of pings, a slower link cannot show within 1 s that entries are missing. */
+  /** With the delay of its measurement, a slower link may hide missing entries for over 1 s. */
   static final long MAX_LINK_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final StreamContext stream;
