@@ -78,3 +78,21 @@ Moves to the other group were not built. By calculation, the sum of squares woul
   A broker encodes all of it for the status, and for a client of 0.3.0.
 - Brokers that start more than 1 s apart still take some streams over twice.
 - The stream limit stays at 4,096, since the brokers were not tested above it.
+
+## A second pass at the zone's loss
+
+A profile of only the loss showed three costs that the flat profile of a whole run had hidden. Each row is one run of a follower's zone with C1, at a load average of 40 to 125, so differences under 0.2 s are noise.
+
+| Version | Time, s | Longest iteration, ms |
+|---|---|---|
+| Before | 1.86 | 39 |
+| MicroRaft no longer formats each entry that it sends (8% of the samples); no large update for a silent node; no weight update without a change | 1.67 | 35 |
+| Targets get a failover's changes once a second | 1.16, 1.30, 1.32 | 33 to 42 |
+| The same with C2 | 0.95 | 39 |
+| The load model is built once, and without the generated `equals` | 1.91, 1.29, 1.33 | 26 to 34 |
+| The same, the leader's zone | 1.16, 1.11 | 28 to 29 |
+
+I did not find out why one run took 1.91 s. The benchmark now starts with a failover of six streams, as a real controller's warm-up does; that changed nothing that I could measure. No run had an election beyond the one for a lost leader.
+
+**1 s and 20 ms are still missed.** Detection takes 0.2 s, and the 27 entries take 25 to 40 ms each, of which heartbeats are over a third. The longest iteration is the first plan, which builds the load model and lists 6,667 streams.
+C2 would about reach 1 s. It stays off, because its compilations would compete with the append path on shared machines, and that was not measured.
