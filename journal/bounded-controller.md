@@ -94,5 +94,14 @@ A profile of only the loss showed three costs that the flat profile of a whole r
 
 I did not find out why one run took 1.91 s. The benchmark now starts with a failover of six streams, as a real controller's warm-up does; that changed nothing that I could measure. No run had an election beyond the one for a lost leader.
 
-**1 s and 20 ms are still missed.** Detection takes 0.2 s, and the 27 entries take 25 to 40 ms each, of which heartbeats are over a third. The longest iteration is the first plan, which builds the load model and lists 6,667 streams.
-C2 would about reach 1 s. It stays off, because its compilations would compete with the append path on shared machines, and that was not measured.
+On a machine without steal time that ran twelve such processes at once, three runs of each gave:
+
+| | Time, s | Longest iteration, ms |
+|---|---|---|
+| A follower's zone, before | 1.23, 1.36, 1.37 | 27, 30, 31 |
+| The same, now | 0.96, 0.96, 1.20 | 21, 19, 24 |
+| The leader's zone, before | 1.21, 1.27, 1.51 | 30, 27, 28 |
+| The same, now | 0.92, 1.06, 1.09 | 23, 22, 24 |
+
+**So 1 s is met in three of six runs, and 20 ms in one.** Detection takes 0.2 s, and the 27 entries take 25 to 40 ms each, of which heartbeats are over a third. The longest iteration is the first plan, which builds the load model and lists 6,667 streams.
+C2 gained about 0.2 s in one run. It stays off, because its compilations would compete with the append path on shared machines, and that was not measured.
