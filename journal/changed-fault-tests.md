@@ -137,3 +137,8 @@ It now cuts for 5 s like its neighbor, with the same limit, and fails without th
 ## The faults during a fence and a failback
 
 Their first version created new injectors for each phase. Those forgot the earlier damage, so seeds 11, 36 and 48 of `--clusters 2` destroyed both identity files of one disk, which the fault model excludes. All phases now share the injectors. No check has changed.
+
+## `SoftHeapLimitTest`
+
+It is new, and failed in its first run: it expected 3 to 5 times the 50 MiB that it keeps alive, and got 258 MiB. The limit follows the old generation's pages, which were 86 MiB, so the range was a wrong guess.
+The test now requires exactly three times the size that the JVM reports for that generation. Nobody else has checked this change.

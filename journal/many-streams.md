@@ -90,13 +90,14 @@ Release 0.3.0 refuses a creation at 4,096 streams while it replays the log. So t
 
 ## 240,000 producers
 
-This followed the list above. Each row is one shortened run of `instruments.yaml`, with TLS and a profiler, on a host that also ran other work.
+This followed the list above. Each row is one shortened run of `instruments.yaml` with TLS. All but the last had a profiler, and a host that also ran other work.
 
 | Build | Rate | Result |
 |---|---|---|
 | A soft heap limit that follows the live objects, and dormant producers | 1 | Collapse 3 s into the traffic, when a broker missed its heartbeats. |
 | Also the limits below | 0.5 | 73% of the orders committed, and every order had an outcome. The host had 75 cores of run-queue wait, and the generator's own delay had a p99 of 1.7 s. |
 | Also the cache's fix, with a zone's cut | 0.25 | 40% committed, at 83 cores of run-queue wait. A watchdog thread found iterations of 110 to 440 ms of CPU time, mostly in backlogs from the targets. Brokers were declared down three times before the cut. |
+| Also the 15 ms limit, on an otherwise idle host with 0.68 cores of steal time, without a profiler | 0.5 | Before the cut, 190,000 to 194,000 orders/s committed, which is all of them, at a p50 of 12 to 18 ms and a p99 of 38 to 253. No healthy broker was declared down. In the cut, 113,000 of the 128,000 from the other zones committed, at a p50 of 70 to 86. The rate had not risen 9 s after the heal, and the final read timed out after 25 s. |
 
 The suspicion about the heap was right: a broker had 430 MiB of live objects before the traffic, under a soft limit of 512. A larger fixed limit would cost every small cluster resident memory, or page faults in its first peak.
 With the new limit, a broker's collector took 0.2 cores at half the rate, instead of 0.7.
@@ -116,7 +117,9 @@ I first gave that window to all requests. 4,000 opens on disks of 450 ms then mi
 The second run found a bug. The tail cache evicted in steps of 128 KiB, while each of 10,000 streams has a part of 13 KiB. So a step took a small stream's newest entry, which the third target still lacked.
 That marked the target unhealthy, and rolled thousands of streams. A step is now at most an eighth of the stream.
 
-The third run led to the limit of 15 ms on one connection's read, and to the limit on followers' control messages. No real run has measured those two.
+The third run led to the limit of 15 ms on one connection's read, and to the limit on followers' control messages.
+
+In the last run the brokers' loops used 0.93 cores, and each zone's clients waited for 4.6 cores beside their 3. I did not find out which of the two delays the heal. The cut and the heal opened about 29,000 segments.
 
 What is left is flat, and mostly cache misses: `Synced` notices and their commits are 21% of a broker's loop, ticks 8%, and relayed entries 6%. With 512 busy streams and a period of 1 ms, the loop benchmark gave the busiest
 broker 3.7 µs for each record of the cluster, or 2.7 cores, on a contended host. So a loop can carry that mix only with iterations of several milliseconds. One entry for the batches of many streams would remove that cost, and was not built.

@@ -27,11 +27,13 @@ final class SoftHeapLimitTest {
                 SoftHeapLimitTest.class.getName())
             .start();
 
-    List<Long> limits = process.inputReader().lines().map(Long::valueOf).toList();
+    List<Long> output = process.inputReader().lines().map(Long::valueOf).toList();
 
-    assertThat(limits).hasSize(2);
-    assertThat(limits.getFirst()).isBetween(3L * LIVE_MEBIBYTES, 5L * LIVE_MEBIBYTES);
-    assertThat(limits.getLast()).isEqualTo(INITIAL_MEBIBYTES);
+    assertThat(output).hasSize(3);
+    long oldMebibytes = output.getFirst();
+    assertThat(oldMebibytes).isGreaterThanOrEqualTo(LIVE_MEBIBYTES);
+    assertThat(output.get(1)).isEqualTo(3 * oldMebibytes);
+    assertThat(output.getLast()).isEqualTo(INITIAL_MEBIBYTES);
   }
 
   public static void main(String[] arguments) throws InterruptedException {
@@ -44,10 +46,17 @@ final class SoftHeapLimitTest {
     List<byte[]> objects =
         Stream.generate(() -> new byte[1024]).limit(LIVE_MEBIBYTES << 10).toList();
     try {
-      for (int count = 0; count < 100 && getLimitMebibytes() < 3L * LIVE_MEBIBYTES; count++) {
+      long oldMebibytes = 0;
+      long limitMebibytes = 0;
+      for (int count = 0;
+          count < 100 && (oldMebibytes < LIVE_MEBIBYTES || limitMebibytes != 3 * oldMebibytes);
+          count++) {
         collectGarbage();
+        oldMebibytes = getOldGenerationMebibytes();
+        limitMebibytes = getLimitMebibytes();
       }
-      System.out.println(getLimitMebibytes());
+      System.out.println(oldMebibytes);
+      System.out.println(limitMebibytes);
     } finally {
       Reference.reachabilityFence(objects);
     }
@@ -64,6 +73,14 @@ final class SoftHeapLimitTest {
   private static void collectGarbage() throws InterruptedException {
     System.gc();
     Thread.sleep(100);
+  }
+
+  /** It counts whole pages, and so exceeds the size of the live objects. */
+  private static long getOldGenerationMebibytes() {
+    return ManagementFactory.getMemoryPoolMXBeans().stream()
+        .filter(pool -> pool.getName().equals("ZGC Old Generation"))
+        .mapToLong(pool -> pool.getUsage().getUsed() >> 20)
+        .sum();
   }
 
   private static long getLimitMebibytes() {
