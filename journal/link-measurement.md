@@ -41,7 +41,10 @@ One build ran both, with only the old one acting, in the 74 cases of the nine si
 The new decision on the receive path is the case with two brokers. The one on the send path was a handover that the old rule of 1.5 MB/s made without a test. No case that must keep its owner had a decision.
 The last row showed that the operator would lose a diagnosis, so the owner now reports such a link.
 
-**A wrong guess.** The test after a lost comparison first used twice the rate at the comparison's end. Backpressure had lowered that rate, so a throttled broker passed, and got its stream back. It now uses the higher of the rates at the start and the end.
+**A wrong guess.** The test after a lost comparison first used twice the rate at the comparison's end. Backpressure had lowered that rate, so a throttled broker passed, and got its stream back. The higher of the rates at the start and the end was the first fix.
+
+**A second one.** Two links that shared a throttled uplink fell behind together. When the first probe failed, the second got all the capacity, stayed just within its limit, and passed for the quorum.
+`ThrottledZoneTest.returnsNoStreamUntilUplinkCarriesTheLoad` showed that. A probe must now end at most 200 ms behind. With that alone, 1 of 4 seeds still failed, so an outperformed broker must also pass at the other broker's rate. The runs below precede both changes.
 
 ## Real processes
 
@@ -63,10 +66,10 @@ policed, which the old test at a higher rate did not. Its hold-down then still k
 |---|---|---|
 | Tests with padding; classes that send it | 3; 2 | 1; 1 |
 | Measurements of a link: pings to a target, pings after 64 KiB, minimum round trip, synced bytes, forwarded bytes, peak stream rate | 6 | 1 |
-| Delays until a comparison; probe durations; probe lags; backoffs; age of the minimum | 2; 2; 2; 3; 1 | 1; 1; 1; 2; none |
+| Delays until a comparison; probe durations; probe lags; backoffs; age of the minimum | 2; 2; 2; 3; 1 | 1; 1; 2; 2; none |
 | Rows of the timer table | 3 | 2 |
 | Counters on the append path | 4: for each sync notice, acknowledged batch, forwarded message and copied entry | 1: for each socket read |
-| Lines of the product | 1,201 removed | 1,141 added |
+| Lines of the product | 1,201 removed | 1,140 added |
 
 ## Tests that flipped
 

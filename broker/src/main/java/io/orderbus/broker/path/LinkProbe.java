@@ -26,6 +26,12 @@ final class LinkProbe {
   /** The probe fails if more rounds than this are due and have not arrived. */
   private static final int MAX_LAG_ROUND_COUNT = 12;
 
+  /**
+   * The limit at the end. Links that share a bottleneck fall behind together, and the last one must
+   * not pass because the failure of the others has left it all the capacity.
+   */
+  private static final int MAX_FINAL_LAG_ROUND_COUNT = 8;
+
   private static final ByteBuf PADDING = Unpooled.wrappedBuffer(new byte[64 << 10]);
 
   private final Link measuredLink;
@@ -62,7 +68,8 @@ final class LinkProbe {
     if (roundCount == 0 && !link.isConnected() && ++connectRoundCount < ROUND_COUNT) {
       return;
     }
-    boolean hasFailed = deliveredBytes < (roundCount - MAX_LAG_ROUND_COUNT) * bytesPerRound;
+    int maxLagCount = roundCount < ROUND_COUNT ? MAX_LAG_ROUND_COUNT : MAX_FINAL_LAG_ROUND_COUNT;
+    boolean hasFailed = deliveredBytes < (roundCount - maxLagCount) * bytesPerRound;
     if (hasFailed || ++roundCount > ROUND_COUNT) {
       timer.cancel();
       link.close();

@@ -14,7 +14,7 @@ import org.slf4j.event.Level;
 /**
  * Tells a slow {@link Path} from an overload, which delays the load too. A path that stays late at
  * some rate is outperformed if it fails a test at twice that rate, and another broker passes one at
- * three times that rate. It stays so until it passes its own test.
+ * three times that rate. It stays so until it passes that test too.
  */
 final class PathComparison {
   /** The rate of a stream that every broker is expected to carry. No test uses less. */
@@ -24,7 +24,7 @@ final class PathComparison {
   private static final Logger LOG = LoggerFactory.getLogger(PathComparison.class);
   private static final int OWN_RATE_RATIO = 2;
 
-  /** A {@link LinkProbe} passes on a link that carries 70% of its rate. */
+  /** A {@link LinkProbe} passes on a link that carries 80% of its rate. */
   private static final int PEER_RATE_RATIO = 3;
 
   private final String name;
@@ -152,34 +152,28 @@ final class PathComparison {
 
   private void startComparison() {
     testing = true;
-    long ownBytesPerSecond = getTestRate(OWN_RATE_RATIO);
-    long peerBytesPerSecond = getTestRate(PEER_RATE_RATIO);
+    long bytesPerSecond = getTestRate(PEER_RATE_RATIO);
     runTest(
-        ownBytesPerSecond,
+        getTestRate(OWN_RATE_RATIO),
         passed -> {
           passedWhileLate = passed;
           if (passed) {
-            finishComparison(/* isPeerFaster= */ false, ownBytesPerSecond);
+            finishComparison(/* carriesRate= */ false, bytesPerSecond);
           } else {
             peerTest.start(
-                peerBytesPerSecond,
-                // The path's rate may have risen during the test.
-                carriesRate ->
-                    finishComparison(
-                        carriesRate && peerBytesPerSecond >= getTestRate(OWN_RATE_RATIO),
-                        ownBytesPerSecond));
+                bytesPerSecond, carriesRate -> finishComparison(carriesRate, bytesPerSecond));
           }
         });
   }
 
-  /** The congestion may have ended meanwhile, so the required test decides. */
-  private void finishComparison(boolean isPeerFaster, long ownBytesPerSecond) {
+  /** The congestion may have ended meanwhile, so the same test of this path decides. */
+  private void finishComparison(boolean carriesRate, long peerBytesPerSecond) {
     testing = false;
     comparisonBackoff.startHoldDown(clock.getTimeNanos());
-    if (isPeerFaster) {
+    // The path's rate may have risen during the test.
+    if (carriesRate && peerBytesPerSecond >= getTestRate(OWN_RATE_RATIO)) {
       peerPassed = true;
-      // Backpressure can hold the current rate below the capacity.
-      requireTest(Math.max(ownBytesPerSecond, getTestRate(OWN_RATE_RATIO)));
+      requireTest(peerBytesPerSecond);
       LOG.info("Another broker has passed the test of the {} path", name);
     }
   }

@@ -32,7 +32,7 @@ final class ThrottledOffloadTest {
       withExceptions = AssertionError.class)
   void refusesNothingWithSmallSpill() {
     // When the targets are full depends on the trace, and each interval has its own.
-    for (int intervalMillis : List.of(60, 50, 40, 30)) {
+    for (int intervalMillis : List.of(60, 50, 40, 30, 55, 45, 35, 25, 20, 15, 10)) {
       assertThat(countLateRefusals(SMALL_SPILL_BYTES, UPLINK_BYTES_PER_SECOND, intervalMillis))
           .isZero();
     }
