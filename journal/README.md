@@ -58,6 +58,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Placement by host](host-placement.md)
 - [Timeouts on starved machines](adaptive-timeouts.md)
 - [Peer health](peer-health.md)
+- [A broker that is slow but alive](slow-broker.md)
 - [One measurement of each link](link-measurement.md)
 - [The cluster's zones](zones.md)
 - [Two clusters with one `cluster_id`](cluster-incarnation.md)

@@ -21,6 +21,7 @@ import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.ClientMessage.RouteChanged;
 import io.orderbus.protocol.metadata.Member;
+import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.StreamStatistics;
@@ -60,6 +61,8 @@ final class BrokerStream implements ServedStream {
 
   /** Whether this broker follows the stream even without clients, as its zone's warm standby. */
   private boolean standby;
+
+  private boolean draining;
 
   private long useNanos;
   private boolean used;
@@ -239,6 +242,17 @@ final class BrokerStream implements ServedStream {
           metadata.isOwnedBy(broker.self())
               ? createOwnerRole()
               : new Follower(context, peers, this::isFollowerNeeded);
+    }
+    // Clients follow a change of the brokers only within seconds, and this broker may be too slow
+    // for that.
+    boolean wasDraining = draining;
+    draining =
+        broker
+            .metadata()
+            .findNode(broker.self().nodeId())
+            .filter(node -> node.status() == NodeStatus.DRAINING)
+            .isPresent();
+    if (isNewEpoch || (draining && !wasDraining)) {
       reportRouteChange();
     }
     role.update();

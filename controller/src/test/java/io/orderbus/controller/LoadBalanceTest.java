@@ -182,7 +182,7 @@ class LoadBalanceTest {
   @Test
   void replacesCongestedBrokerInTimeDespiteOutdatedHeartbeats() {
     FakeNode congested = brokers.getFirst();
-    var status = new PathStatus(false, /* congested= */ true, false, false, false, 0);
+    var status = new PathStatus(false, false, /* congested= */ true, false, false, false, 0);
     cluster.runMillis(2000);
     congested.pathStatus = status;
     cluster.runMillis(1500);
@@ -202,7 +202,8 @@ class LoadBalanceTest {
     cluster.runMillis(2000);
 
     for (int count = 0; count < 3; count++) {
-      broker.pathStatus = new PathStatus(false, /* congested= */ true, false, false, false, 0);
+      broker.pathStatus =
+          new PathStatus(false, false, /* congested= */ true, false, false, false, 0);
       verifyNoMoveFor(1800);
       broker.pathStatus = PathStatus.IDLE;
       verifyNoMoveFor(600);
@@ -213,12 +214,12 @@ class LoadBalanceTest {
   void replacesCongestedBrokerOnlyIfAnotherSendsTwiceAsMuch() {
     FakeNode congested = brokers.getFirst();
     cluster.runMillis(2000);
-    congested.pathStatus = new PathStatus(true, true, false, false, false, 100 * MEGABYTE);
+    congested.pathStatus = new PathStatus(true, false, true, false, false, false, 100 * MEGABYTE);
     brokers.getLast().pathStatus =
-        new PathStatus(false, false, false, false, false, 190 * MEGABYTE);
+        new PathStatus(false, false, false, false, false, false, 190 * MEGABYTE);
     verifyNoMoveFor(10_000);
 
-    congested.pathStatus = new PathStatus(true, true, false, false, false, 90 * MEGABYTE);
+    congested.pathStatus = new PathStatus(true, false, true, false, false, false, 90 * MEGABYTE);
     cluster.runMillis(2500);
 
     assertThat(cluster.getMetadata().getStreams())
@@ -237,7 +238,8 @@ class LoadBalanceTest {
         .forEach(
             broker ->
                 broker.pathStatus =
-                    new PathStatus(/* loopSaturated= */ true, false, false, false, false, 0));
+                    new PathStatus(
+                        /* loopSaturated= */ true, false, false, false, false, false, 0));
   }
 
   /** Fixes each stream's rate, in MB/s, from its current metadata. */

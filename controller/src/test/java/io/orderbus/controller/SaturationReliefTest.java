@@ -13,7 +13,7 @@ class SaturationReliefTest {
   private static final int HOT_STREAM_ID = 1;
   private static final long MEGABYTE = 1_000_000;
   private static final PathStatus SATURATED =
-      new PathStatus(/* loopSaturated= */ true, false, false, false, false, 300 * MEGABYTE);
+      new PathStatus(/* loopSaturated= */ true, false, false, false, false, false, 300 * MEGABYTE);
 
   private final TestCluster cluster = new TestCluster(5);
   private String firstOwnerId;
@@ -88,7 +88,7 @@ class SaturationReliefTest {
   @Test
   void movesNothingFromSlowBrokerWithLittleTraffic() {
     cluster.getNode(killHotOwner()).pathStatus =
-        new PathStatus(/* loopSaturated= */ true, false, false, false, false, MEGABYTE);
+        new PathStatus(/* loopSaturated= */ true, false, false, false, false, false, MEGABYTE);
 
     verifyNoMoveFor(10_000);
   }

@@ -33,6 +33,11 @@ public final class LoopMonitor {
     return delayNanos >= SATURATION_DELAY_NANOS;
   }
 
+  /** Returns whether work arrives faster than the loop does it, and not only in bursts. */
+  public boolean isBacklogged() {
+    return delayNanos >= intervalNanos / 4;
+  }
+
   private void addSample() {
     long elapsedNanos = eventLoop.getTimeNanos() - sampleNanos;
     sampleNanos += elapsedNanos;

@@ -55,6 +55,7 @@ public final class PathMonitor {
   public PathStatus getStatus() {
     return new PathStatus(
         broker.loopMonitor().isSaturated(),
+        broker.loopMonitor().isBacklogged(),
         sendPath.isCongested(),
         sending.hasFailed(),
         sending.isOutperformed(),

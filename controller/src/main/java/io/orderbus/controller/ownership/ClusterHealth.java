@@ -45,6 +45,7 @@ final class ClusterHealth {
   private record Reach(Set<String> targetIds, long zoneCount) {}
 
   private final List<HealthReport> reports;
+  private final Predicate<NodeInfo> isSlow;
 
   /** Equal lists are normally identical, since {@link TargetLists} interns them. */
   private final IdentityHashMap<List<String>, Reach> reachesByTargetIds = new IdentityHashMap<>();
@@ -57,7 +58,8 @@ final class ClusterHealth {
   private final List<NodeHealth> healthyBrokers;
   private final Set<NodeHealth> healthyBrokerSet;
 
-  ClusterHealth(ClusterMetadata metadata, List<HealthReport> reports) {
+  ClusterHealth(ClusterMetadata metadata, List<HealthReport> reports, Predicate<NodeInfo> isSlow) {
+    this.isSlow = isSlow;
     this.reports = reports;
     this.metadata = metadata;
     for (int index = 0; index < reports.size(); index++) {
@@ -214,7 +216,10 @@ final class ClusterHealth {
     if (suspicionCount >= SUSPICIONS_FOR_DOWN) {
       status = NodeStatus.DOWN;
     } else if (evidence.newest != null) {
-      status = evidence.draining || isDrained(run) ? NodeStatus.DRAINING : NodeStatus.UP;
+      status =
+          evidence.draining || isDrained(run) || isSlow.test(run)
+              ? NodeStatus.DRAINING
+              : NodeStatus.UP;
     }
     return new NodeHealth(
         run,

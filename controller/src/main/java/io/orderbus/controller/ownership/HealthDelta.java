@@ -67,6 +67,7 @@ public record HealthDelta(
               heartbeat.unaffectedStreamIds(),
               new PathStatus(
                   path.loopSaturated(),
+                  path.backlogged(),
                   path.congested(),
                   path.failedTest(),
                   path.outperformed(),

@@ -100,6 +100,10 @@ final class LoadModel {
     }
   }
 
+  double getBrokerLoad(NodeHealth broker) {
+    return getLoad(broker.getNodeId()).total;
+  }
+
   double getOwnedWeight(NodeHealth broker) {
     return getFootprint(broker).ownedWeight;
   }

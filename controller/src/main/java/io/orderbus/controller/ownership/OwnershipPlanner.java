@@ -46,6 +46,7 @@ public final class OwnershipPlanner {
   private final BrokerComparison uploads;
   private final BrokerStability stability;
   private final StreamRates rates = new StreamRates();
+  private final SlowBrokerDrain slowBrokers = new SlowBrokerDrain();
   private final StreamIndex streams;
   private final Balancer balancer;
   private final Map<Integer, StreamOutage> outagesByStreamId = new LinkedHashMap<>();
@@ -71,7 +72,7 @@ public final class OwnershipPlanner {
                 uploads,
                 new BrokerComparison(BrokerDuty.SEND, failureTimeout)));
     this.balancer = new Balancer(metadata, stability, rates);
-    this.health = new ClusterHealth(metadata, List.of());
+    this.health = new ClusterHealth(metadata, List.of(), slowBrokers::isDrained);
     this.streams = new StreamIndex(metadata, rates);
     this.loads = new LoadModel(metadata, health);
   }
@@ -79,7 +80,8 @@ public final class OwnershipPlanner {
   /** Takes the current reports. Every controller calls this, and the leader before each plan. */
   public void updateHealth(List<HealthReport> reports, long runningTimeNanos) {
     nowNanos = runningTimeNanos;
-    health = new ClusterHealth(metadata, reports);
+    health = new ClusterHealth(metadata, reports, slowBrokers::isDrained);
+    slowBrokers.updateBrokers(health, nowNanos);
     stability.update(health, nowNanos);
     rates.update(nowNanos, streams::updateWeight);
   }
@@ -145,6 +147,7 @@ public final class OwnershipPlanner {
     List<Change> changes = new ArrayList<>(planNodeUpdates());
     if (!isWaitingForBrokers()) {
       var round = new AssignmentRound(health, streams, this::getLoadModel);
+      slowBrokers.planDrain(health, round::getLoads);
       planAssignments(round, new OwnerSelector(metadata, round, stability, uploads));
       changes.addAll(round.getAssignments());
       stepCount += round.getStepCount();

@@ -140,8 +140,10 @@ final class NodeChecks {
       findings.add(
           Kind.NODE_STOPPING,
           nodeId,
-          "stopping after a signal.",
-          "Start it again once it has exited.");
+          isBroker
+              ? "stopping after a signal, or drained for a while because it is too slow."
+              : "stopping after a signal.",
+          "Start it again once it has exited. If it keeps running, check its share of the processors.");
     }
   }
 

@@ -82,7 +82,11 @@ final class PeakCluster {
 
   /** Sets the load, as a multiple of the peak. */
   void setRateFactor(double factor) {
-    for (RecordingProducer producer : producers) {
+    setRateFactor(producers, factor);
+  }
+
+  void setRateFactor(List<RecordingProducer> selected, double factor) {
+    for (RecordingProducer producer : selected) {
       double bytesPerSecond = factor * getPeakBytesPerSecond(streams.indexOf(producer.getStream()));
       OverloadCluster.setRate(producer, (long) (bytesPerSecond / BYTE_SCALE / ZONES.size()));
     }
@@ -111,6 +115,15 @@ final class PeakCluster {
         (host, startNanos) ->
             (host.getEventLoop().getCpuNanos() - startNanos) / duration.toNanos());
     return shares;
+  }
+
+  static CpuCost createCpuCost(int slowdownFactor) {
+    CpuCost normal = CpuCost.MEASURED.scaleBytes(BYTE_SCALE);
+    return new CpuCost(
+        slowdownFactor * normal.nanosPerByte(),
+        slowdownFactor * normal.nanosPerMessage(),
+        slowdownFactor * normal.nanosPerSocketCall(),
+        normal.maxReadBytes());
   }
 
   private static double getPeakBytesPerSecond(int streamIndex) {

@@ -13,7 +13,6 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.TrafficCounter.Flow;
 import io.orderbus.simulation.history.StreamHistory;
-import io.orderbus.transport.simulated.CpuCost;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
@@ -153,9 +152,9 @@ final class PeakFailureTest {
     peak.runFor(ofSeconds(2));
     ServerHost owner = peak.cluster.getOwner(peak.streams.getFirst());
     for (int count = 0; count < 3; count++) {
-      owner.setCpuCost(createCpuCost(/* slowdownFactor= */ 2));
+      owner.setCpuCost(PeakCluster.createCpuCost(/* slowdownFactor= */ 2));
       peak.runFor(ofMillis(600));
-      owner.setCpuCost(createCpuCost(/* slowdownFactor= */ 1));
+      owner.setCpuCost(PeakCluster.createCpuCost(/* slowdownFactor= */ 1));
       peak.runFor(ofMillis(1400));
     }
 
@@ -204,16 +203,7 @@ final class PeakFailureTest {
   }
 
   private void setSlowdownFactor(int factor) {
-    peak.cluster.getServers().forEach(host -> host.setCpuCost(createCpuCost(factor)));
-  }
-
-  private static CpuCost createCpuCost(int slowdownFactor) {
-    CpuCost normal = CpuCost.MEASURED.scaleBytes(PeakCluster.BYTE_SCALE);
-    return new CpuCost(
-        slowdownFactor * normal.nanosPerByte(),
-        slowdownFactor * normal.nanosPerMessage(),
-        slowdownFactor * normal.nanosPerSocketCall(),
-        normal.maxReadBytes());
+    peak.cluster.getServers().forEach(host -> host.setCpuCost(PeakCluster.createCpuCost(factor)));
   }
 
   private long countAppendedBytes() {

@@ -1,0 +1,142 @@
+package io.orderbus.controller.ownership;
+
+import io.orderbus.protocol.message.PathStatus;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.transport.Backoff;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Drains one broker for a while, if it cannot carry a load that another broker carries with ease.
+ * Its streams and clients then move as in a graceful stop. See journal/slow-broker.md.
+ */
+final class SlowBrokerDrain {
+  private static final Logger LOG = LoggerFactory.getLogger(SlowBrokerDrain.class);
+  private static final long GRACE_PERIOD_NANOS = Duration.ofMillis(200).toNanos();
+
+  /** The group's other brokers may take this long for the backlog that they inherit. */
+  private static final long CATCH_UP_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private static final Duration MIN_DRAIN = Duration.ofSeconds(30);
+  private static final Duration MAX_DRAIN = Duration.ofMinutes(16);
+
+  /** About the time in which the streams' weights follow a falling load. */
+  private static final double PEAK_DECAY_NANOS = (double) Duration.ofMinutes(1).toNanos();
+
+  private static final class History {
+    final Backoff holdDown = new Backoff(MIN_DRAIN, MAX_DRAIN);
+    double peakBytesPerSecond;
+    long keptUpNanos;
+
+    History(long nowNanos) {
+      keptUpNanos = nowNanos;
+    }
+  }
+
+  private record Drain(NodeInfo run, List<String> peerIds, Backoff holdDown) {}
+
+  private final Map<NodeInfo, History> historiesByRun = new HashMap<>();
+  private @Nullable Drain drain;
+  private long nowNanos;
+
+  boolean isDrained(NodeInfo run) {
+    return drain != null && drain.run.equals(run);
+  }
+
+  /** Every controller calls it with each new {@code health}. It can end the drain. */
+  void updateBrokers(ClusterHealth health, long timeNanos) {
+    double decay = Math.exp((double) (nowNanos - timeNanos) / PEAK_DECAY_NANOS);
+    nowNanos = timeNanos;
+    historiesByRun
+        .keySet()
+        .removeIf(
+            run -> health.findNode(run.nodeId()).filter(node -> node.info().equals(run)).isEmpty());
+    for (NodeHealth broker : health.getUpBrokers()) {
+      History history = historiesByRun.computeIfAbsent(broker.info(), _ -> new History(nowNanos));
+      PathStatus status = broker.getPathStatus();
+      history.peakBytesPerSecond =
+          Math.max(decay * history.peakBytesPerSecond, (double) status.sentBytesPerSecond());
+      if (!status.backlogged()) {
+        history.keptUpNanos = nowNanos;
+      }
+    }
+    // Even a slow broker is capacity, which its group may now need.
+    if (drain != null
+        && !(drain.holdDown.isHeldDown(nowNanos)
+            && areAllUp(health, drain.peerIds, peer -> !isBackloggedFor(peer, CATCH_UP_NANOS)))) {
+      LOG.info("The drain of the slow broker {} has ended", drain.run.nodeId());
+      drain = null;
+    }
+  }
+
+  /** The leader calls it in each plan. It can start a drain. */
+  void planDrain(ClusterHealth health, Supplier<LoadModel> loadSource) {
+    for (NodeHealth broker : health.getUpBrokers()) {
+      History history = historiesByRun.get(broker.info());
+      if (drain != null
+          || history == null
+          || !isBackloggedFor(broker, GRACE_PERIOD_NANOS)
+          || history.holdDown.isHeldDown(nowNanos)) {
+        continue;
+      }
+      LoadModel loads = loadSource.get();
+      List<String> peerIds = loads.getFollowerIds(broker);
+      if (peerIds.size() > 1
+          && areAllUp(health, peerIds, peer -> !peer.getPathStatus().loopSaturated())
+          && health.getHealthyBrokers().stream()
+              .anyMatch(other -> outperforms(other, broker, loads))) {
+        history.holdDown.startHoldDown(nowNanos);
+        drain = new Drain(broker.info(), peerIds, history.holdDown);
+        LOG.warn(
+            "Draining broker {} for {} s: it cannot keep up with less load than another broker carries",
+            broker.getNodeId(),
+            Duration.ofNanos(history.holdDown.getDelayNanos()).toSeconds());
+      }
+    }
+  }
+
+  private boolean isBackloggedFor(NodeHealth broker, long durationNanos) {
+    History history = historiesByRun.get(broker.info());
+    return history != null && nowNanos - history.keptUpNanos > durationNanos;
+  }
+
+  /**
+   * The weights miss a sudden surge, and sent bytes miss an owner's other work, so both must agree.
+   */
+  private boolean outperforms(NodeHealth other, NodeHealth broker, LoadModel loads) {
+    PathStatus status = other.getPathStatus();
+    return !status.loopSaturated()
+        && status.sentBytesPerSecond()
+            >= Math.max(
+                PathStatus.REFERENCE_BYTES_PER_SECOND, broker.getPathStatus().sentBytesPerSecond())
+        && computeCarriedLoad(other, loads) >= computeCarriedLoad(broker, loads);
+  }
+
+  /** Returns the broker's load, reduced by as much as its traffic has fallen. */
+  private double computeCarriedLoad(NodeHealth broker, LoadModel loads) {
+    History history = historiesByRun.get(broker.info());
+    double peakBytesPerSecond = history == null ? 0 : history.peakBytesPerSecond;
+    return loads.getBrokerLoad(broker)
+        * (double) broker.getPathStatus().sentBytesPerSecond()
+        / Math.max(1, peakBytesPerSecond);
+  }
+
+  private static boolean areAllUp(
+      ClusterHealth health, List<String> brokerIds, Predicate<NodeHealth> condition) {
+    return brokerIds.stream()
+        .allMatch(
+            id ->
+                health
+                    .findNode(id)
+                    .filter(node -> node.status() == NodeStatus.UP && condition.test(node))
+                    .isPresent());
+  }
+}

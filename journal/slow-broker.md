@@ -1,0 +1,33 @@
+# A broker that is slow but alive
+
+**Problem.** On [separate machines](separate-machines.md#with-tls-and-forwarding), orders were rejected while one machine had lost half its processor time. The simulation showed the same. With one broker
+four or five times slower at the peak, 12% of all writes were refused for as long as that lasted, although the other five brokers had room. A far slower broker did less harm, because its clients left it.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Clients leave a broker whose acknowledgements are late | Not built. A client cannot tell that from an overload, in which moving adds load. |
+| The broker compares its CPU time with the wall clock | Not built. It misses throttled clocks and the collector, and the simulation cannot show it. It would cover the most loaded broker. |
+| Compare sent bytes alone | Rejected on paper. With one hot stream, the follower with the matcher sends more than an overloaded owner. |
+| Compare the streams' weights alone | Rejected on paper. They lag by seconds, so the owner of a sudden surge looks lightly loaded. |
+| **Both, and reuse the status `DRAINING`** | Chosen. The owners and routes already follow that status. |
+
+## Results
+
+These are simulated, with one seed. Cells are the refused writes in the first 2 s, and then in each later 2 s, of about 12,000. *Unknown* writes are noted.
+
+| The hottest stream's | Before | Loop 12 ms late | 6 ms, and a grace period for the undo | And the routes reported at once |
+|---|---|---|---|---|
+| Owner, 4 times slower | 1,180; about 1,450 | 946; 0 | 104; 0 | **0; 0** |
+| Owner, 5 times | Not run | 1,655; 329, then 0 | 474; 99, then 0; 115 unknown | **137; 0** |
+| Owner, 8 times | 1,500; 0 | 1,509; 0 | 946; 0 | 921; 0 |
+| Follower, 5 times | 1,186; about 1,430 | 1,149; 568, then 0 | 529; 0 | **263; 0** |
+| Owner, 3 times | Not run | 0; 0 | 0; up to 345 | 0; up to 268 |
+
+- The first threshold took 1.1 s to reach, because the loop's delay grows only with its backlog.
+- With 3 ms, the drain was undone while the new owner worked off the backlog that it had inherited. Hence the 2 s.
+- The unknown writes were those of streams that the slow broker only followed. Clients look up their routes within 3 s of a change of brokers, so they stayed. A draining broker now reports each stream's route.
+- An owner that is three times slower still carries more than any other broker, so it is not drained.
+
+A target that was 6 to 20 times slower caused no refusal, so targets need no such rule.
