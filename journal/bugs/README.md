@@ -102,6 +102,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 - [A mirror's abandoned restart made a restore omit records](abandoned-restart-misleads-restore.md)
 - [A promotion waited for a target that was down](promotion-waits-for-target.md)
+- [Objects that a failback had discarded made intact records unreadable](discarded-objects-false-unreadable.md)
 - [`accept-loss` waited for a refused deletion](accept-loss-waits-for-deletion.md)
 - [`accept-loss` waited for an archived object](accept-loss-waits-for-old-object.md)
 - [An adoption never expired](adoption-never-expires.md)

@@ -41,6 +41,14 @@ public record KeyRange(String clusterId, LogPosition start, LogPosition end) {
         && key.end().index() <= end.index();
   }
 
+  /**
+   * Returns whether {@code key} names an object of an earlier generation. Keys sort by offset, so
+   * any number of those that a failback has discarded can be among this range's.
+   */
+  public boolean isOfEarlierGeneration(String key) {
+    return ObjectKey.parse(key).filter(parsed -> parsed.end().index() < start.index()).isPresent();
+  }
+
   /** Returns {@code position}, or the start if it names one of the skipped indexes before that. */
   public LogPosition clampToStart(LogPosition position) {
     return position.isWithin(start.index() - 1, start.offset()) ? start : position;

@@ -118,6 +118,13 @@ public final class ArchiveRead implements Cancellable, ObjectCache.Request {
       return;
     }
     if (page.isTruncated()
+        && catalog
+            .findRange(streamId, position)
+            .isOfEarlierGeneration(page.objects().getLast().key())) {
+      searchPage(page.objects().getLast().key(), pageNumber, keyCount);
+      return;
+    }
+    if (page.isTruncated()
         && (pageNumber < MAX_PAGE_COUNT || keyCount < RangeCheck.PAGE_KEY_COUNT)) {
       searchPage(page.objects().getLast().key(), pageNumber + 1, keyCount);
       return;

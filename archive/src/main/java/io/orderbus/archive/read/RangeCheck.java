@@ -79,13 +79,16 @@ public final class RangeCheck {
   }
 
   public void listObjects() {
-    listObjectsAfter(List.of(), /* isProven= */ false);
+    listFirstPage(/* isProven= */ false);
   }
 
-  private void listObjectsAfter(List<Summary> earlier, boolean isProven) {
+  private void listFirstPage(boolean isProven) {
     String prefix = ObjectKey.formatPrefix(keyRange.clusterId(), streamId);
-    String startAfter =
-        earlier.isEmpty() ? ObjectKey.formatStartAfter(prefix, start) : earlier.getLast().key();
+    listObjectsAfter(ObjectKey.formatStartAfter(prefix, start), List.of(), isProven);
+  }
+
+  private void listObjectsAfter(String startAfter, List<Summary> earlier, boolean isProven) {
+    String prefix = ObjectKey.formatPrefix(keyRange.clusterId(), streamId);
     Consumer<ObjectStore.Page> onPage = page -> handlePage(page, earlier, isProven);
     Consumer<RuntimeException> onFailure = _ -> callback.accept(new Inconclusive());
     if (isProven) {
@@ -97,7 +100,10 @@ public final class RangeCheck {
   }
 
   private void handlePage(ObjectStore.Page page, List<Summary> earlier, boolean isProven) {
-    List<Summary> summaries = Stream.concat(earlier.stream(), page.objects().stream()).toList();
+    List<Summary> summaries =
+        Stream.concat(earlier.stream(), page.objects().stream())
+            .filter(summary -> !keyRange.isOfEarlierGeneration(summary.key()))
+            .toList();
     List<Listed> objects =
         summaries.stream()
             .flatMap(summary -> Listed.parse(summary).stream())
@@ -110,10 +116,10 @@ public final class RangeCheck {
 
     if (holder.isEmpty() && page.isTruncated() && summaries.size() < PAGE_KEY_COUNT) {
       // A server may return fewer keys than were requested.
-      listObjectsAfter(summaries, isProven);
+      listObjectsAfter(page.objects().getLast().key(), summaries, isProven);
     } else if (holder.isEmpty() && needsProof && causesByKey.isEmpty()) {
       needsProof = false;
-      listObjectsAfter(List.of(), /* isProven= */ true);
+      listFirstPage(/* isProven= */ true);
     } else if (holder.isEmpty()) {
       callback.accept(describeGap(objects.stream().map(Listed::key).toList()));
     } else if (depth == Depth.KEYS && !holder.get().summary().isArchived()) {

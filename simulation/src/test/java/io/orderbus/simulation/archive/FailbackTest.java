@@ -6,6 +6,7 @@ import static io.orderbus.simulation.archive.SnapshotCluster.MATCHER;
 import static io.orderbus.simulation.archive.SnapshotCluster.assertFailure;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.archive.ObjectKey;
 import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusException.Code;
@@ -15,6 +16,7 @@ import io.orderbus.client.ReaderPosition;
 import io.orderbus.client.StreamReader;
 import io.orderbus.client.UnreplicatedRecords;
 import io.orderbus.client.WriteId;
+import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.simulation.cluster.Host;
@@ -178,6 +180,37 @@ final class FailbackTest {
     failBack();
 
     regions.verifyMirror(STREAM, 45);
+  }
+
+  /** Keys sort by offset, so all discarded objects precede the one that replaces their records. */
+  @Test
+  void readsAnObjectThatFollowsManyDiscardedOnes() {
+    appendLostRecords();
+    east.cluster.waitUntil(
+        "offload", Regions.TIMEOUT, () -> east.getMetadata().offloadedOffset() == 30);
+    // An idle stream gets such an object in each checkpoint interval in which a reader commits.
+    LogPosition start = east.listKeys().getLast().end();
+    for (int index = 0; index < 17_000; index++) {
+      var end = new LogPosition(start.index() + 2, start.offset());
+      east.getObjects().put(new ObjectKey("old", 1, start, end).toString(), new byte[1]);
+      start = end;
+    }
+    regions.promoteStandby();
+    west.appendObjects(west.openProducer(MATCHER), 1);
+    healLink();
+
+    failBack();
+    east.cluster.waitUntil(
+        "offload", Regions.TIMEOUT, () -> east.getMetadata().offloadedOffset() == 35);
+    east.restartBrokers();
+
+    assertThat(east.readRecords(0)).isEqualTo(listRecords("old", 0, 35));
+    // Each scan of the history passes the cut in this time.
+    for (int second = 0; second < 30; second++) {
+      east.cluster.runFor(Duration.ofSeconds(1));
+      assertThat(east.waitForResult(admin.getClusterStatusAsync()).problems())
+          .noneMatch(problem -> problem.kind().equals("history_unreadable"));
+    }
   }
 
   @Test
