@@ -143,3 +143,7 @@ Their first version created new injectors for each phase. Those forgot the earli
 It is new, and failed in its first run: it expected 3 to 5 times the 50 MiB that it keeps alive, and got 258 MiB. The limit follows the old generation's pages, which were 86 MiB, so the range was a wrong guess.
 The test now requires exactly three times the size that the JVM reports for that generation. Nobody else has checked this change.
 `ThrottledOffloadTest.refusesNothingWithSmallSpill` is expected to fail, and passed by its trace with 2 of 8 seeds. The bug is still open, so the test now has seven further intervals, which is stricter.
+
+## `StandbyIT`
+
+Its new check of the failback's export expected the payload as text, but JSON records have it in Base64. It now expects that encoding of the same payload.

@@ -92,6 +92,7 @@ A mirror keeps no current retention marks, so `SnapshotRenewal` would copy all i
 ## Measurements
 
 One run of `workloads/region-change.yaml` at a quarter of its rate, with TLS and emulated disks on a busy machine, rejected none of 200,377 orders. Its longest stall was 990 ms, a switchover took at most 1.2 s, the promotion 8.5 s from the cut, and the fence 0.7 s.
+A second run, with the lag counted from the acknowledgement, had a stall of 642 ms, a lag of 366 ms at p99 across both switchovers, a promotion of 6.6 s that lost 19 ms of orders, and a failback of 6.0 s.
 
 **The lag misses its limit at half the venue's peak.** One quiet run of `workloads/standby-peak.yaml` (TLS, emulated disks, steal 0.05) committed all 11,254,337 orders without a violation. Its lag was 68 ms at p50, but 5.1 s at p99 and at most 10.9 s; the limit is 1 s.
 The primary's ack p99 was 34.9 ms. The machine was overloaded: 27.6 of 32 cores were used, with 67.8 of run-queue wait. The primary's servers used 11.0 cores, and the standby's 15 servers and its object store had only 8.

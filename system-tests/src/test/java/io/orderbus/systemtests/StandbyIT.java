@@ -5,10 +5,12 @@ import static org.awaitility.Awaitility.await;
 
 import io.orderbus.cli.local.Ports;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -97,7 +99,8 @@ class StandbyIT {
     assertThat(Files.readAllLines(export))
         .singleElement()
         .asString()
-        .contains("\"stream\":\"orders\"", "\"offset\":3", "\"producer\":\"gateway\"", "lost");
+        .contains("\"stream\":\"orders\"", "\"offset\":3", "\"producer\":\"gateway\"")
+        .contains(Base64.getEncoder().encodeToString("lost".getBytes(StandardCharsets.US_ASCII)));
     assertThat(primary.consumeRecords(4)).isEqualTo("1\n2\n3\n4\n");
   }
 
