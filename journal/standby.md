@@ -95,7 +95,7 @@ One run of `workloads/region-change.yaml` at a quarter of its rate, with TLS and
 A second run, with the lag counted from the acknowledgement, had a stall of 642 ms, a lag of 366 ms at p99 across both switchovers, a promotion of 6.6 s that lost 19 ms of orders, and a failback of 6.0 s.
 
 **The lag misses its limit at half the venue's peak.** One quiet run of `workloads/standby-peak.yaml` (TLS, emulated disks, steal 0.05) committed all 11,254,337 orders without a violation. Its lag was 68 ms at p50, but 5.1 s at p99 and at most 10.9 s; the limit is 1 s.
-The primary's ack p99 was 34.9 ms. The machine was overloaded: 27.6 of 32 cores were used, with 67.8 of run-queue wait. The primary's servers used 11.0 cores, and the standby's 15 servers and its object store had only 8.
+The primary's ack p99 was 34.9 ms, against 23.4 ms in one run without the standby on the same 24 cores: 49% more, where the limit is 10%. The machine was overloaded: 27.6 of 32 cores were used, with 67.8 of run-queue wait. The primary's servers used 11.0 cores, and the standby's 15 servers and its object store had only 8.
 
 The cause is not known. The standby's cores are the first suspect, but two others remain: a feed is background work of the primary, and one TCP connection must carry the hottest stream's 44 MB/s over 60 ms, which is 2.6 MB in flight (calculated). The send buffer of Linux is at most 4 MiB by default, and the rig does not raise it.
 The next run should report the lag of each stream, and give each region a machine of its own.
