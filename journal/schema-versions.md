@@ -76,7 +76,28 @@ Nine processes with TLS on one machine, always with the command and client of 0.
 `scripts/simulate --level previous` starts at level 3, and finalizes during or after the faults. Seeds 1 to 200 passed. The runs have a flag of their own,
 because one more random draw would give every recorded seed another schedule.
 
+## Mixed versions in the simulation
+
+A node's versions are a property of its `Network`, which negotiates them anyway. The check of the level, the node's report and a new cluster's level read them there. The append path did not change.
+A simulated connection now encodes with the negotiated version.
+
+Servers of versions 3 and 4 never meet, so a second server version has to be made. `scripts/simulate --patch` cannot do it: it recompiles only the patched files, and javac has inlined `SchemaVersions.CURRENT` in the others.
+A test-only version in the product's schema would be shipped. So `scripts/build-next-version` builds a patched copy, which the real processes use too.
+
+The first runs failed in three ways, each time in the test:
+
+- Seed 21 finalized while all servers had the previous version. That succeeds and returns the old level, and the check took every success for a rise.
+- Nine of 100 seeds failed because the operator read the disks for new formats before a rollback, and met an injected read error. It now asks for the committed level.
+- In seed 86, the last restart found identity files that a fault had damaged. The controller rightly refused to start, and so blocked the finalization. The operator now replaces such a disk, as after other restarts.
+
+An old node runs the current logic, so the simulation finds only errors of encoding, negotiation and the level. After the finalization only brokers go back, since the current code would read a file that an old release refuses.
+
+## The upgrade under load
+
+The procedure is a step of the rig, and not a list of timed faults, because each restart must wait for `cluster status`. It calls the real commands, so that it tests the manual.
+The traffic has a fixed duration, which must cover 27 restarts. With its warm-up, a broker's or target's restart takes 21 s on an idle machine, and a controller's 3 s. So the small form runs without the warm-up.
+[The scorecard's runs](scorecard-runs.md) have the results.
+
 ## Not done
 
-The random simulation has no mixed releases: servers have only one version so far, and `SchemaVersions.CURRENT` is a constant of the process.
 No declaration can be removed from a released version. That needs an `Until` annotation, or a rise of the oldest version.

@@ -6,6 +6,7 @@ import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.health.ControllerReport.State;
@@ -43,6 +44,7 @@ final class ClusterInspector {
   private final Consensus consensus;
   private final PeerLinks peers;
   private final NodeProblems problems;
+  private final WireVersions wireVersions;
   private final Predicate<Connection> isDuplicate;
   private final Map<Connection, NodeCondition> conditionsByConnection = new LinkedHashMap<>();
   private final Map<Connection, ControllerReport> peerReportsByConnection = new LinkedHashMap<>();
@@ -53,12 +55,14 @@ final class ClusterInspector {
       Consensus consensus,
       PeerLinks peers,
       NodeProblems problems,
+      WireVersions wireVersions,
       Predicate<Connection> isDuplicate) {
     this.config = config;
     this.state = state;
     this.consensus = consensus;
     this.peers = peers;
     this.problems = problems;
+    this.wireVersions = wireVersions;
     this.isDuplicate = isDuplicate;
   }
 
@@ -203,6 +207,6 @@ final class ClusterInspector {
             /* full= */ false,
             problems.collectProblems(),
             problems.getAccessDigests())
-        .withSharedSettings(config.listSharedSettings());
+        .withVersionsAndSettings(wireVersions, config.listSharedSettings());
   }
 }

@@ -24,7 +24,6 @@ import io.orderbus.node.disk.DiskProbe;
 import io.orderbus.node.disk.IoThread;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.health.ClusterReport;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.message.Command.AdminCommand;
@@ -153,9 +152,18 @@ public final class ControllerNode implements Node {
             zoneRegistrar,
             rollbackDetector,
             peers,
+            network.getWireVersions().max(),
             eventLoop.getRandom(),
             reconcileTask::request);
-    inspector = new ClusterInspector(config, state, consensus, peers, problems, this::isDuplicate);
+    inspector =
+        new ClusterInspector(
+            config,
+            state,
+            consensus,
+            peers,
+            problems,
+            network.getWireVersions(),
+            this::isDuplicate);
     adminRequests =
         new AdminRequests(
             config,
@@ -304,7 +312,7 @@ public final class ControllerNode implements Node {
 
   /** Acts on whatever has changed: the state, the leader, the reports or the proposals. */
   private void reconcileState() {
-    SchemaVersions.checkFeatureLevel(state.getMetadata().getFeatureLevel());
+    network.getWireVersions().checkFeatureLevel(state.getMetadata().getFeatureLevel());
     publisher.requestPublication();
     List<HealthReport> reports =
         duplicates.removeDuplicates(detector.getReports(), detector.getRunningTimeNanos());
@@ -430,7 +438,7 @@ public final class ControllerNode implements Node {
       case PeerMessage.Echo echo -> slowLeaderCheck.handleEcho(peerId, echo);
       case PeerMessage.Status status -> gracefulStop.handleStatus(peerId, status);
       case PeerMessage.Report report -> {
-        SchemaVersions.checkFeatureLevel(report.featureLevel());
+        network.getWireVersions().checkFeatureLevel(report.featureLevel());
         ControllerReport controller = report.controller();
         zoneRegistrar.putController(peerId, controller.zone(), controller.address());
         inspector.handlePeerReport(connection, report);

@@ -36,6 +36,7 @@ final class Proposer {
   private final ZoneRegistrar zoneRegistrar;
   private final RollbackDetector rollbackDetector;
   private final PeerLinks peers;
+  private final int initialFeatureLevel;
   private final RandomGenerator random;
   private final Runnable onWorkAvailable;
   private final PendingChanges pendingChanges;
@@ -56,6 +57,7 @@ final class Proposer {
       ZoneRegistrar zoneRegistrar,
       RollbackDetector rollbackDetector,
       PeerLinks peers,
+      int initialFeatureLevel,
       RandomGenerator random,
       Runnable onWorkAvailable) {
     this.state = state;
@@ -66,6 +68,7 @@ final class Proposer {
     this.zoneRegistrar = zoneRegistrar;
     this.rollbackDetector = rollbackDetector;
     this.peers = peers;
+    this.initialFeatureLevel = initialFeatureLevel;
     this.random = random;
     this.onWorkAvailable = onWorkAvailable;
   }
@@ -173,7 +176,7 @@ final class Proposer {
   /** The plan and the proposals share an entry, so that neither can starve the other. */
   private List<Change> collectChanges() {
     if (state.getIncarnation() == Incarnation.UNKNOWN) {
-      return List.of(new Change.Initialize(Incarnation.create(random)));
+      return List.of(new Change.Initialize(Incarnation.create(random), initialFeatureLevel));
     }
     if (planDue && plannedChanges.isEmpty()) {
       planDue = false;

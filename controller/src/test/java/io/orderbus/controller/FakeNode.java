@@ -42,9 +42,6 @@ final class FakeNode implements ControllerClient.Listener {
 
   boolean draining;
 
-  /** The versions that the node reports. Its connections always use the current one. */
-  WireVersions wireVersions = WireVersions.CURRENT;
-
   PathStatus pathStatus = PathStatus.IDLE;
 
   /** While set, the broker reaches its targets but commits nothing. */
@@ -100,7 +97,7 @@ final class FakeNode implements ControllerClient.Listener {
     return new NodeCondition(
         info.nodeId(),
         NodeCondition.RELEASE,
-        wireVersions,
+        WireVersions.CURRENT,
         /* full= */ false,
         "",
         List.of(),

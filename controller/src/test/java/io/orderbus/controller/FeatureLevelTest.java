@@ -36,9 +36,9 @@ class FeatureLevelTest {
 
   @Test
   void refusesFinalizationWhileANodeIsTooOld() {
+    cluster.setWireVersions("broker-a1", new WireVersions(SchemaVersions.CURRENT, NEXT_LEVEL));
     cluster.startNodes(1);
     FakeNode broker = cluster.getNode("broker-a1");
-    broker.wireVersions = new WireVersions(SchemaVersions.CURRENT, NEXT_LEVEL);
     cluster.runMillis(1000);
 
     Result result =

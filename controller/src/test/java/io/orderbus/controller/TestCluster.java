@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.message.Command.AdminCommand;
 import io.orderbus.protocol.message.Command.CreateStream;
 import io.orderbus.protocol.message.Result;
@@ -21,6 +22,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -40,6 +42,7 @@ final class TestCluster {
   final Simulator simulator;
   final SimulatedNetwork network;
 
+  private final Map<String, WireVersions> wireVersionsByNodeId = new HashMap<>();
   private final Map<String, SimulatedEventLoop> eventLoops = new TreeMap<>();
   private final Map<String, SimulatedDisk> disks = new TreeMap<>();
   private final Map<String, ControllerNode> controllers = new TreeMap<>();
@@ -118,7 +121,13 @@ final class TestCluster {
         nodeId,
         eventLoop,
         new Identity("test", role, nodeId),
-        createConfig(nodeId).getIdleTimeout());
+        createConfig(nodeId).getIdleTimeout(),
+        wireVersionsByNodeId.getOrDefault(nodeId, WireVersions.CURRENT));
+  }
+
+  /** Sets the versions of the later processes of {@code nodeId}. */
+  void setWireVersions(String nodeId, WireVersions versions) {
+    wireVersionsByNodeId.put(nodeId, versions);
   }
 
   /** Ends a process so that its connections reset. */

@@ -2,7 +2,6 @@ package io.orderbus.node;
 
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
-import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.health.ControllerReport;
 import io.orderbus.protocol.health.NodeCondition;
 import io.orderbus.protocol.message.Command.AdminCommand;
@@ -237,7 +236,10 @@ public final class ControllerClient {
   }
 
   private void reportChangedCondition() {
-    NodeCondition condition = listener.createCondition().withSharedSettings(sharedSettings);
+    NodeCondition condition =
+        listener
+            .createCondition()
+            .withVersionsAndSettings(network.getWireVersions(), sharedSettings);
     if (!condition.equals(reportedCondition)) {
       reportedCondition = condition;
       broadcast(new ControllerMessage.ReportCondition(condition));
@@ -250,7 +252,7 @@ public final class ControllerClient {
   }
 
   private void applyUpdate(MetadataUpdate update) {
-    SchemaVersions.checkFeatureLevel(update.featureLevel());
+    network.getWireVersions().checkFeatureLevel(update.featureLevel());
     MetadataUpdate completeUpdate = metadata.addMissedTombstones(update);
     if (metadata.apply(completeUpdate)) {
       listener.handleMetadataUpdate(completeUpdate);

@@ -4,10 +4,10 @@ package io.orderbus.protocol;
 public final class ReleaseTooOldError extends Error {
   private static final long serialVersionUID = 1L;
 
-  ReleaseTooOldError(int featureLevel) {
+  ReleaseTooOldError(int featureLevel, int maxFeatureLevel) {
     super(
         ("the cluster has feature level=%d, and this release supports levels up to %d. An upgrade"
                 + " was finalized, so start this node with a release that supports level=%d")
-            .formatted(featureLevel, SchemaVersions.CURRENT, featureLevel));
+            .formatted(featureLevel, maxFeatureLevel, featureLevel));
   }
 }

@@ -12,11 +12,4 @@ public final class SchemaVersions {
   public static final int CURRENT = 4;
 
   private SchemaVersions() {}
-
-  /** Throws {@link ReleaseTooOldError} unless this release can run at {@code featureLevel}. */
-  public static void checkFeatureLevel(int featureLevel) {
-    if (featureLevel > CURRENT) {
-      throw new ReleaseTooOldError(featureLevel);
-    }
-  }
 }

@@ -25,6 +25,13 @@ public record WireVersions(int min, int max) {
     return version;
   }
 
+  /** Throws {@link ReleaseTooOldError} unless a node with this range can run at {@code level}. */
+  public void checkFeatureLevel(int level) {
+    if (level > max) {
+      throw new ReleaseTooOldError(level, max);
+    }
+  }
+
   @Override
   public String toString() {
     return min == max ? Integer.toString(max) : min + "-" + max;

@@ -4,6 +4,7 @@ import static io.orderbus.protocol.metadata.Incarnation.UNKNOWN;
 
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.AnnounceIncarnation;
 import io.orderbus.protocol.metadata.Incarnation;
@@ -78,6 +79,11 @@ public final class IncarnationCheckingNetwork implements Network {
   @Override
   public Cancellable listen(Address address, ConnectionHandler handler) {
     return network.listen(address, new InboundHandler(handler));
+  }
+
+  @Override
+  public WireVersions getWireVersions() {
+    return network.getWireVersions();
   }
 
   @Override

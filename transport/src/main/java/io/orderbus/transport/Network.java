@@ -1,6 +1,7 @@
 package io.orderbus.transport;
 
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.WireVersions;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -40,6 +41,11 @@ public interface Network {
 
   /** Returns the {@linkplain AdaptiveTimeout factor} by which timeouts are extended now. */
   double getTimeoutFactor();
+
+  /** Returns the wire versions of this node. The highest is also its highest feature level. */
+  default WireVersions getWireVersions() {
+    return WireVersions.CURRENT;
+  }
 
   /** Describes each peer that was refused for its wire version within the last seconds. */
   default List<String> listVersionMismatches() {

@@ -2,6 +2,7 @@ package io.orderbus.node.access;
 
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Cancellable;
@@ -28,6 +29,11 @@ public final class RoleCheckingNetwork implements Network {
   public Connection connect(Address address, ConnectionHandler handler) {
     return network.connect(
         address, new Handler(handler, localRole, EnumSet.complementOf(EnumSet.of(Role.CLIENT))));
+  }
+
+  @Override
+  public WireVersions getWireVersions() {
+    return network.getWireVersions();
   }
 
   @Override

@@ -61,11 +61,11 @@ public record NodeCondition(
         List.of());
   }
 
-  public NodeCondition withSharedSettings(List<Setting> settings) {
+  public NodeCondition withVersionsAndSettings(WireVersions versions, List<Setting> settings) {
     return new NodeCondition(
         nodeId,
         release,
-        wireVersions,
+        versions,
         full,
         objectStoreError,
         unreachableTargetIds,

@@ -58,6 +58,16 @@ final class FaultableProcess {
     return submitTask(() -> removeFault(fault));
   }
 
+  /** Stops the process with SIGTERM, and starts {@code command} as soon as it has exited. */
+  CompletableFuture<Void> replaceProcess(List<String> command) {
+    return submitTask(
+        () -> {
+          machine.terminateProcess();
+          completeStop();
+          machine.startProcess(command);
+        });
+  }
+
   /** Takes the copy for {@code disk: old}. */
   CompletableFuture<Void> takeSnapshot() {
     return submitTask(

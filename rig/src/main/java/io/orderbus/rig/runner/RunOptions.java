@@ -47,6 +47,18 @@ final class RunOptions {
           "Fails and reports the run if its drain and final read take over N seconds. Default: waits while they progress.")
   @Nullable Integer finishTimeoutSeconds;
 
+  @Option(
+      names = "--upgrade-to",
+      paramLabel = "CHECKOUT",
+      description =
+          "From time 0, upgrades the servers to this built checkout, rolls back, upgrades again and finalizes.")
+  @Nullable Path upgradeHome;
+
+  @Option(
+      names = "--no-warm-up",
+      description = "Starts the servers without their warm-up, and so sooner.")
+  boolean skipsWarmUp;
+
   /** Returns null if the servers use a real disk. */
   @Nullable Duration getEmulatedSyncLatency() {
     return emulatedSyncMicros == null ? null : Duration.of(emulatedSyncMicros, ChronoUnit.MICROS);

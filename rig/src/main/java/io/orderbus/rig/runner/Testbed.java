@@ -197,7 +197,7 @@ final class Testbed {
             .toArray(CompletableFuture<?>[]::new));
   }
 
-  private FaultableProcess getProcess(String name) {
+  FaultableProcess getProcess(String name) {
     return Objects.requireNonNull(processesByName.get(name), name);
   }
 }

@@ -8,6 +8,7 @@ import io.orderbus.rig.environment.JavaCommand;
 import io.orderbus.rig.environment.Machine;
 import io.orderbus.rig.environment.MemoryBallast;
 import io.orderbus.rig.environment.Polling;
+import io.orderbus.rig.history.ContinuityCheck;
 import io.orderbus.rig.history.RunHistory;
 import io.orderbus.rig.load.LoadSession;
 import io.orderbus.rig.objectstore.ObjectStoreServer;
@@ -123,6 +124,9 @@ final class WorkloadRun {
       Deployment allRegions = standby == null ? deployment : standby.combineDeployments();
       prepareMachines();
       CoreAssignment assignment = testbed.assignCores();
+      if (options.skipsWarmUp) {
+        system.disableWarmUp();
+      }
       if (options.tls) {
         system.enableTls(allRegions);
       }
@@ -414,6 +418,10 @@ final class WorkloadRun {
         new ResourceSampler(testbed).startSampling(timeZeroNanos, workload.durationNanos());
     CompletableFuture<List<FloorSample>> floorSamples =
         floorSampler.startSampling(timeZeroNanos, workload.durationNanos());
+    if (options.upgradeHome != null) {
+      new RollingUpgrade((OrderbusSystem) system, allRegions, testbed, log)
+          .runProcedure(options.upgradeHome, timeZeroNanos, workload.durationNanos());
+    }
     new FaultScheduler(
             workload,
             testbed,
@@ -432,6 +440,9 @@ final class WorkloadRun {
     }
     RunHistory history = load.finishRun();
     log.printProgress("checking the history");
+    if (options.upgradeHome != null) {
+      ContinuityCheck.findInterruptions(history).forEach(log::addError);
+    }
     Map<String, Duration> standbyFigures =
         operator == null ? Map.of() : operator.checkHistory(history);
     Report report =

@@ -47,6 +47,11 @@ public final class WorkloadRunCommand implements Callable<Integer> {
   public Integer call() {
     checkOptions();
     Workload workload = readWorkload();
+    if (options.upgradeHome != null
+        && (!workload.faults().isEmpty() || workload.standby() != null)) {
+      throw new ParameterException(
+          spec.commandLine(), "--upgrade-to requires a workload without faults and standby");
+    }
     SystemUnderTest system = createSystem(workload);
     String runDirectory = System.getProperty(RUN_DIRECTORY_PROPERTY);
     if (runDirectory == null) {
@@ -79,6 +84,14 @@ public final class WorkloadRunCommand implements Callable<Integer> {
     options.workload.checkValues();
     if (options.tls && !options.systemName.equals("orderbus")) {
       throw new ParameterException(spec.commandLine(), "--tls requires --system orderbus");
+    }
+    Path upgradeHome = options.upgradeHome;
+    if (upgradeHome != null && !options.systemName.equals("orderbus")) {
+      throw new ParameterException(spec.commandLine(), "--upgrade-to requires --system orderbus");
+    }
+    if (upgradeHome != null && !Files.isDirectory(upgradeHome.resolve("cli/target/lib"))) {
+      throw new ParameterException(
+          spec.commandLine(), "--upgrade-to=" + upgradeHome + " is not a built checkout");
     }
     if (options.emulatedSyncMicros != null && options.emulatedSyncMicros <= 0) {
       throw new ParameterException(

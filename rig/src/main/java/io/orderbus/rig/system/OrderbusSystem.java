@@ -26,6 +26,11 @@ public final class OrderbusSystem implements SystemUnderTest {
   private static final long MIN_WAL_MEBIBYTES = 64;
   private static final int MAX_CORES_WITHOUT_WARM_UP = 4;
 
+  /**
+   * The product's default for this machine. A restarted server sees only its share of the cores.
+   */
+  private boolean warmsUp = Runtime.getRuntime().availableProcessors() > MAX_CORES_WITHOUT_WARM_UP;
+
   private @Nullable RigCredentials credentials;
 
   @Override
@@ -46,6 +51,11 @@ public final class OrderbusSystem implements SystemUnderTest {
       }
     }
     return servers;
+  }
+
+  @Override
+  public void disableWarmUp() {
+    warmsUp = false;
   }
 
   @Override
@@ -82,14 +92,39 @@ public final class OrderbusSystem implements SystemUnderTest {
     return configureServer(standby, server, configuration);
   }
 
-  private static List<String> configureServer(
+  private List<String> configureServer(
       Deployment deployment, Server server, Map<String, Object> configuration) {
-    Path file = deployment.configurationDirectory().resolve(server.plan().name() + ".yaml");
-    new YAMLMapper().writeValue(file, configuration);
-    // The product's default for this machine. A restarted server sees only its share of the cores.
-    boolean warmsUp = Runtime.getRuntime().availableProcessors() > MAX_CORES_WITHOUT_WARM_UP;
+    new YAMLMapper().writeValue(getConfigurationFile(deployment, server), configuration);
+    return buildServerCommand(getProductHome(), deployment, server);
+  }
+
+  /** Returns the command that starts a configured {@code server} from the checkout {@code home}. */
+  public List<String> buildServerCommand(Path home, Deployment deployment, Server server) {
     return buildCommand(
-        getRoleName(server.plan().kind()), "--warm-up=" + warmsUp, "--config", file.toString());
+        home,
+        getRoleName(server.plan().kind()),
+        "--warm-up=" + warmsUp,
+        "--config",
+        getConfigurationFile(deployment, server).toString());
+  }
+
+  /** Returns the operator's command {@code orderbus ARGUMENTS} for this cluster. */
+  public List<String> buildOperatorCommand(Deployment deployment, String... arguments) {
+    List<String> command = new ArrayList<>(buildCommand(getProductHome(), arguments));
+    command.add("--bootstrap=" + getBootstrapAddresses(deployment));
+    if (credentials != null) {
+      command.add("--credentials=" + credentials.getClientDirectory());
+    }
+    return command;
+  }
+
+  /** Returns the checkout whose servers start the run. */
+  public static Path getProductHome() {
+    return Path.of(System.getProperty("orderbus.home"));
+  }
+
+  private static Path getConfigurationFile(Deployment deployment, Server server) {
+    return deployment.configurationDirectory().resolve(server.plan().name() + ".yaml");
   }
 
   static String getRoleName(Kind kind) {
@@ -100,8 +135,8 @@ public final class OrderbusSystem implements SystemUnderTest {
     };
   }
 
-  static List<String> buildCommand(String... arguments) {
-    String launcher = Path.of(System.getProperty("orderbus.home"), "orderbus").toString();
+  static List<String> buildCommand(Path home, String... arguments) {
+    String launcher = home.resolve("orderbus").toString();
     return Stream.concat(Stream.of("env", "ORDERBUS_SKIP_BUILD=1", launcher), Stream.of(arguments))
         .toList();
   }

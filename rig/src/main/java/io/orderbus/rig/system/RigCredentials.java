@@ -40,7 +40,9 @@ final class RigCredentials {
   }
 
   private void runCertificateCommand(List<String> arguments) {
-    List<String> command = new ArrayList<>(OrderbusSystem.buildCommand("cluster", "certificate"));
+    List<String> command =
+        new ArrayList<>(
+            OrderbusSystem.buildCommand(OrderbusSystem.getProductHome(), "cluster", "certificate"));
     command.addAll(arguments);
     command.add("--directory=" + directory);
     Commands.runCommand(command.toArray(String[]::new));

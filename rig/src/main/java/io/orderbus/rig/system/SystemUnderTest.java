@@ -33,6 +33,9 @@ public interface SystemUnderTest {
     throw new UnsupportedOperationException(getName() + " runs only without TLS");
   }
 
+  /** Makes the servers that are configured later start without their warm-up, if they have one. */
+  default void disableWarmUp() {}
+
   /** Returns the JVM options that the client library needs. */
   default List<String> getClientJvmOptions(Deployment deployment) {
     return List.of();

@@ -1,5 +1,6 @@
 package io.orderbus.simulation.cluster;
 
+import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
@@ -20,6 +21,7 @@ public abstract sealed class Host permits ServerHost, ClientHost {
   private SimulatedEventLoop eventLoop;
   private Network network;
   private Duration clockOffset = Duration.ZERO;
+  private WireVersions wireVersions = WireVersions.CURRENT;
   private CpuCost cpuCost;
   private boolean paused;
 
@@ -105,6 +107,15 @@ public abstract sealed class Host permits ServerHost, ClientHost {
     eventLoop.setCpuCost(cost);
   }
 
+  public WireVersions getWireVersions() {
+    return wireVersions;
+  }
+
+  /** Installs the release with {@code versions} for the next process. */
+  public void setWireVersions(WireVersions versions) {
+    wireVersions = versions;
+  }
+
   @Override
   public String toString() {
     return name;
@@ -117,7 +128,8 @@ public abstract sealed class Host permits ServerHost, ClientHost {
   }
 
   Network createNetwork(Identity identity, Duration idleTimeout) {
-    network = cluster.getNetwork().createNetwork(name, eventLoop, identity, idleTimeout);
+    network =
+        cluster.getNetwork().createNetwork(name, eventLoop, identity, idleTimeout, wireVersions);
     return network;
   }
 }

@@ -11,6 +11,8 @@ import io.orderbus.node.NodeConfig;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.InvariantViolationError;
+import io.orderbus.protocol.ReleaseTooOldError;
+import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.storage.StorageConfig;
 import io.orderbus.storage.StorageNode;
@@ -156,7 +158,7 @@ public final class ServerHost extends Host {
     exitCause = null;
     try {
       node = startNode();
-    } catch (RuntimeException | InvariantViolationError e) {
+    } catch (RuntimeException | InvariantViolationError | ReleaseTooOldError e) {
       handleFatalError(e);
     }
   }
@@ -166,6 +168,14 @@ public final class ServerHost extends Host {
     if (diskErrorExpected && error instanceof UncheckedIOException diskError) {
       LOG.info("{} exits: {}", this, error.getMessage());
       exitCause = diskError;
+    } else if (error instanceof ReleaseTooOldError
+        && !getWireVersions().equals(WireVersions.CURRENT)) {
+      // An operator follows the error message.
+      LOG.info("{} exits: {}", this, error.getMessage());
+      setWireVersions(WireVersions.CURRENT);
+      kill();
+      start();
+      return;
     } else {
       super.handleFatalError(error);
     }

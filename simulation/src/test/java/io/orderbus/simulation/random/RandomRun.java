@@ -103,9 +103,7 @@ final class RandomRun {
     sampler = new Sampler(new SplittableRandom(seed).split());
     cluster =
         new SimulatedCluster(
-            seed,
-            sampler.drawClusterConfig(),
-            upgrades ? UpgradeDriver::writePreviousLogs : _ -> {});
+            seed, sampler.drawClusterConfig(), upgrades ? UpgradeDriver::prepareCluster : _ -> {});
     LOG.info("seed={}, {}", seed, cluster.getConfig());
     cluster.getNetwork().addObserver(this::recordMessage);
     sendQueueBytes = sampler.drawLogUniform(1 << 10, 256 << 10);
@@ -150,12 +148,13 @@ final class RandomRun {
     cluster.runFor(Duration.ofSeconds(sampler.drawInt(3, 9)));
     workload.stopProducerChanges();
     operator.ifPresent(OperatorDriver::stopOperations);
+    upgrade.ifPresent(UpgradeDriver::stopRestarts);
     faults.healAllFaults();
     waitForRecovery("after the heal");
     operator.ifPresent(OperatorDriver::finishOperations);
     Runnable controllerBackup = ControllerRollback.backUpControllers(cluster);
     verifyRecovery();
-    upgrade.ifPresent(UpgradeDriver::finishUpgrade);
+    upgrade.ifPresent(driver -> driver.finishUpgrade(injector::restartHosts));
     verifyPromisedFault();
     if (sampler.drawBoolean(LONG_FAULT_PROBABILITY)) {
       verifyLongFaults();

@@ -36,6 +36,7 @@ final class UpgradeDriver {
   private final Sampler sampler;
   private final Admin admin;
   private final List<CompletableFuture<Integer>> requests = new ArrayList<>();
+  private final MixedReleases releases;
   private Cancellable timer = Cancellable.NONE;
 
   /** In half of the runs, sends finalizations until {@link #finishUpgrade}. */
@@ -43,13 +44,28 @@ final class UpgradeDriver {
     this.cluster = cluster;
     this.sampler = sampler;
     admin = cluster.startClient(sampler.drawElement(SimulatedCluster.ZONES)).getClient().getAdmin();
+    releases = new MixedReleases(cluster, sampler);
     if (sampler.drawBoolean(0.5)) {
       scheduleFinalization();
     }
   }
 
+  /** Makes {@code cluster}, whose servers have not started, begin at the previous level. */
+  static void prepareCluster(SimulatedCluster cluster) {
+    if (MixedReleases.ARE_SUPPORTED) {
+      MixedReleases.installPreviousRelease(cluster);
+    } else {
+      writePreviousLogs(cluster);
+    }
+  }
+
+  /** Ends the restarts. Some servers may keep the previous release until {@link #finishUpgrade}. */
+  void stopRestarts() {
+    releases.stopRestarts();
+  }
+
   /** Gives each controller the log with which the previous release starts a cluster. */
-  static void writePreviousLogs(SimulatedCluster cluster) {
+  private static void writePreviousLogs(SimulatedCluster cluster) {
     Codec<LogRecord> codec = Codec.of(LogRecord.class).forVersion(PREVIOUS_LEVEL);
     var first = new Change.Initialize(Incarnation.create(cluster.getRandom()), PREVIOUS_LEVEL);
     ByteBuf log = Unpooled.buffer();
@@ -78,24 +94,29 @@ final class UpgradeDriver {
    * Requires the previous level and formats if every finalization was refused, and the new level if
    * one has succeeded. Then finalizes the upgrade. Call it after the faults are healed.
    */
-  void finishUpgrade() {
+  void finishUpgrade(Runnable repairHosts) {
     timer.cancel();
     cluster.waitUntil(
         "the finalizations end",
         TIMEOUT,
         () -> requests.stream().allMatch(CompletableFuture::isDone));
-    if (requests.stream().allMatch(UpgradeDriver::isRefused)) {
+    assertThat(requests)
+        .as("the finalizations")
+        .noneMatch(request -> !MixedReleases.ARE_SUPPORTED && hasReturned(request, PREVIOUS_LEVEL));
+    if (requests.stream().allMatch(UpgradeDriver::keepsPreviousLevel)) {
       assertThat(cluster.getMetadata().getFeatureLevel())
           .as("the level without a finalization")
           .isEqualTo(PREVIOUS_LEVEL);
       assertThat(StoredFormats.listFormatsOfSchema(cluster, SchemaVersions.CURRENT))
           .as("the formats without a finalization")
           .isEmpty();
-    } else if (requests.stream().anyMatch(request -> request.state() == Future.State.SUCCESS)) {
+    } else if (requests.stream()
+        .anyMatch(request -> hasReturned(request, SchemaVersions.CURRENT))) {
       assertThat(cluster.getMetadata().getFeatureLevel())
           .as("the level after a finalization")
           .isEqualTo(SchemaVersions.CURRENT);
     }
+    releases.upgradeRemainingServers(repairHosts);
     assertThat(cluster.waitForResult("the finalization", TIMEOUT, admin.finalizeUpgradeAsync()))
         .isEqualTo(SchemaVersions.CURRENT);
   }
@@ -108,6 +129,15 @@ final class UpgradeDriver {
               requests.add(admin.finalizeUpgradeAsync());
               scheduleFinalization();
             });
+  }
+
+  /** While all servers have the previous release, a finalization succeeds and changes nothing. */
+  private static boolean keepsPreviousLevel(Future<Integer> request) {
+    return isRefused(request) || hasReturned(request, PREVIOUS_LEVEL);
+  }
+
+  private static boolean hasReturned(Future<Integer> request, int level) {
+    return request.state() == Future.State.SUCCESS && request.resultNow() == level;
   }
 
   private static boolean isRefused(Future<Integer> request) {

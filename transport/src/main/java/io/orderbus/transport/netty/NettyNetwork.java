@@ -106,6 +106,11 @@ final class NettyNetwork implements Network {
   }
 
   @Override
+  public WireVersions getWireVersions() {
+    return wireVersions;
+  }
+
+  @Override
   public long getSentBytes() {
     return eventLoop.getOutputBytes();
   }

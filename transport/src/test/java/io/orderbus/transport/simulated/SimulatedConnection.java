@@ -4,6 +4,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.codec.Codec;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
@@ -42,6 +43,7 @@ final class SimulatedConnection implements Connection {
   private final OlderClientCheck olderClientCheck = new OlderClientCheck();
   private final LinkMeter meter = new LinkMeter(TICK_NANOS);
   private SimulatedConnection remote;
+  private Codec<Message> codec = Message.CODEC;
   private State state = State.OPENING;
   private long queuedBytes;
   private int partialMessageBytes;
@@ -96,7 +98,7 @@ final class SimulatedConnection implements Connection {
 
   @Override
   public int getWireVersion() {
-    return network.getWireVersion(remoteHost);
+    return Math.min(codec.getVersion(), network.getWireVersion(remoteHost));
   }
 
   @Override
@@ -115,7 +117,7 @@ final class SimulatedConnection implements Connection {
     }
     network.notifyObservers(local.host(), remoteHost, message);
     ByteBuf frame = Unpooled.buffer();
-    Message.CODEC.encode(message, frame);
+    codec.encode(message, frame);
     int length = frame.readableBytes();
     network.recordTraffic(local.host(), remoteHost, message, length);
     getEventLoop().chargeMessage(length);
@@ -266,6 +268,7 @@ final class SimulatedConnection implements Connection {
   private void handleHandshake() {
     if (state == State.OPENING) {
       state = State.OPEN;
+      codec = Message.CODEC.forVersion(local.wireVersions().negotiate(remote.local.wireVersions()));
       handler.handleOpen(this);
     }
   }
@@ -285,7 +288,7 @@ final class SimulatedConnection implements Connection {
     receivedBytes += frame.readableBytes();
     getEventLoop().chargeMessage(frame.readableBytes());
     try {
-      Message message = Message.CODEC.decode(frame);
+      Message message = codec.decode(frame);
       olderClientCheck.recordReceivedMessage(message);
       handler.handleMessage(this, message);
     } catch (MalformedDataException e) {

@@ -30,6 +30,7 @@ public final class SimulatedNetwork {
       String host,
       SimulatedEventLoop eventLoop,
       Identity identity,
+      WireVersions wireVersions,
       AdaptiveTimeout idleTimeout,
       AtomicLong sentBytes) {}
 
@@ -75,11 +76,22 @@ public final class SimulatedNetwork {
   /** Returns the network of a process on {@code host}. */
   public Network createNetwork(
       String host, SimulatedEventLoop eventLoop, Identity identity, Duration idleTimeout) {
+    return createNetwork(host, eventLoop, identity, idleTimeout, WireVersions.CURRENT);
+  }
+
+  /** The same for a process that encodes and decodes only {@code wireVersions}. */
+  public Network createNetwork(
+      String host,
+      SimulatedEventLoop eventLoop,
+      Identity identity,
+      Duration idleTimeout,
+      WireVersions wireVersions) {
     Endpoint endpoint =
         new Endpoint(
             host,
             eventLoop,
             identity,
+            wireVersions,
             new AdaptiveTimeout(idleTimeout.toNanos(), eventLoop::getTimeNanos),
             new AtomicLong());
     return new Network() {
@@ -98,6 +110,11 @@ public final class SimulatedNetwork {
         Listener listener = new Listener(endpoint, handler);
         listeners.put(address, listener);
         return () -> listeners.remove(address, listener);
+      }
+
+      @Override
+      public WireVersions getWireVersions() {
+        return wireVersions;
       }
 
       @Override
