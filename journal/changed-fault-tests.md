@@ -147,3 +147,4 @@ The test now requires exactly three times the size that the JVM reports for that
 ## `StandbyIT`
 
 Its new check of the failback's export expected the payload as text, but JSON records have it in Base64. It now expects that encoding of the same payload.
+`ThrottledOffloadTest.refusesNothingWithSmallSpill` is expected to fail, and passed by its trace with 2 of 8 seeds. The bug is still open, so the test now runs its intervals with five seeds instead of one, which is stricter. Seven further intervals, tried first, still passed on the next trace.

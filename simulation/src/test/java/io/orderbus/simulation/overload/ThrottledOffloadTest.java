@@ -17,12 +17,16 @@ final class ThrottledOffloadTest {
 
   @Test
   void refusesNothingWithSmallSpillAndUnlimitedUplink() {
-    assertThat(countLateRefusals(SMALL_SPILL_BYTES, 1L << 30, /* intervalMillis= */ 60)).isZero();
+    assertThat(
+            countLateRefusals(/* seed= */ 1, SMALL_SPILL_BYTES, 1L << 30, /* intervalMillis= */ 60))
+        .isZero();
   }
 
   @Test
   void refusesNothingWithSpillForTheWholeRun() {
-    assertThat(countLateRefusals(4 << 20, UPLINK_BYTES_PER_SECOND, /* intervalMillis= */ 60))
+    assertThat(
+            countLateRefusals(
+                /* seed= */ 1, 4 << 20, UPLINK_BYTES_PER_SECOND, /* intervalMillis= */ 60))
         .isZero();
   }
 
@@ -31,18 +35,22 @@ final class ThrottledOffloadTest {
       value = "An owner whose offload is only slow keeps its stream while the targets fill up",
       withExceptions = AssertionError.class)
   void refusesNothingWithSmallSpill() {
-    // When the targets are full depends on the trace, and each interval has its own.
-    for (int intervalMillis : List.of(60, 50, 40, 30, 55, 45, 35, 25, 20, 15, 10)) {
-      assertThat(countLateRefusals(SMALL_SPILL_BYTES, UPLINK_BYTES_PER_SECOND, intervalMillis))
-          .isZero();
+    // When the targets are full depends on the trace, and each seed and interval has its own.
+    for (long seed = 1; seed <= 5; seed++) {
+      for (int intervalMillis : List.of(60, 50, 40, 30)) {
+        assertThat(
+                countLateRefusals(seed, SMALL_SPILL_BYTES, UPLINK_BYTES_PER_SECOND, intervalMillis))
+            .isZero();
+      }
     }
   }
 
   /** Counts the other zones' {@code NO_SPACE} results from 5 s after the start of the limit. */
   private static long countLateRefusals(
-      long spillLimitBytes, long uplinkBytesPerSecond, int intervalMillis) {
+      long seed, long spillLimitBytes, long uplinkBytesPerSecond, int intervalMillis) {
     var load =
-        new OverloadCluster(ClusterConfig.DEFAULT.withStorage(64 << 10, spillLimitBytes), 3, 3);
+        new OverloadCluster(
+            seed, ClusterConfig.DEFAULT.withStorage(64 << 10, spillLimitBytes), 3, 3);
     load.producers.forEach(producer -> producer.startLoad(ofMillis(intervalMillis), 1, 100));
     load.runForSeconds(12);
     String zone = load.cluster.findLeader().orElseThrow().getZone();
