@@ -60,6 +60,22 @@ One stream of 2.4 MB/s ran in network namespaces, and nftables policed each link
 Both builds moved the stream once without need. The probable cause is that this policer lets an idle link send a second's worth at once, so the other broker passes a test of 1 s. For the same reason, the owner of the second row passed its own test while it was still
 policed, which the old test at a higher rate did not. Its hold-down then still keeps streams away for 30 s. A longer test would delay every handover.
 
+## Latency on a hot owner's route
+
+A model tester added 150 ms to all that the hot owner sends at the venue's peak. Its stream moved after 4.1 s in one run, and not within 6 s in a contended one.
+
+**Cause.** Both rules compared rates. The delayed owner still delivered over half as much as its peers, probably because the new rate also counts copies and retransmissions. And a loaded broker rarely passes a test at three times such a rate.
+
+**Fix.** The connections for reads carry no entries. If they are late too, while the loop is prompt and the ordered rate has fallen by a quarter, the route is the cause. The owner then reports itself as outperformed without any padding.
+The fall excludes a surge that fills a shared queue. If all links are throttled behind such queues, one needless handover is possible.
+
+| One run each, with TLS, emulated syncs and 45 cores of run-queue wait | Handover after | Rejected in the whole run |
+|---|---|---|
+| Before the links were measured, 1573fadb | 3.6 s | 597,871 |
+| With the fix | 2.7 s | 410,107 |
+
+Both runs also rejected orders before the fault. The remaining 2 s are the controllers' grace period. `HandoverTimeTest.handsOverWhenAddedLatencyLimitsOwnerThatNoBrokerCanOutperform` fails without the fix.
+
 ## Counts
 
 | | Before | After |
@@ -69,7 +85,7 @@ policed, which the old test at a higher rate did not. Its hold-down then still k
 | Delays until a comparison; probe durations; probe lags; backoffs; age of the minimum | 2; 2; 2; 3; 1 | 1; 1; 2; 2; none |
 | Rows of the timer table | 3 | 2 |
 | Counters on the append path | 4: for each sync notice, acknowledged batch, forwarded message and copied entry | 1: for each socket read |
-| Lines of the product | 1,201 removed | 1,140 added |
+| Lines of the product | 1,201 removed | About 1,180 added |
 
 ## Tests that flipped
 

@@ -58,7 +58,7 @@ public final class PathMonitor {
         broker.loopMonitor().isBacklogged(),
         sendPath.isCongested(),
         sending.hasFailed(),
-        sending.isOutperformed(),
+        sending.isOutperformed() || sendPath.isDegraded(),
         receiving.isOutperformed(),
         sendPath.getTotalBytesPerSecond());
   }
@@ -87,7 +87,7 @@ public final class PathMonitor {
     wasOwner = isOwner;
     // Padding costs less processor time than orders, so it proves nothing against a saturated loop.
     boolean mayCompare = !broker.loopMonitor().isSaturated();
-    sending.handleTick(mayCompare);
+    sending.handleTick(mayCompare && !sendPath.isDegraded());
     // A queue that all input shares also delays the targets' answers.
     receiving.handleTick(mayCompare && !sendPath.isCongested());
   }

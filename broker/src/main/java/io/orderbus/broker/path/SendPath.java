@@ -17,6 +17,9 @@ final class SendPath implements Path {
   private static final double MEMBERS_PER_REMOTE_MEMBER =
       Segment.MAX_ENSEMBLE_SIZE / (Segment.MAX_ENSEMBLE_SIZE - 1.0);
 
+  /** An overload does not lower the rate that the broker orders to this fraction. */
+  private static final double DEGRADED_RATE_FRACTION = 0.75;
+
   private final BrokerContext broker;
   private final Network network;
   private final Function<Link, Probe> createProbe;
@@ -32,6 +35,13 @@ final class SendPath implements Path {
   /** What has arrived in the other zones, scaled to a whole ensemble. */
   private double deliveredBytesPerSecond;
 
+  private long sampleOrderedBytes;
+  private double orderedBytesPerSecond;
+
+  /** The value of {@code orderedBytesPerSecond} before the congestion. */
+  private double timelyBytesPerSecond;
+
+  private boolean degraded;
   private boolean late;
   private boolean congested;
   private long congestionNanos;
@@ -72,6 +82,29 @@ final class SendPath implements Path {
     }
     long durationNanos = isBacklogged ? timeouts.failedNanos() / 2 : timeouts.slowNanos();
     congested &= !clock.hasElapsed(durationNanos, congestionNanos);
+    if (!congested) {
+      timelyBytesPerSecond = orderedBytesPerSecond;
+    }
+    degraded = congested && (degraded || isLateWithoutLoad());
+  }
+
+  /**
+   * Returns whether this congestion is a fault of the route, which needs no comparison of rates: no
+   * loaded broker could pass a test at three times a hot owner's rate.
+   */
+  boolean isDegraded() {
+    return degraded;
+  }
+
+  /**
+   * The connections for reads carry no entries, and the event loop explains little of the delay.
+   */
+  private boolean isLateWithoutLoad() {
+    return orderedBytesPerSecond < DEGRADED_RATE_FRACTION * timelyBytesPerSecond
+        && broker.loopMonitor().getDelayNanos() < timeouts.congestedNanos() / 10
+        && targets.getQuorumDelayNanos(
+                target -> target.getBackgroundLink().getMeter().getRoundTripNanos())
+            >= timeouts.congestedNanos();
   }
 
   /** Returns the rate by which the controllers compare the brokers. */
@@ -135,6 +168,9 @@ final class SendPath implements Path {
     sampleNanos += elapsedNanos;
     sampleSentBytes += sentBytes;
     sentBytesPerSecond = LinkMeter.smoothRate(sentBytesPerSecond, sentBytes, elapsedNanos);
+    long orderedBytes = broker.cache().getOrderedBytes() - sampleOrderedBytes;
+    sampleOrderedBytes += orderedBytes;
+    orderedBytesPerSecond = LinkMeter.smoothRate(orderedBytesPerSecond, orderedBytes, elapsedNanos);
     double remoteBytesPerSecond = brokerBytesPerSecond;
     double forwardedBytesPerSecond = 0;
     for (Target member : targets.getMembers()) {

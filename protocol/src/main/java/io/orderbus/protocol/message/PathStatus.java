@@ -8,7 +8,7 @@ package io.orderbus.protocol.message;
  * @param congested whether the round trip to two members of its ensemble takes half the failure
  *     timeout
  * @param failedTest whether its path to the targets has failed its last test
- * @param outperformed whether another broker has passed that test
+ * @param outperformed whether another broker has passed that test, or the route itself is late
  * @param slowToReceive whether its links from the other zones have failed a test that another
  *     broker has passed
  * @param sentBytesPerSecond what it sends to all nodes and clients

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.cluster.NetworkFaults;
+import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -41,6 +43,22 @@ final class HandoverTimeTest {
     startLoad();
 
     network.limitDownlink(selectZone(getOwnerZone()), downlinkBytesPerSecond);
+
+    waitForHandover();
+  }
+
+  /** No connection carries three times the owner's rate, so no other broker can pass a test. */
+  @Test
+  void handsOverWhenAddedLatencyLimitsOwnerThatNoBrokerCanOutperform() {
+    load.cluster.getNetwork().setConnectionThroughput(/* bytesPerSecond= */ 20_000_000);
+    load.runForSeconds(2);
+    load.producers.subList(1, load.producers.size()).forEach(RecordingProducer::close);
+    load.producers.getFirst().startLoad(ofMillis(1), 1, RECORD_BYTES);
+    load.runForSeconds(2);
+    assertThat(load.getOwnerEpochs()).containsExactly(1);
+    Host owner = load.cluster.getOwner(load.cluster.getStreams().getFirst());
+
+    network.addDelay(owner::equals, _ -> true, ofMillis(110)::toNanos);
 
     waitForHandover();
   }
