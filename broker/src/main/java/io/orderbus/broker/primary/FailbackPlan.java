@@ -97,7 +97,13 @@ final class FailbackPlan {
     }
   }
 
+  /** Until the takeover, the owner from before the fence can commit beyond an export's end. */
   private void addRange(StreamMetadata stream, LogPosition start) {
+    if (obstacle == null && !stream.isTakeoverComplete()) {
+      obstacle =
+          Failure.createUnavailable(
+              "stream \"%s\" has not completed its takeover".formatted(stream.name()));
+    }
     ranges.add(new UnreplicatedRange(stream.streamId(), stream.name(), start.offset()));
   }
 

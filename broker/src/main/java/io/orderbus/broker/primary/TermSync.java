@@ -157,7 +157,9 @@ public final class TermSync {
     long incarnation = peer.getLocalIncarnation();
     long peerIncarnation = peer.getIncarnation();
     if (metadata.isUnused()) {
-      sendLocalCommand(new JoinPrimary(peerIncarnation, peerTerm));
+      // The standby never copies the streams that are deleted already.
+      int lastStreamId = Math.max(peerTerm.lastStreamId(), peer.getMetadata().getLastStreamId());
+      sendLocalCommand(new JoinPrimary(peerIncarnation, peerTerm.withLastStreamId(lastStreamId)));
     } else if (peer.findOffer().isPresent()) {
       answerOffer(peerTerm);
     } else if (term.findTransition(incarnation, peerIncarnation, peerTerm).isPresent()) {

@@ -67,14 +67,17 @@ record TermTransitions(ClusterMetadata metadata, long incarnation, int lastStrea
     return new PutTerm(
         primary
             .withRole(primary.number(), ClusterRole.STANDBY, version)
-            .withPeer(command.primaryIncarnation(), List.of()),
+            .withPeer(command.primaryIncarnation(), List.of())
+            .withLastStreamId(command.primaryTerm().lastStreamId()),
         List.of());
   }
 
   private Decision followPeer(ClusterTerm term, ReportPeerTerm report, Transition transition) {
     ClusterTerm next =
         term.withRole(transition.number(), transition.role(), version)
-            .withPeer(report.peerIncarnation(), report.peerAddresses());
+            .withPeer(report.peerIncarnation(), report.peerAddresses())
+            // A later promotion must skip the ids that the peer's promotion has made available.
+            .withLastStreamId(Math.max(term.lastStreamId(), report.peerTerm().lastStreamId()));
     if (next.role() == ClusterRole.STANDBY && report.peerTerm().role() == ClusterRole.PROMOTED) {
       next = next.withHistoryId(report.peerTerm().historyId());
     }

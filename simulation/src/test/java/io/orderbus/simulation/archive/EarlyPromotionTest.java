@@ -63,6 +63,21 @@ final class EarlyPromotionTest {
     assertThat(standby.openProducer("writer").getInitialPosition().cursor()).hasValue(19);
   }
 
+  @Test
+  void skipsTheIdsOfStreamsThatWereDeletedBeforeItJoined() {
+    primary.createStream("quotes");
+    primary.waitForResult(primary.client.getAdmin().deleteStreamAsync("quotes"));
+    Regions regions = new Regions(primary.cluster);
+    regions.waitForMirror(STREAM);
+    regions.cutLink();
+
+    regions.promoteStandby();
+    new ArchiveCluster(regions.standby).createStream("trades");
+
+    assertThat(regions.standby.getMetadata().findStream("trades").orElseThrow().streamId())
+        .isEqualTo(10_003);
+  }
+
   /** The owner fails once the bucket has the restart's checkpoint, or its descriptor too. */
   @ParameterizedTest
   @ValueSource(strings = {RESTART_CHECKPOINT, RESTART_DESCRIPTOR})

@@ -58,7 +58,12 @@ public final class Regions {
    * Promotes the standby as soon as it permits that, and waits until every stream takes appends.
    */
   public void promoteStandby() {
-    Admin admin = standby.startClient("a").getClient().getAdmin();
+    promoteCluster(standby);
+  }
+
+  /** The same for either cluster, after the two have changed roles. */
+  public void promoteCluster(SimulatedCluster cluster) {
+    Admin admin = cluster.startClient("a").getClient().getAdmin();
     long deadlineNanos = primary.getTimeNanos() + TIMEOUT.toNanos();
     CompletableFuture<Void> promotion;
     do {
@@ -66,7 +71,7 @@ public final class Regions {
       promotion = admin.promoteStandbyAsync();
       primary.waitUntil("an answer to the promotion", TIMEOUT, promotion::isDone);
     } while (promotion.isCompletedExceptionally());
-    waitForPromotedStreams();
+    waitForWritableStreams(cluster);
   }
 
   /** Starts a client in the primary's region that lists both clusters. */
