@@ -54,13 +54,14 @@ public record TailBundle(String clusterId, List<Part> parts) {
   }
 
   /**
-   * Returns whether the stream's own objects have the entries before {@code end}, or it is gone.
+   * Returns whether the stream's own objects have the entries before {@code end}, or it is deleted.
+   * A restore needs the parts of a stream that the metadata has lost.
    */
   static boolean isObsolete(ClusterMetadata metadata, int streamId, LogPosition end) {
     return metadata
         .findStream(streamId)
         .map(stream -> stream.offloadedIndex() >= end.index() - 1)
-        .orElseGet(() -> streamId <= metadata.getLastStreamId());
+        .orElseGet(() -> metadata.findDeletedStream(streamId).isPresent());
   }
 
   ByteBuf encode() {
