@@ -126,6 +126,11 @@ final class QuotaTest {
     long rate = measureRate(flood);
     assertThat(rate).isBetween(QUOTA * 8 / 10, QUOTA * 11 / 10);
     assertThat(WriteStatistics.of(flood).unknownCount()).isZero();
+    // At twice the quota, its admission takes the suspensions for stalls, and sets no limit.
+    if (loadFactor > 2) {
+      WriteStatistics writes = WriteStatistics.of(flood);
+      assertThat(writes.backpressureCount()).isGreaterThan(writes.rejectedCount());
+    }
     assertThat(WriteStatistics.of(others).maxLatencyMillis()).isLessThan(PROMPT_LATENCY_MILLIS);
   }
 

@@ -4,17 +4,20 @@ import static java.time.Duration.ofHours;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.RecordingReader;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The sizes and rates are real, because the rate of background work is not scaled. */
 final class TailCreditTest {
   private static final long STREAM_BYTES_PER_SECOND = 20_000_000;
-  private static final long WRITE_LATENCY_NANOS = 30_000_000;
+  private static final long DISK_LATENCY_NANOS = 30_000_000;
   private static final long RECORDS_PER_SECOND =
       STREAM_BYTES_PER_SECOND / OverloadCluster.RECORD_BYTES;
 
@@ -26,15 +29,25 @@ final class TailCreditTest {
   /** The delay takes the surplus from background work, and a follower has almost no minimum. */
   @Test
   void catchesUpThroughEveryBrokerWhileAppendsAreDelayed() {
+    verifyCatchUp(disk -> disk.setThreadLatency("wal-writer", DISK_LATENCY_NANOS));
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "With reads of 30 ms, the readers are still over 0.4 s behind after 2 s",
+      withExceptions = AssertionError.class)
+  void catchesUpWhileReadsAreSlowToo() {
+    verifyCatchUp(disk -> disk.setLatency(DISK_LATENCY_NANOS, DISK_LATENCY_NANOS));
+  }
+
+  private void verifyCatchUp(Consumer<SimulatedDisk> slowdown) {
     List<RecordingReader> readers =
         SimulatedCluster.ZONES.stream()
             .map(zone -> cluster.startClient(zone).openReader(stream, 0))
             .toList();
     load.setTotalRate(STREAM_BYTES_PER_SECOND);
     load.runForSeconds(2);
-    cluster
-        .getServers(Role.STORAGE)
-        .forEach(target -> target.getDisk().setThreadLatency("wal-writer", WRITE_LATENCY_NANOS));
+    cluster.getServers(Role.STORAGE).forEach(target -> slowdown.accept(target.getDisk()));
     readers.forEach(reader -> reader.setPollRate(ofHours(1), 1));
     load.runForSeconds(2);
 
