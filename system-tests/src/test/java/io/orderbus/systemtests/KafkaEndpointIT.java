@@ -55,6 +55,7 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's Java client and kcat against two endpoints of one cluster. */
 class KafkaEndpointIT {
@@ -211,6 +212,21 @@ class KafkaEndpointIT {
     assertThat(client.getEndOffset("repeats")).isEqualTo(10);
   }
 
+  /** The first batch has expired in the client, which repeats the second one in a new epoch. */
+  @Test
+  @ExpectedToFail(
+      value = "Each Kafka epoch has its own producer name, so none fences an earlier one",
+      withExceptions = AssertionError.class)
+  void refusesDelayedBatchesOfAnEarlierEpoch() throws IOException {
+    createTopic("epochs");
+    sendBatch(1, "epochs", /* epoch= */ 1, /* sequence= */ 0, /* recordCount= */ 2);
+
+    sendBatch(0, "epochs", /* epoch= */ 0, /* sequence= */ 0, /* recordCount= */ 3);
+    sendBatch(0, "epochs", /* epoch= */ 0, /* sequence= */ 3, /* recordCount= */ 2);
+
+    assertThat(client.getEndOffset("epochs")).isEqualTo(2);
+  }
+
   @Test
   void groupSharesTopicsAndResumesAtItsOffsets() throws Exception {
     List<String> topics = List.of(createTopic("left").topic(), createTopic("right").topic());
@@ -359,6 +375,12 @@ class KafkaEndpointIT {
   /** Sends a batch of one idempotent producer, and returns the response's error and offset. */
   private static String sendBatch(int endpointIndex, int sequence, int recordCount)
       throws IOException {
+    return sendBatch(endpointIndex, "repeats", /* epoch= */ 0, sequence, recordCount);
+  }
+
+  private static String sendBatch(
+      int endpointIndex, String topic, int epoch, int sequence, int recordCount)
+      throws IOException {
     var records = new SimpleRecord[recordCount];
     Arrays.fill(records, new SimpleRecord(new byte[1]));
     var request = new ProduceRequestData().setAcks((short) -1).setTimeoutMs(60_000);
@@ -366,10 +388,10 @@ class KafkaEndpointIT {
         new PartitionProduceData()
             .setRecords(
                 MemoryRecords.withIdempotentRecords(
-                    Compression.NONE, 77, (short) 0, sequence, records));
+                    Compression.NONE, 77, (short) epoch, sequence, records));
     request
         .topicData()
-        .add(new TopicProduceData().setName("repeats").setPartitionData(List.of(partition)));
+        .add(new TopicProduceData().setName(topic).setPartitionData(List.of(partition)));
     var header = new RequestHeader(ApiKeys.PRODUCE, (short) 8, "test", 1);
     ByteBuffer frame =
         RequestUtils.serialize(header.data(), header.headerVersion(), request, header.apiVersion());
