@@ -282,3 +282,6 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [Two faults of the socket thread](socket-thread-pause.md)
 - [A replaced AWS credentials file was not reloaded](credentials-file-not-reloaded.md)
 - [`accept-older-metadata` would have reused stream ids with a higher stream limit](stream-ids-reused-after-loss.md)
+- [A failback could discard records that it had not exported](failback-without-export.md)
+- [The sweep deleted the bundles of lost streams](bundles-of-lost-streams.md)
+- [The Kafka endpoint fences no earlier epoch](kafka-epoch-not-fenced.md)
