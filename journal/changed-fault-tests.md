@@ -148,3 +148,27 @@ The test now requires exactly three times the size that the JVM reports for that
 
 Its new check of the failback's export expected the payload as text, but JSON records have it in Base64. It now expects that encoding of the same payload.
 `ThrottledOffloadTest.refusesNothingWithSmallSpill` is expected to fail, and passed by its trace with 2 of 8 seeds. The bug is still open, so the test now runs its intervals with five seeds instead of one, which is stricter. Seven further intervals, tried first, still passed on the next trace.
+
+## A model's review of the changes since 1573fadb
+
+A model that wrote none of them read every removed or changed line of the existing tests. No test was deleted. A verdict comes from reading, unless it says "ran".
+`docs/guarantees.md` adds three promises, and narrows the operator's duty to the time before the fence. It takes none back.
+
+| Test | Verdict |
+|---|---|
+| `QuotaTest.limitsOlderClientWithoutUnknownWrites` (new) | **Was looser than necessary.** Ran: at twice the quota, it gets 1,747 rejections and no `BACKPRESSURE`. At 10 and 50 times, it gets about ten times as much `BACKPRESSURE` as rejections, so those two cases require it again. No test shows that the real client of 0.3.0 gets it at twice the quota. |
+| `TailCreditTest` (new) | **Its workload became easier,** and the first one was valid. Ran: with reads of 30 ms too, the readers are 0.43 to 0.46 s behind, against a limit of 0.1 s. That case is back with the same limit, as an expected failure and a known issue. |
+| `SoftHeapLimitTest` (new) | As strict. An exact value replaces a guessed range. It polls for up to 10 s until that value holds. |
+| `PromotionTest.ignoresOldPrimaryThatReturns` | As strict. The promoted cluster still meets the old primary's appends, creation and deletion. Only restarted brokers now meet them, and `TermChangeTest` has the others, without a deletion. |
+| `EarlyPromotionTest` | As strict. The descriptor's pattern accepts any skip count, and the assertions moved unchanged to a method. |
+| `ReadTrace`, `Workload`, `ExampleVenueTest` | They follow continuous sessions. A second end passes only after an interruption, with the same epoch and sequence. A silent producer needs a session's end, which is stricter. Only the second producer of a stream still has a timeout without a continuous session. |
+| `StandbyRun`, `PromotionCheck`, `RegionFaults` | Stricter: the same draws and checks, and then a fence and a failback. Sharing the injectors is right. Runs with a retention skip the failback, so only `FailbackTest` has both. |
+| `ThrottledOffloadTest.refusesNothingWithSmallSpill` | Stricter, with the same limit for more traces. It is expected to fail, so any one of them satisfies it. |
+| `BrokerLinkOverloadTest`, `FailedPathTestsTest`, `UnreachableOwnerTest` | Stricter: three expected failures must now pass. |
+| `SequenceHandler` | Stricter. Two of three messages have a shared entry, and the checks are the same. |
+| `SimulatedConnection` | Servers' links send a report in each tick, as in the product. That shifts the traces of all simulated tests. |
+| `FormatVersionTest` | Two deleted commands left a list, and the bundle's format is new. |
+| `StandbyIT` (a new check) | As strict. It expects the same payload in Base64. |
+| `ThrottledBrokerTest`, `UnoffloadedTailTest`, `PeakFailureTest`, `SecureClusterIT`, the planted bugs | Code moved. Limits and workloads are the same. |
+
+The other changes follow new parameters.
