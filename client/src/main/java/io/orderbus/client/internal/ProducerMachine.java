@@ -49,9 +49,6 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   private static final Logger LOGGER = LoggerFactory.getLogger(ProducerMachine.class);
 
-  /** A write expires this long before its deadline, so that a late tick still meets it. */
-  private static final long EXPIRY_MARGIN_NANOS = 2 * ClientContext.TICK_NANOS;
-
   /** A request that ends or opens an epoch is started again after this time, without limit. */
   private static final long RECOVERY_REQUEST_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
 
@@ -232,7 +229,12 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     if (liveness.isRequired() && liveness.isAlive(nowNanos) && phase == Phase.SUSPENDED) {
       reopenEpoch();
     }
-    if (pipeline.isDue(nowNanos + EXPIRY_MARGIN_NANOS)) {
+    // A write expires in the last tick before its deadline, even if the next one is late.
+    long roundNanos =
+        Math.min(
+            sessions.getTickRoundNanos(),
+            Math.max(ClientContext.TICK_NANOS, writeTimeoutNanos / 4));
+    if (pipeline.isDue(nowNanos + roundNanos + ClientContext.TICK_NANOS)) {
       sender.handleWriteTimeout();
       expireWrites(
           nowNanos - denialExpiryNanos < 0

@@ -103,6 +103,11 @@ final class SessionTable {
     return readerCount < Limits.MAX_SUBSCRIPTIONS;
   }
 
+  /** See {@link TickSchedule#getRoundNanos}. */
+  long getTickRoundNanos() {
+    return participants.getRoundNanos();
+  }
+
   /** The same, for another producer or ended epoch. */
   boolean canAddProducerSession() {
     return participants.getCount() - readerCount < Limits.MAX_PRODUCER_SESSIONS;

@@ -48,6 +48,15 @@ final class TickSchedule {
   private final Queue<Slot> idleSlots = new ArrayDeque<>();
   private final Queue<Slot> dormantSlots = new ArrayDeque<>();
 
+  private final int[] recentActiveCounts = new int[MAX_TICKS_PER_ROUND];
+  private int tickIndex;
+
+  /** Returns the longest time until the next tick of the participant that has one now. */
+  long getRoundNanos() {
+    return ClientContext.TICK_NANOS
+        * Math.min(MAX_TICKS_PER_ROUND, 1 + activeSlots.size() / ACTIVE_COUNT_PER_TICK);
+  }
+
   int getCount() {
     return slots.size();
   }
@@ -107,7 +116,13 @@ final class TickSchedule {
     activateDueSlots(idleSlots, 1 + getCount() / TICKS_PER_IDLE_INTERVAL, nowNanos);
     activateDueSlots(dormantSlots, DORMANT_COUNT_PER_TICK, nowNanos);
     int activeCount = activeSlots.size();
-    int count = Math.max(ACTIVE_COUNT_PER_TICK, activeCount / MAX_TICKS_PER_ROUND);
+    // The count must not fall while a participant waits behind those that are becoming idle.
+    recentActiveCounts[tickIndex] = activeCount;
+    tickIndex = (tickIndex + 1) % MAX_TICKS_PER_ROUND;
+    int count = ACTIVE_COUNT_PER_TICK;
+    for (int recentCount : recentActiveCounts) {
+      count = Math.max(count, (recentCount + MAX_TICKS_PER_ROUND - 1) / MAX_TICKS_PER_ROUND);
+    }
     for (int remaining = Math.min(count, activeCount); remaining > 0; remaining--) {
       Slot slot = activeSlots.remove();
       if (!slot.cancelled) {

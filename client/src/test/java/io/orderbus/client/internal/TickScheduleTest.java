@@ -51,6 +51,18 @@ class TickScheduleTest {
   }
 
   @Test
+  void activeParticipantGetsItsTickWithinTheRoundWhileOthersBecomeIdle() {
+    participants.forEach(participant -> participant.dormant = true);
+    participants.forEach(schedule::add);
+    long roundNanos = schedule.getRoundNanos();
+
+    runTicks((int) (roundNanos / ClientContext.TICK_NANOS));
+
+    assertThat(roundNanos).isEqualTo(200_000_000);
+    assertThat(participants.get(participants.size() - 1).tickCount).isEqualTo(1);
+  }
+
+  @Test
   void manyDormantParticipantsGetOneTickIn10SecondsUnlessResumed() {
     participants.forEach(participant -> participant.dormant = true);
     participants.forEach(schedule::add);
