@@ -285,3 +285,4 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [A failback could discard records that it had not exported](failback-without-export.md)
 - [The sweep deleted the bundles of lost streams](bundles-of-lost-streams.md)
 - [The Kafka endpoint fences no earlier epoch](kafka-epoch-not-fenced.md)
+- [`verify` called a bucket with a corrupt bundle intact](corrupt-bundle-called-intact.md)

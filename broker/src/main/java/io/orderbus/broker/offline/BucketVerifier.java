@@ -27,6 +27,7 @@ import java.util.TreeMap;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -167,6 +168,7 @@ public final class BucketVerifier {
 
   /** The verification of one stream. Confined to one thread. */
   private final class StreamCheck {
+    private final Bucket clusterBucket;
     private final Bucket streamBucket;
     private final Coverage coverage;
     private final SortedMap<String, Problem> problemsByKey = new TreeMap<>();
@@ -181,6 +183,7 @@ public final class BucketVerifier {
 
     StreamCheck(Bucket objects, StoredStream stream) {
       this.stream = stream;
+      this.clusterBucket = objects;
       this.streamBucket = new OriginCopyBucket(objects, stream.descriptor());
       this.coverage = new Coverage(stream.descriptor());
       this.end = stream.descriptor().start();
@@ -209,15 +212,20 @@ public final class BucketVerifier {
         objectCount += snapshot.getPartCount();
         sizeBytes += snapshot.sizeBytes();
       }
+      long endOffset = Math.max(descriptor.start().offset(), end.offset());
       return Optional.of(
           new StreamReport(
               descriptor.name(),
               descriptor.streamId(),
               descriptor.start().offset(),
-              Math.max(descriptor.start().offset(), end.offset()),
+              endOffset,
               objectCount,
               sizeBytes,
-              Stream.concat(findProblems().stream(), snapshots.confirmProblems().stream())
+              Stream.of(
+                      findProblems().stream(),
+                      snapshots.confirmProblems().stream(),
+                      BundleBucket.findUnreadableBundle(clusterBucket, endOffset))
+                  .flatMap(Function.identity())
                   .toList()));
     }
 

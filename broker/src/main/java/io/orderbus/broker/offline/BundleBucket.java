@@ -27,11 +27,10 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Shows the parts of a cluster's {@link TailBundle}s as objects of their streams, so that the end
@@ -39,7 +38,6 @@ import org.slf4j.LoggerFactory;
  * so that it hides no lost object. The parts are in a temporary file. Thread-safe.
  */
 final class BundleBucket implements Bucket {
-  private static final Logger LOG = LoggerFactory.getLogger(BundleBucket.class);
   private static final int MAX_OBJECT_BYTES = 8 << 20;
 
   private record SpooledPart(LogPosition start, LogPosition end, long filePosition, int length) {}
@@ -109,6 +107,9 @@ final class BundleBucket implements Bucket {
   private final FileChannel spool;
 
   private final Map<String, StreamParts> streamsByPrefix = new HashMap<>();
+
+  private final Map<String, RuntimeException> unreadableBundlesByKey =
+      new ConcurrentSkipListMap<>();
 
   private BundleBucket(Bucket bucket, String clusterId, FileChannel spool) {
     this.bucket = bucket;
@@ -182,6 +183,30 @@ final class BundleBucket implements Bucket {
         .toList();
   }
 
+  /**
+   * Returns a problem if a bundle of {@code bucket} was unreadable. Its streams are unknown, so it
+   * may have continued any stream after {@code endOffset}.
+   */
+  static Stream<Problem> findUnreadableBundle(Bucket bucket, long endOffset) {
+    if (!(bucket instanceof BundleBucket bundles)) {
+      return Stream.empty();
+    }
+    return bundles.unreadableBundlesByKey.entrySet().stream()
+        .limit(1)
+        .map(
+            bundle ->
+                new Problem(
+                    Problem.getKind(bundle.getValue()),
+                    endOffset,
+                    endOffset,
+                    bundle.getKey(),
+                    "this is the first of %d unreadable bundles, which may have records from offset %d on: %s"
+                        .formatted(
+                            bundles.unreadableBundlesByKey.size(),
+                            endOffset,
+                            bundle.getValue().getMessage())));
+  }
+
   private Optional<ByteBuf> findContent(String key) {
     return Optional.ofNullable(streamsByPrefix.get(key.substring(0, key.lastIndexOf('/') + 1)))
         .map(stream -> stream.buildObjects().get(key));
@@ -194,7 +219,7 @@ final class BundleBucket implements Bucket {
     } catch (UnsupportedFormatException e) {
       throw e;
     } catch (MalformedDataException | ObjectStore.ArchiveTierException e) {
-      LOG.warn("Ignoring key={}: {}", bundle.key(), e.getMessage());
+      unreadableBundlesByKey.put(bundle.key(), e);
       return List.of();
     } catch (NoSuchObjectException _) {
       return List.of();

@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -213,9 +214,9 @@ public final class ClusterRestorer {
   }
 
   private void omitStream(String name, int streamId, long offset, RuntimeException cause) {
-    Problem.Kind kind =
-        cause instanceof ArchiveTierException ? Problem.Kind.ARCHIVED : Problem.Kind.CORRUPT;
-    var problem = new Problem(kind, offset, offset, null, String.valueOf(cause.getMessage()));
+    var problem =
+        new Problem(
+            Problem.getKind(cause), offset, offset, null, String.valueOf(cause.getMessage()));
     omittedStreamsById.put(streamId, new OmittedStream(name, streamId, problem));
   }
 
@@ -266,7 +267,12 @@ public final class ClusterRestorer {
         Math.max(0, end.storedEnd().offset() - continuation.end().offset()),
         restorable,
         InheritedCopy.listCopies(objects, restored, restorable),
-        Stream.concat(end.problems().stream(), snapshots.confirmProblems().stream()).toList());
+        Stream.of(
+                end.problems().stream(),
+                snapshots.confirmProblems().stream(),
+                BundleBucket.findUnreadableBundle(bucket, continuation.end().offset()))
+            .flatMap(Function.identity())
+            .toList());
   }
 
   /**

@@ -1,6 +1,7 @@
 package io.orderbus.broker.offline;
 
 import io.orderbus.archive.ObjectKey;
+import io.orderbus.archive.ObjectStore.ArchiveTierException;
 import io.orderbus.archive.coverage.Coverage;
 import io.orderbus.protocol.log.LogPosition;
 import java.util.List;
@@ -25,6 +26,11 @@ public record Problem(
     GAP,
     /** An object is in an archive tier, so its content is unchecked. */
     ARCHIVED
+  }
+
+  /** Returns the kind of an object whose read has thrown {@code cause}. */
+  static Kind getKind(RuntimeException cause) {
+    return cause instanceof ArchiveTierException ? Kind.ARCHIVED : Kind.CORRUPT;
   }
 
   static Problem createCorruption(ObjectKey key, RuntimeException cause) {

@@ -4,10 +4,13 @@ import static io.orderbus.simulation.archive.ArchiveCluster.TIMEOUT;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.orderbus.broker.offline.BucketVerifier.StreamReport;
+import io.orderbus.broker.offline.ClusterRestorer;
 import io.orderbus.broker.offline.ClusterRestorer.GapPolicy;
 import io.orderbus.broker.offline.MapBucket;
+import io.orderbus.broker.offline.Problem;
 import io.orderbus.broker.role.BrokerTuning;
 import io.orderbus.client.Admin;
 import io.orderbus.client.Producer;
@@ -80,6 +83,28 @@ final class TailBundleTest {
     assertThat(restored.verifyBucket())
         .hasSize(STREAM_COUNT)
         .allMatch(report -> report.endOffset() == RECORD_COUNT && report.problems().isEmpty());
+  }
+
+  @Test
+  void reportsCorruptBundleForEachStreamThatItMayContinue() {
+    appendRecords();
+    String key = listBundleKeys().getLast();
+    byte[] content = venue.getObjects().get(key);
+    content[content.length / 2] ^= 1;
+
+    assertThat(venue.verifyBucket())
+        .filteredOn(report -> report.endOffset() < RECORD_COUNT)
+        .isNotEmpty()
+        .allSatisfy(
+            report ->
+                assertThat(report.problems())
+                    .extracting(Problem::kind, Problem::key)
+                    .containsExactly(tuple(Problem.Kind.CORRUPT, key)));
+    assertThat(
+            new ClusterRestorer(new MapBucket(venue.getObjects()), key.split("/")[0], "new")
+                .planStreams(GapPolicy.FAIL))
+        .isNotEmpty()
+        .allMatch(plan -> !plan.problems().isEmpty());
   }
 
   @Test
