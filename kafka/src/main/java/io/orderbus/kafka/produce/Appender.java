@@ -42,6 +42,7 @@ final class Appender {
   /** Counts the accepted records too. */
   private long recordCount;
 
+  private SequenceOrigin origin = SequenceOrigin.FIRST;
   private long lastUseNanos = System.nanoTime();
   private boolean retired;
 
@@ -67,9 +68,15 @@ final class Appender {
       // Another endpoint may have appended since the open, so only a new open proves a gap.
       Producer current =
           producer != null && isUsable(producer) && !leavesGap(batch) ? producer : reopenProducer();
+      if (batch.isIdempotent() && batch.producerEpoch() < origin.kafkaEpoch()) {
+        throw new RequestException(
+            Errors.INVALID_PRODUCER_EPOCH,
+            "producer %s of %s has epoch %d, but the batch has %d"
+                .formatted(producerName, streamName, origin.kafkaEpoch(), batch.producerEpoch()));
+      }
       int distance = computeDistance(batch);
       if (distance == 0) {
-        return appendNextBatch(current, batch.records(), timeout);
+        return appendNextBatch(current, batch, timeout);
       }
       if (leavesGap(batch)) {
         throw new RequestException(
@@ -106,7 +113,9 @@ final class Appender {
   /** Returns how far {@code batch} is behind the next sequence, modulo 2^31. */
   private int computeDistance(DecodedBatch batch) {
     return batch.isIdempotent()
-        ? (int) ((recordCount - batch.baseSequence()) & Integer.MAX_VALUE)
+        ? (int)
+            ((recordCount - getOrigin(batch).recordCount() - batch.baseSequence())
+                & Integer.MAX_VALUE)
         : 0;
   }
 
@@ -115,6 +124,10 @@ final class Appender {
     int distance = computeDistance(batch);
     return distance > Math.min(recordCount, MAX_SEQUENCE_DISTANCE)
         || (distance > 0 && distance < batch.records().getRecordCount());
+  }
+
+  private SequenceOrigin getOrigin(DecodedBatch batch) {
+    return batch.isIdempotent() ? origin.advanceTo(batch.producerEpoch(), recordCount) : origin;
   }
 
   private boolean isUsable(Producer current) {
@@ -132,14 +145,19 @@ final class Appender {
     recentBatches.clear();
     Producer opened = client.openProducer(streamName, producerName);
     recordCount = opened.getInitialPosition().lastSequence();
+    origin = SequenceOrigin.decodeCursor(opened.getInitialPosition().cursor().orElse(0));
     producer = opened;
     return opened;
   }
 
   private CompletableFuture<Long> appendNextBatch(
-      Producer current, RecordBatch records, Duration timeout) {
-    // An outcome query needs the epoch. A cursor also halts the producer after a failed write.
-    records.setCursor(current.getInitialPosition().producerEpoch());
+      Producer current, DecodedBatch batch, Duration timeout) {
+    SequenceOrigin batchOrigin = getOrigin(batch);
+    // A cursor also halts the producer after a failed write.
+    RecordBatch records =
+        batch
+            .records()
+            .setCursor(batchOrigin.encodeCursor(current.getInitialPosition().producerEpoch()));
     CompletableFuture<Long> offset =
         current
             .appendBatchAsync(records)
@@ -156,6 +174,7 @@ final class Appender {
       recentBatches.removeFirst();
     }
     recentBatches.add(new RecentBatch(recordCount + 1, records.getRecordCount(), offset));
+    origin = batchOrigin;
     recordCount += records.getRecordCount();
     return offset;
   }
@@ -192,14 +211,13 @@ final class Appender {
                 throw createDuplicateError(sequence);
               });
     }
+    long producerEpoch = position.cursor().orElse(0);
+    if (producerEpoch <= 0) {
+      throw createDuplicateError(sequence);
+    }
     return client
         .getAppendOutcomeAsync(
-            new WriteId(
-                streamName,
-                current.getStreamId(),
-                producerName,
-                position.cursor().orElse(1),
-                sequence))
+            new WriteId(streamName, current.getStreamId(), producerName, producerEpoch, sequence))
         .handle(
             (outcome, _) -> {
               if (outcome instanceof AppendResult.Committed committed) {

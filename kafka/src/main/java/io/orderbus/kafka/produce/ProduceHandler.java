@@ -109,9 +109,7 @@ public final class ProduceHandler {
     String name =
         caller.name()
             + ".kafka-"
-            + (batch.isIdempotent()
-                ? Long.toHexString(batch.producerId()) + "-" + batch.producerEpoch()
-                : Long.toHexString(sharedProducerId));
+            + Long.toHexString(batch.isIdempotent() ? batch.producerId() : sharedProducerId);
     if (name.length() > Limits.MAX_NAME_LENGTH) {
       throw new RequestException(
           Errors.TOPIC_AUTHORIZATION_FAILED,
