@@ -168,6 +168,8 @@ A model that wrote none of them read every removed or changed line of the existi
 | `SequenceHandler` | Stricter. Two of three messages have a shared entry, and the checks are the same. |
 | `SimulatedConnection` | Servers' links send a report in each tick, as in the product. That shifts the traces of all simulated tests. |
 | `FormatVersionTest` | Two deleted commands left a list, and the bundle's format is new. |
+| `UpgradeDriver`, `RandomRun`, `ServerHost` | As strict for today's versions, in which a finalization that returns the previous level fails the run. Only a build of the next version mixes releases, and only an older server may exit as too old. |
+| `FeatureLevelTest` | As strict. The node now negotiates the versions that it only reported. |
 | `StandbyIT` (a new check) | As strict. It expects the same payload in Base64. |
 | `ThrottledBrokerTest`, `UnoffloadedTailTest`, `PeakFailureTest`, `SecureClusterIT`, the planted bugs | Code moved. Limits and workloads are the same. |
 
