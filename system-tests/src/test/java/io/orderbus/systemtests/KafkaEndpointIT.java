@@ -55,7 +55,6 @@ import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Kafka's Java client and kcat against two endpoints of one cluster. */
 class KafkaEndpointIT {
@@ -214,9 +213,6 @@ class KafkaEndpointIT {
 
   /** The first batch has expired in the client, which repeats the second one in a new epoch. */
   @Test
-  @ExpectedToFail(
-      value = "Each Kafka epoch has its own producer name, so none fences an earlier one",
-      withExceptions = AssertionError.class)
   void refusesDelayedBatchesOfAnEarlierEpoch() throws IOException {
     createTopic("epochs");
     sendBatch(1, "epochs", /* epoch= */ 1, /* sequence= */ 0, /* recordCount= */ 2);
@@ -225,6 +221,20 @@ class KafkaEndpointIT {
     sendBatch(0, "epochs", /* epoch= */ 0, /* sequence= */ 3, /* recordCount= */ 2);
 
     assertThat(client.getEndOffset("epochs")).isEqualTo(2);
+  }
+
+  @Test
+  void sequencesRestartInEachEpochAtAnyEndpoint() throws IOException {
+    createTopic("restarts");
+    assertThat(sendBatch(0, "restarts", 0, 0, 3)).isEqualTo("NONE 0");
+    assertThat(sendBatch(1, "restarts", 2, 3, 1)).isEqualTo("OUT_OF_ORDER_SEQUENCE_NUMBER -1");
+    assertThat(sendBatch(1, "restarts", 2, 0, 2)).isEqualTo("NONE 3");
+    // The first endpoint may still take its own producer for open.
+    assertThat(sendBatch(0, "restarts", 0, 3, 1)).endsWith(" -1");
+    assertThat(sendBatch(0, "restarts", 0, 3, 1)).isEqualTo("INVALID_PRODUCER_EPOCH -1");
+    assertThat(sendBatch(0, "restarts", 2, 0, 2)).isEqualTo("DUPLICATE_SEQUENCE_NUMBER -1");
+    assertThat(sendBatch(0, "restarts", 2, 2, 1)).isEqualTo("NONE 5");
+    assertThat(client.getEndOffset("restarts")).isEqualTo(6);
   }
 
   @Test
