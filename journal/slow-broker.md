@@ -31,3 +31,10 @@ These are simulated, with one seed. Cells are the refused writes in the first 2 
 - An owner that is three times slower still carries more than any other broker, so it is not drained.
 
 A target that was 6 to 20 times slower caused no refusal, so targets need no such rule.
+
+## Real processes
+
+A model's test limited one broker to a quarter of a core at the peak. It was drained after 0.6 s, and 8,700 orders were rejected.
+
+In a run with eight other faults on a contended host, three brokers were drained without such a limit. Each drain came within 10 s of a node's return: after a restart, after the end of another drain, and after a heal.
+So no drain now starts within 20 s of any node's change of status. That run was not repeated.

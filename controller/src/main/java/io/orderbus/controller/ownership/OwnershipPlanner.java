@@ -46,7 +46,7 @@ public final class OwnershipPlanner {
   private final BrokerComparison uploads;
   private final BrokerStability stability;
   private final StreamRates rates = new StreamRates();
-  private final SlowBrokerDrain slowBrokers = new SlowBrokerDrain();
+  private final SlowBrokerDrain slowBrokers;
   private final StreamIndex streams;
   private final Balancer balancer;
   private final Map<Integer, StreamOutage> outagesByStreamId = new LinkedHashMap<>();
@@ -63,6 +63,7 @@ public final class OwnershipPlanner {
 
   public OwnershipPlanner(ClusterMetadata metadata, Duration failureTimeout) {
     this.metadata = metadata;
+    this.slowBrokers = new SlowBrokerDrain(metadata);
     this.failureTimeoutNanos = failureTimeout.toNanos();
     this.uploads = new BrokerComparison(BrokerDuty.UPLOAD, failureTimeout);
     this.stability =

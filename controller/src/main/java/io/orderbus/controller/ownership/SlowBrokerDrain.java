@@ -1,7 +1,9 @@
 package io.orderbus.controller.ownership;
 
 import io.orderbus.protocol.message.PathStatus;
+import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.transport.Backoff;
 import java.time.Duration;
@@ -25,6 +27,12 @@ final class SlowBrokerDrain {
   /** The group's other brokers may take this long for the backlog that they inherit. */
   private static final long CATCH_UP_NANOS = Duration.ofSeconds(2).toNanos();
 
+  /**
+   * After a node's failure or return, brokers catch up and warm up, which says nothing about their
+   * speed.
+   */
+  private static final long SETTLING_NANOS = Duration.ofSeconds(20).toNanos();
+
   private static final Duration MIN_DRAIN = Duration.ofSeconds(30);
   private static final Duration MAX_DRAIN = Duration.ofMinutes(16);
 
@@ -44,8 +52,16 @@ final class SlowBrokerDrain {
   private record Drain(NodeInfo run, List<String> peerIds, Backoff holdDown) {}
 
   private final Map<NodeInfo, History> historiesByRun = new HashMap<>();
+  private final Map<String, NodeStatus> statusesByNodeId = new HashMap<>();
+  private final ClusterMetadata metadata;
   private @Nullable Drain drain;
+  private String lastDrainedId = "";
+  private long statusChangeNanos = -SETTLING_NANOS;
   private long nowNanos;
+
+  SlowBrokerDrain(ClusterMetadata metadata) {
+    this.metadata = metadata;
+  }
 
   boolean isDrained(NodeInfo run) {
     return drain != null && drain.run.equals(run);
@@ -55,6 +71,7 @@ final class SlowBrokerDrain {
   void updateBrokers(ClusterHealth health, long timeNanos) {
     double decay = Math.exp((double) (nowNanos - timeNanos) / PEAK_DECAY_NANOS);
     nowNanos = timeNanos;
+    metadata.getNodes().forEach(this::recordStatus);
     historiesByRun
         .keySet()
         .removeIf(
@@ -79,6 +96,9 @@ final class SlowBrokerDrain {
 
   /** The leader calls it in each plan. It can start a drain. */
   void planDrain(ClusterHealth health, Supplier<LoadModel> loadSource) {
+    if (nowNanos - statusChangeNanos < SETTLING_NANOS) {
+      return;
+    }
     for (NodeHealth broker : health.getUpBrokers()) {
       History history = historiesByRun.get(broker.info());
       if (drain != null
@@ -94,12 +114,25 @@ final class SlowBrokerDrain {
           && health.getHealthyBrokers().stream()
               .anyMatch(other -> outperforms(other, broker, loads))) {
         history.holdDown.startHoldDown(nowNanos);
+        lastDrainedId = broker.getNodeId();
         drain = new Drain(broker.info(), peerIds, history.holdDown);
         LOG.warn(
             "Draining broker {} for {} s: it cannot keep up with less load than another broker carries",
             broker.getNodeId(),
             Duration.ofNanos(history.holdDown.getDelayNanos()).toSeconds());
       }
+    }
+  }
+
+  private void recordStatus(NodeMetadata node) {
+    String nodeId = node.info().nodeId();
+    NodeStatus previous = statusesByNodeId.put(nodeId, node.status());
+    boolean isOwnChange =
+        nodeId.equals(lastDrainedId)
+            && previous != NodeStatus.DOWN
+            && node.status() != NodeStatus.DOWN;
+    if (previous != null && previous != node.status() && !isOwnChange) {
+      statusChangeNanos = nowNanos;
     }
   }
 

@@ -50,6 +50,15 @@ final class SlowBrokerTest {
   }
 
   @Test
+  void drainsNoBrokerSoonAfterAnotherNodeHasFailed() {
+    peak.cluster.getServer("target-c2").kill();
+    ServerHost slow = slowDownBroker(/* isOwner= */ false, 5);
+
+    assertThat(peak.cluster.runUntil(() -> getStatus(slow) != NodeStatus.UP, ofSeconds(2)))
+        .isFalse();
+  }
+
+  @Test
   void drainEndsAfterItsHoldDown() {
     ServerHost slow = slowDownBroker(/* isOwner= */ false, 5);
     peak.cluster.waitUntil("the drain", ofSeconds(2), () -> getStatus(slow) == NodeStatus.DRAINING);
