@@ -27,6 +27,7 @@ import io.orderbus.protocol.message.Message.Response;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.StreamRoute;
+import io.orderbus.protocol.message.TermCommands;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -178,7 +179,7 @@ final class RequestRouter {
     switch (adminCommand) {
       case ControllerCommand command -> controllerCommands.executeCommand(command, callback);
       case DescribeCluster command -> clusterReads.describeCluster(command, callback);
-      case Command.PromoteStandby _ ->
+      case TermCommands.PromoteStandby _ ->
           broker
               .standby()
               .getTerms()
