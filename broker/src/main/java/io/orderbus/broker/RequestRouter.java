@@ -27,7 +27,6 @@ import io.orderbus.protocol.message.Message.Response;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.StreamRoute;
-import io.orderbus.protocol.message.TermCommands;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -179,7 +178,7 @@ final class RequestRouter {
     switch (adminCommand) {
       case ControllerCommand command -> controllerCommands.executeCommand(command, callback);
       case DescribeCluster command -> clusterReads.describeCluster(command, callback);
-      case TermCommands.PromoteStandby _ ->
+      case Command.PromoteStandby _ ->
           broker
               .standby()
               .getTerms()

@@ -1,9 +1,9 @@
 package io.orderbus.broker.primary;
 
 import io.orderbus.protocol.log.LogPosition;
+import io.orderbus.protocol.message.Command.AdvanceFailback.Cut;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result.Failure;
-import io.orderbus.protocol.message.TermCommands.AdvanceFailback.Cut;
 import io.orderbus.protocol.message.UnreplicatedRange;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Origin;

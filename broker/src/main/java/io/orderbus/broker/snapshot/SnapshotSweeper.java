@@ -1,7 +1,7 @@
 package io.orderbus.broker.snapshot;
 
 import io.orderbus.broker.role.BrokerContext;
-import io.orderbus.protocol.message.SnapshotCommands.RemoveSnapshot;
+import io.orderbus.protocol.message.Command.RemoveSnapshot;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamAttribute.Snapshots;
 import io.orderbus.protocol.metadata.StreamMetadata;

@@ -27,7 +27,6 @@ import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Samples;
-import io.orderbus.protocol.message.SnapshotCommands;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.protocol.message.TargetMessage;
 import io.orderbus.protocol.metadata.Role;
@@ -217,7 +216,7 @@ class AuthorizationTest {
 
       assertThat(
               peer.callUntilAvailable(
-                  new SnapshotCommands.BeginSnapshot(bookStreamId, "matcher", epoch, epoch, 9, 0)))
+                  new Command.BeginSnapshot(bookStreamId, "matcher", epoch, epoch, 9, 0)))
           .extracting("code")
           .isEqualTo(ErrorCode.PERMISSION_DENIED);
       assertDenied(

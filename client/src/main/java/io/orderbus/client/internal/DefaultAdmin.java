@@ -12,7 +12,6 @@ import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.InspectCluster.Requirement;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.message.TermCommands;
 import io.orderbus.protocol.message.UnreplicatedRange;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
@@ -288,7 +287,7 @@ final class DefaultAdmin implements Admin {
     return readMetadata(
         Command.DescribeCluster.ofVersion(),
         (operation, cluster) ->
-            executeCommand(operation, new TermCommands.PromoteStandby(cluster.update().version())));
+            executeCommand(operation, new Command.PromoteStandby(cluster.update().version())));
   }
 
   @Override

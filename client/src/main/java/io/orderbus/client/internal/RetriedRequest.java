@@ -3,8 +3,6 @@ package io.orderbus.client.internal;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.message.SnapshotCommands;
-import io.orderbus.protocol.message.TermCommands;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashMap;
@@ -213,11 +211,10 @@ final class RetriedRequest implements Cancellable {
 
   /** Only the controllers' log orders all attempts of an operator's command. */
   private boolean refusesOnlyOneAttempt(Result.Failure failure) {
-    if (command instanceof TermCommands.PromoteStandby) {
+    if (command instanceof Command.PromoteStandby) {
       return true;
     }
-    if (command instanceof Command.OperatorCommand
-        || command instanceof SnapshotCommands.DeleteSnapshot) {
+    if (command instanceof Command.OperatorCommand || command instanceof Command.DeleteSnapshot) {
       return failure.code() == ErrorCode.PERMISSION_DENIED;
     }
     return command instanceof Command.DeclareControllerLost

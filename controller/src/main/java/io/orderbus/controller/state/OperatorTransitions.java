@@ -3,6 +3,7 @@ package io.orderbus.controller.state;
 import io.orderbus.controller.state.Decision.PutStream;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.ClientCommands.SetQuota;
+import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Command.AcceptLoss;
 import io.orderbus.protocol.message.Command.CompleteDeletion;
 import io.orderbus.protocol.message.Command.ConfirmObjectDeletion;
@@ -22,7 +23,6 @@ import io.orderbus.protocol.message.Command.StreamOperatorCommand;
 import io.orderbus.protocol.message.Command.TermCommand;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.message.SnapshotCommands;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.NodeMetadata;
@@ -180,8 +180,7 @@ final class OperatorTransitions {
     }
     Decision decision = changeStream(stream, command, version);
     if (decision instanceof PutStream(StreamMetadata changed)
-        && (command instanceof SetRetention
-            || command instanceof SnapshotCommands.RecordSnapshotUpload)
+        && (command instanceof SetRetention || command instanceof Command.RecordSnapshotUpload)
         && isBudgetExhaustedSince.test(command.baseVersion())
         && MetadataBudget.isLarger(changed, stream)) {
       return MetadataBudget.createRefusal(stream.name());

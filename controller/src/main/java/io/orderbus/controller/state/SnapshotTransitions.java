@@ -1,12 +1,12 @@
 package io.orderbus.controller.state;
 
 import io.orderbus.protocol.Limits;
+import io.orderbus.protocol.message.Command.RecordSnapshot;
+import io.orderbus.protocol.message.Command.RecordSnapshotUpload;
+import io.orderbus.protocol.message.Command.RemoveSnapshot;
 import io.orderbus.protocol.message.Command.SnapshotChange;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.SnapshotAdmission;
-import io.orderbus.protocol.message.SnapshotCommands.RecordSnapshot;
-import io.orderbus.protocol.message.SnapshotCommands.RecordSnapshotUpload;
-import io.orderbus.protocol.message.SnapshotCommands.RemoveSnapshot;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamAttribute.RemovedSnapshots;

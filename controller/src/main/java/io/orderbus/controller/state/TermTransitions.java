@@ -1,14 +1,14 @@
 package io.orderbus.controller.state;
 
 import io.orderbus.controller.state.Decision.PutTerm;
+import io.orderbus.protocol.message.Command.AdvanceFailback;
+import io.orderbus.protocol.message.Command.EndHandover;
+import io.orderbus.protocol.message.Command.JoinPrimary;
+import io.orderbus.protocol.message.Command.PromoteStandby;
+import io.orderbus.protocol.message.Command.ReportPeerTerm;
+import io.orderbus.protocol.message.Command.StartHandover;
 import io.orderbus.protocol.message.Command.TermCommand;
 import io.orderbus.protocol.message.ErrorCode;
-import io.orderbus.protocol.message.TermCommands.AdvanceFailback;
-import io.orderbus.protocol.message.TermCommands.EndHandover;
-import io.orderbus.protocol.message.TermCommands.JoinPrimary;
-import io.orderbus.protocol.message.TermCommands.PromoteStandby;
-import io.orderbus.protocol.message.TermCommands.ReportPeerTerm;
-import io.orderbus.protocol.message.TermCommands.StartHandover;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;

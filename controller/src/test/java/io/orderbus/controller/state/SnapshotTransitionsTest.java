@@ -4,11 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.Command.AcceptLoss;
+import io.orderbus.protocol.message.Command.RecordSnapshot;
+import io.orderbus.protocol.message.Command.RecordSnapshotUpload;
+import io.orderbus.protocol.message.Command.RemoveSnapshot;
 import io.orderbus.protocol.message.Command.SnapshotChange;
 import io.orderbus.protocol.message.ErrorCode;
-import io.orderbus.protocol.message.SnapshotCommands.RecordSnapshot;
-import io.orderbus.protocol.message.SnapshotCommands.RecordSnapshotUpload;
-import io.orderbus.protocol.message.SnapshotCommands.RemoveSnapshot;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.Origin;

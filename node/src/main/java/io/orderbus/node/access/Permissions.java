@@ -12,9 +12,7 @@ import io.orderbus.protocol.message.FeedMessage;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.ReaderCommands;
 import io.orderbus.protocol.message.ReplicationMessage;
-import io.orderbus.protocol.message.SnapshotCommands;
 import io.orderbus.protocol.message.TargetMessage;
-import io.orderbus.protocol.message.TermCommands;
 
 /**
  * The permission that each message requires. The switches name every record and have no default, so
@@ -45,15 +43,15 @@ public final class Permissions {
       case Command.DeleteStream delete -> new RightById(Action.ADMINISTER, delete.streamId());
       case Command.AcceptLoss accept -> new RightById(Action.ADMINISTER, accept.streamId());
       case Command.SetNodeMode _, Command.DeclareControllerLost _ -> Right.ADMINISTER_CLUSTER;
-      case Command.FinalizeUpgrade _, TermCommands.PromoteStandby _ -> Right.ADMINISTER_CLUSTER;
+      case Command.FinalizeUpgrade _, Command.PromoteStandby _ -> Right.ADMINISTER_CLUSTER;
       case ClientCommands.SetQuota _, ClientCommands.DisconnectClient _ -> Right.ADMINISTER_CLUSTER;
       case ClientCommands.ListQuotas _, ClientCommands.ListClients _ -> Right.MONITOR;
       case ClientCommands.ChargeQuotas _ -> Sender.BROKER;
       case Command.RequestSwitchover _, Command.RequestFailback _ -> Right.ADMINISTER_CLUSTER;
       case Command.PutMirror _, Command.DeleteMirror _ -> Sender.BROKER;
-      case TermCommands.JoinPrimary _, TermCommands.ReportPeerTerm _ -> Sender.BROKER;
-      case TermCommands.AdvanceFailback _ -> Sender.BROKER;
-      case TermCommands.StartHandover _, TermCommands.EndHandover _ -> Sender.BROKER;
+      case Command.JoinPrimary _, Command.ReportPeerTerm _ -> Sender.BROKER;
+      case Command.AdvanceFailback _ -> Sender.BROKER;
+      case Command.StartHandover _, Command.EndHandover _ -> Sender.BROKER;
       case Command.SkipExpiredRecords skip -> new RightById(Action.ADMINISTER, skip.streamId());
       case Command.SetRetention set -> new RightById(Action.ADMINISTER, set.streamId());
       case Command.ResetTimestamps reset -> new RightById(Action.ADMINISTER, reset.streamId());
@@ -83,23 +81,20 @@ public final class Permissions {
       // A query can end the producer's epoch.
       case Command.QueryOutcome query ->
           new RightById(Action.APPEND, query.streamId(), query.producerName());
-      case SnapshotCommands.CheckSnapshot check ->
+      case Command.CheckSnapshot check ->
           new RightById(Action.APPEND, check.streamId(), check.producerName());
-      case SnapshotCommands.BeginSnapshot begin ->
+      case Command.BeginSnapshot begin ->
           new RightById(Action.APPEND, begin.streamId(), begin.producerName());
-      case SnapshotCommands.StoreSnapshotPart store ->
+      case Command.StoreSnapshotPart store ->
           new RightById(Action.APPEND, store.streamId(), store.producerName());
-      case SnapshotCommands.CommitSnapshot commit ->
+      case Command.CommitSnapshot commit ->
           new RightById(Action.APPEND, commit.streamId(), commit.producerName());
-      case SnapshotCommands.AbortSnapshot abort ->
+      case Command.AbortSnapshot abort ->
           new RightById(Action.APPEND, abort.streamId(), abort.producerName());
-      case SnapshotCommands.ListSnapshots list -> new RightById(Action.LOOK_UP, list.streamId());
-      case SnapshotCommands.ReadSnapshotPart read -> new RightById(Action.READ, read.streamId());
-      case SnapshotCommands.DeleteSnapshot delete ->
-          new RightById(Action.ADMINISTER, delete.streamId());
-      case SnapshotCommands.RecordSnapshotUpload _,
-          SnapshotCommands.RecordSnapshot _,
-          SnapshotCommands.RemoveSnapshot _ ->
+      case Command.ListSnapshots list -> new RightById(Action.LOOK_UP, list.streamId());
+      case Command.ReadSnapshotPart read -> new RightById(Action.READ, read.streamId());
+      case Command.DeleteSnapshot delete -> new RightById(Action.ADMINISTER, delete.streamId());
+      case Command.RecordSnapshotUpload _, Command.RecordSnapshot _, Command.RemoveSnapshot _ ->
           Sender.BROKER;
       case Command.ProbeTarget _, Command.PingTarget _ -> Sender.BROKER;
       case Command.RecordVersion _, Command.CheckControllerLost _ -> Sender.BROKER;

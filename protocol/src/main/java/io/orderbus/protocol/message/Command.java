@@ -1,12 +1,16 @@
 package io.orderbus.protocol.message;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.codec.Since;
 import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.NodeMode;
+import io.orderbus.protocol.metadata.Origin;
+import io.orderbus.protocol.metadata.Snapshot;
+import io.orderbus.protocol.metadata.SnapshotUpload;
 import io.orderbus.protocol.metadata.StreamAttribute.Retention;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
@@ -62,23 +66,12 @@ public sealed interface Command {
   sealed interface QuotaChange extends OperatorCommand permits ClientCommands.SetQuota {}
 
   /** Client to any broker, on a connection that carries no appends or deliveries. */
-  sealed interface SnapshotCommand extends Command
-      permits SnapshotCommands.BeginSnapshot,
-          SnapshotCommands.StoreSnapshotPart,
-          SnapshotCommands.CommitSnapshot,
-          SnapshotCommands.CheckSnapshot,
-          SnapshotCommands.AbortSnapshot,
-          SnapshotCommands.ListSnapshots,
-          SnapshotCommands.ReadSnapshotPart,
-          SnapshotCommands.DeleteSnapshot {
+  sealed interface SnapshotCommand extends Command {
     int streamId();
   }
 
   /** Broker to controller: changes the snapshots in a stream's metadata. */
-  sealed interface SnapshotChange extends StreamOperatorCommand
-      permits SnapshotCommands.RecordSnapshotUpload,
-          SnapshotCommands.RecordSnapshot,
-          SnapshotCommands.RemoveSnapshot {}
+  sealed interface SnapshotChange extends StreamOperatorCommand {}
 
   /** Broker to storage target. */
   sealed interface TargetCommand extends Command {}
@@ -510,6 +503,118 @@ public sealed interface Command {
   record FinalizeUpgrade(long baseVersion) implements AdminCommand {}
 
   /**
+   * Starts an upload, which replaces any other of {@code producerName}, if {@code producerEpoch} is
+   * the producer's newest. Result: {@link Result.SnapshotBegun}, also for a retry; otherwise {@link
+   * ErrorCode#PRODUCER_FENCED}.
+   *
+   * @param instanceEpoch the first epoch of the producer instance
+   * @param uploadNumber increases with each upload of that instance
+   * @param offset the snapshot covers the records below it; from the retained start to the end
+   *     offset
+   */
+  @TypeId(80)
+  record BeginSnapshot(
+      int streamId,
+      String producerName,
+      long producerEpoch,
+      long instanceEpoch,
+      long uploadNumber,
+      long offset)
+      implements SnapshotCommand {
+    public BeginSnapshot {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
+  /**
+   * Stores one part of an upload that is in progress. Result: {@link Result.SnapshotPartStored}.
+   */
+  @TypeId(81)
+  record StoreSnapshotPart(
+      int streamId, String producerName, long snapshotId, int partIndex, ByteBuf part)
+      implements SnapshotCommand {
+    public StoreSnapshotPart {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
+  /**
+   * Makes an upload the producer's snapshot, if {@code producerEpoch} is its newest. It is
+   * unavailable until the records that the snapshot covers are offloaded. Result: {@link
+   * Result.SnapshotCommitted}.
+   *
+   * @param checksum the CRC32C of the concatenated payloads
+   */
+  @TypeId(82)
+  record CommitSnapshot(
+      int streamId,
+      String producerName,
+      long producerEpoch,
+      long snapshotId,
+      long sizeBytes,
+      int checksum)
+      implements SnapshotCommand {
+    public CommitSnapshot {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
+  /**
+   * Checks without any effect that {@code offset} has not expired, and that the stream has room for
+   * a snapshot of {@code producerName}. Result: {@link Result.Done}, {@link ErrorCode#EXPIRED} or
+   * {@link ErrorCode#LIMIT_EXCEEDED}.
+   */
+  @TypeId(90)
+  record CheckSnapshot(int streamId, String producerName, long offset) implements SnapshotCommand {
+    public CheckSnapshot {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
+  /** Ends an upload, unless it is committed. Result: {@link Result.Done}. */
+  @TypeId(83)
+  record AbortSnapshot(int streamId, String producerName, long snapshotId)
+      implements SnapshotCommand {
+    public AbortSnapshot {
+      Limits.checkName("producer name", producerName);
+    }
+  }
+
+  /** A linearizable read. Result: {@link Result.SnapshotsListed}. */
+  @TypeId(84)
+  record ListSnapshots(int streamId) implements SnapshotCommand {}
+
+  /**
+   * Result: {@link Result.SnapshotPartRead}; {@link ErrorCode#EXPIRED} if the part was deleted
+   * after its snapshot was replaced; or {@link ErrorCode#UNREADABLE}.
+   */
+  @TypeId(85)
+  record ReadSnapshotPart(int streamId, long snapshotId, int partIndex)
+      implements SnapshotCommand {}
+
+  /** Removes a committed snapshot, if it still exists. Result: {@link Result.Done}. */
+  @TypeId(86)
+  record DeleteSnapshot(int streamId, long snapshotId) implements SnapshotCommand {}
+
+  /** Adds {@code upload} with the next id, unless its producer has begun a later one. */
+  @TypeId(87)
+  record RecordSnapshotUpload(long baseVersion, int streamId, SnapshotUpload upload)
+      implements SnapshotChange {}
+
+  /** Replaces the producer's snapshot with {@code snapshot}, if that is its upload in progress. */
+  @TypeId(88)
+  record RecordSnapshot(long baseVersion, int streamId, Snapshot snapshot)
+      implements SnapshotChange {}
+
+  /**
+   * Removes {@code snapshotId} from the committed snapshots if {@code committed}, and otherwise
+   * from the uploads.
+   */
+  @TypeId(89)
+  record RemoveSnapshot(long baseVersion, int streamId, long snapshotId, boolean committed)
+      implements SnapshotChange {}
+
+  /**
    * From a broker of a standby cluster: creates a mirror, or gives it the primary's settings,
    * unless it has later ones.
    *
@@ -539,20 +644,58 @@ public sealed interface Command {
   @TypeId(243)
   record SkipExpiredRecords(long baseVersion, int streamId) implements StreamOperatorCommand {}
 
+  /**
+   * Makes a cluster that takes no appends a primary. Its streams take appends once each has ended
+   * its generation. A broker refuses it while the primary answers.
+   */
+  @Since(4)
+  @TypeId(244)
+  record PromoteStandby(long baseVersion) implements TermCommand {}
+
   /** Changes the cluster's {@link ClusterTerm}. */
-  sealed interface TermCommand extends OperatorCommand
-      permits TermCommands.PromoteStandby,
-          TermCommands.JoinPrimary,
-          TermCommands.ReportPeerTerm,
-          TermCommands.StartHandover,
-          TermCommands.EndHandover,
-          TermCommands.AdvanceFailback {
+  sealed interface TermCommand extends OperatorCommand {
     /** Each command but a promotion names the term that it applies to. */
     @Override
     default long baseVersion() {
       return 0;
     }
   }
+
+  /** From a broker with the key {@code primary}: makes an unused cluster a standby. */
+  @Since(4)
+  @TypeId(248)
+  record JoinPrimary(long primaryIncarnation, ClusterTerm primaryTerm) implements TermCommand {}
+
+  /**
+   * From a broker of either cluster: states a committed term of the other one. The receiver yields
+   * to it, follows it, or resumes after a cancelled switchover.
+   *
+   * @param peerAddresses the other cluster's brokers
+   */
+  @Since(4)
+  @TypeId(249)
+  record ReportPeerTerm(long peerIncarnation, ClusterTerm peerTerm, List<Address> peerAddresses)
+      implements TermCommand {}
+
+  /**
+   * From a standby's broker to its primary: ends the appends of the term {@code termNumber}, and
+   * offers the next term to that standby.
+   */
+  @Since(4)
+  @TypeId(250)
+  record StartHandover(long termNumber, long standbyIncarnation, List<Address> standbyAddresses)
+      implements TermCommand {}
+
+  /**
+   * From a standby's broker: accepts the primary's {@code offer}, or else cancels it. The first
+   * such command decides. An acceptance requires that each stream has confirmed the handover.
+   *
+   * @param streamCount the number of the primary's streams
+   */
+  @Since(4)
+  @TypeId(251)
+  record EndHandover(ClusterTerm offer, int streamCount, boolean isAccepted)
+      implements TermCommand {}
 
   /**
    * Makes a standby the primary, without a loss. Its broker answers with {@code UNAVAILABLE} until
@@ -573,4 +716,15 @@ public sealed interface Command {
   @TypeId(253)
   record RequestFailback(List<UnreplicatedRange> exportedRanges, boolean isDryRun)
       implements Command {}
+
+  /**
+   * From a fenced cluster's broker: orders the {@code cuts}, and makes the cluster a standby with
+   * the peer's {@code historyId} once they are complete. Requires the term {@code termNumber}.
+   */
+  @Since(4)
+  @TypeId(254)
+  record AdvanceFailback(long termNumber, long historyId, List<Cut> cuts) implements TermCommand {
+    /** A stream's new origins. Without any, the peer lacks the stream, so it is deleted. */
+    public record Cut(int streamId, List<Origin> origins) {}
+  }
 }

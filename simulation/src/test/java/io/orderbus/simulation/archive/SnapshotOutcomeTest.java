@@ -18,7 +18,6 @@ import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.message.SnapshotCommands;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.CommandSender;
 import io.orderbus.simulation.cluster.Host;
@@ -58,7 +57,7 @@ final class SnapshotOutcomeTest {
       snapshots.storeAsSuccessor("a", SECOND);
     }
     var retry =
-        new SnapshotCommands.CommitSnapshot(
+        new Command.CommitSnapshot(
             producer.getStreamId(),
             MATCHER,
             producer.getInitialPosition().producerEpoch(),
@@ -130,7 +129,7 @@ final class SnapshotOutcomeTest {
     venue.clientHost.setPaused(true);
     cluster.runFor(ofSeconds(10)); // A commit waits for the offload.
     var commit =
-        new SnapshotCommands.CommitSnapshot(
+        new Command.CommitSnapshot(
             producer.getStreamId(),
             MATCHER,
             producer.getInitialPosition().producerEpoch(),
@@ -162,7 +161,7 @@ final class SnapshotOutcomeTest {
         .getNetwork()
         .addObserver(
             (_, _, message) -> {
-              if (message instanceof Message.Request(_, SnapshotCommands.RecordSnapshot _)
+              if (message instanceof Message.Request(_, Command.RecordSnapshot _)
                   && !isCut.getAndSet(true)) {
                 // A cut alone does not prevent the record, since brokers relay the version.
                 targets.forEach(target -> target.getDisk().setHungThreads("manifest"::equals));
@@ -211,7 +210,7 @@ final class SnapshotOutcomeTest {
   }
 
   /** Leaves the client paused, and returns the command that it would send next. */
-  private SnapshotCommands.CommitSnapshot uploadWithoutCommit(byte[] content) {
+  private Command.CommitSnapshot uploadWithoutCommit(byte[] content) {
     snapshots.startStore(producer, 0, content);
     int lastIndex = content.length / SnapshotCluster.PART_BYTES;
     int earlierKeyCount = snapshots.listKeys().size();
@@ -223,7 +222,7 @@ final class SnapshotOutcomeTest {
     cluster.runFor(ofSeconds(10)); // A commit waits for the offload.
     var checksum = new CRC32C();
     checksum.update(content);
-    return new SnapshotCommands.CommitSnapshot(
+    return new Command.CommitSnapshot(
         producer.getStreamId(),
         MATCHER,
         producer.getInitialPosition().producerEpoch(),

@@ -1,8 +1,8 @@
 package io.orderbus.client.internal.snapshot;
 
 import io.netty.buffer.ByteBuf;
+import io.orderbus.protocol.message.Command.ReadSnapshotPart;
 import io.orderbus.protocol.message.Result.SnapshotPartRead;
-import io.orderbus.protocol.message.SnapshotCommands.ReadSnapshotPart;
 import io.orderbus.protocol.metadata.Snapshot;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.fail;
 
 import io.orderbus.client.internal.DefaultClient;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.message.SnapshotCommands;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
@@ -62,7 +62,7 @@ class BrokerChannelTest {
                 .mapToObj(
                     index ->
                         channel.call(
-                            new SnapshotCommands.ReadSnapshotPart(1, 1, index),
+                            new Command.ReadSnapshotPart(1, 1, index),
                             Result.Done.class,
                             CALL_TIMEOUT.toNanos()))
                 .toArray(CompletableFuture[]::new));
