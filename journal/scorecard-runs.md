@@ -97,3 +97,74 @@ These are single runs, in which 0.4.0 is a development build shortly before `b17
 |---|---|---|---|---|---|---|---|---|
 | 0.4.0 | 0.11 | 2.8, 5.1 | 4.6, 11.5 | 8.0, 16.3 | 15.0, 67.1 | 800,092 | 1,884,210 | 3,426,090 |
 | 0.3.0 | 0.02 | 2.8, 5.0 | 3.5, 10.5 | 13.3, 30.8 | 24.7, 55.4 | 67,142 | 991,632 | 2,404,940 |
+
+## The scorecard of 1573fadb
+
+These were the manual's figures before the next round. Their *baseline* is `b8e272fe`.
+
+### Venue peak
+
+`venue-peak.yaml` sends 1.5 million records/s to 48 streams for 60 s. The builds ran in alternation, and the current one is commit `d0502eed`. One further run is of the later `f839c275`.
+
+| Build | Steal, cores | Rejected | Ack p50 | Ack p99 | Read p99 | Longest stall | Server cores |
+|---|---|---|---|---|---|---|---|
+| Current | 0.12 | 0 | 5.4 | 12.9 | 12.7 | 38 | 13.5 |
+| Current | 0.03 | 0 | 5.1 | 10.4 | 10.7 | 37 | 13.5 |
+| Current | 0.05 | 0 | 5.2 | 10.2 | 10.8 | 32 | 13.4 |
+| `f839c275` | 0.09 | 0 | 5.2 | 11.0 | 11.8 | 35 | 13.3 |
+| Baseline | 0.03 | 0 | 5.5 | 13.3 | 12.7 | 37 | 12.5 |
+| Baseline | 0.01 | 0 | 5.3 | 12.4 | 11.6 | 34 | 12.2 |
+| Baseline | 0.04 | 0 | 5.7 | 13.9 | 13.1 | 43 | 12.4 |
+| Limit | | 0 | | 10 | 10 | 500 | |
+
+The brokers' loops use 5.9 cores, the targets' loops 4.2, and the client library 4.7. The rig's generator and delay line use 5.5.
+[Where the time goes](where-the-time-goes.md) has each phase of an order in the baseline, and the hardware's limit.
+
+### The loss of a broker at the peak
+
+`peak-broker-loss.yaml` kills the hottest stream's owner, and restarts it 12 s later. The current build is commit `be92ea42`, and the baseline ran between its two runs. No run was quiet.
+
+| Build | Steal, cores | Rejected | Ack p50 | Ack p99 | Ack p99 while the broker is down | Read p99 | Longest stall | Server cores |
+|---|---|---|---|---|---|---|---|---|
+| Current | 1.89 | 0 | 7.5 | 26.2 | 16.1 | 90 | 178 | 13.3 |
+| Current | 0.42 | 0 | 5.8 | 16.4 | 14.0 | 26 | 155 | 13.4 |
+| Baseline | 0.42 | 3,135 | 9.2 | 107 | 116 | 113 | 348 | 12.4 |
+
+The second run's longest stall came 5 s after the restart.
+
+### Twice the peak, and one hot stream
+
+These are single runs. `double-peak.yaml` sends 3 million records/s, here to commit `f839c275`.
+
+| Steal, cores | Rejected | Unknown | Ack p50 | Ack p99 | Read p99 | Longest stall | Server cores |
+|---|---|---|---|---|---|---|---|
+| 0.39 | 0 | 0 | 13.9 | 40 | 323 | 121 | 15.1 |
+
+`hot-steps.yaml` sends a multiple of 200,000 orders/s to one stream, and one output for each. The cells are ack p50 and p99. The current build, commit `b445daae`, stays under 10 ms up to step 2.
+
+| Build | Steal, cores | Step 1 | 2 | 3 | 4 | 5 | 6 | 8 | Rejected |
+|---|---|---|---|---|---|---|---|---|---|
+| Current | 0.05 | 2.6, 4.3 | 3.6, 7.6 | 5.0, 11.4 | 7.2, 16.1 | 8.7, 22.0 | 11.8, 27.1 | 15.9, 39.2 | 0 |
+| Baseline | 0.05 | 3.0, 5.0 | 4.6, 14.3 | 8.0, 16.9 | 16.0, 93.8 | 407, 1,100 | 145, infinite | 160, infinite | 5,647,908 |
+
+Without TLS, [Aeron Cluster](../docs/peers.md) and the baseline both stayed under 10 ms up to step 4, in one run each on an earlier rig.
+
+## The round after 1573fadb
+
+The pairs of venue peak and the runs of `hot-steps` are in [the manual](../docs/performance.md). Their builds also had the change that became `2503aaef`, which does not touch the append path.
+
+The first runs of 1573fadb met a contended host, so they are no baseline. A probe of 2 s before each run had shown under 0.5 cores of steal time.
+
+| Workload | Steal | Result |
+|---|---|---|
+| `peak-zone-loss` | 8.4 | 4,634 orders rejected after the heal, and a stall of 612 |
+| `peak-maintenance` | 5.1 | 6,879 rejected, and a stall of 678 |
+| `peak-overload` | 2.0 | 3.4 million rejected in the overload, and none unknown. Afterwards ack p99 52, and read p99 13,410. |
+| `hot-steps`, no TLS | 4.2 | Ack p99 of 6.7, 8.8, 14.5, 22, 25, 38 and 65 at the seven steps |
+
+`many-readers` on a development build had an ack p99 of 7.8 and a read p99 of 531, at 0.6 cores of steal time. The readers' process waited for 44 cores, so that figure times the clients.
+
+### The upgrade
+
+At half the peak, on `5ae5d913`, the worst p99 of a time bucket was 31 to 43 ms at the stop of a target, and 85 ms at that of the first controller. At the three brokers' stops it was 40, 82 and 135 ms.
+The later brokers hand over to one that has just restarted. That is a suspected cause, and was not tested. The run was cut to 150 s, since all 27 restarts need about 420 s. The whole procedure has run only in the small form.
