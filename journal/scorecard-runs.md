@@ -168,3 +168,13 @@ The first runs of 1573fadb met a contended host, so they are no baseline. A prob
 
 At half the peak, on `5ae5d913`, the worst p99 of a time bucket was 31 to 43 ms at the stop of a target, and 85 ms at that of the first controller. At the three brokers' stops it was 40, 82 and 135 ms.
 The later brokers hand over to one that has just restarted. That is a suspected cause, and was not tested. The run was cut to 150 s, since all 27 restarts need about 420 s. The whole procedure has run only in the small form.
+
+### What may have become worse
+
+The last runs, of `aee0ee4f`, had no baseline beside them, so these are suspicions from single runs. No cause was looked for.
+
+| Workload | Now | Before |
+|---|---|---|
+| `double-peak` | Read p99 16,622, at 0.82 cores of steal time | 323 on `f839c275`, at 0.39 |
+| `peak-overload` | 111,499 unknown, and ack p99 134 afterwards, on a quiet host | None, and 52, on `1573fadb` at 2.0 |
+| `peak-maintenance` | Ack p99 79 and a stall of 274 in the drain, on a quiet host | About 40 and 70 on an earlier development build |
