@@ -51,5 +51,6 @@ faults. The random simulation finds each of five planted bugs in filters, seeks 
 | A second end event, for every producer with a timeout | It needs no new field, but breaks "an epoch ends at most once" for existing programs. |
 | **The same, as an option that the row stores** | Chosen. The owner's timer simply continues. A reopen says whether it comes from the same instance, so a restarted gateway still disconnects. |
 
-The example's own timer is deleted. For a hung thread, the client stops its heartbeats half a timeout after the application's last call. Sending one heartbeat for each call
+I first deleted the example matcher's timer too. That removed the clock from the released `Matcher.Options`, and broke programs without a gain for them, so only the gateway's session is continuous.
+For a hung thread, the client stops its heartbeats half a timeout after the application's last call. Sending one heartbeat for each call
 would detect a hang sooner, but a heartbeat that is lost in a failover could then not be repeated.

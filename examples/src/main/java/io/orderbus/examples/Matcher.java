@@ -24,6 +24,7 @@ import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -32,7 +33,7 @@ import org.slf4j.LoggerFactory;
  * One instance of a stream's matcher. Run two or more: all keep a current {@link MatchingEngine},
  * and the active one appends its reports exactly once.
  *
- * <p>A standby takes over when the stream shows that the matcher's session has ended, which the
+ * <p>A standby takes over when the stream shows that the matcher's epoch has ended, which the
  * session timeout ensures after a crash or a hang. Each batch of reports commits atomically with a
  * cursor: the number of reports so far. Opening the producer fences the previous instance and
  * returns its last cursor, so the standby continues there without a replay. A fenced instance
@@ -46,11 +47,17 @@ public final class Matcher implements Runnable {
    * The settings of an instance.
    *
    * @param snapshotIntervalRecordCount the least number of records between two snapshots
+   * @param nanoClock monotonic time
    * @param snapshotExecutor allocates and decodes a loaded snapshot, which must not delay the
    *     client's thread
    */
-  public record Options(long snapshotIntervalRecordCount, Executor snapshotExecutor) {
-    public static final Options DEFAULT = new Options(1_000_000, ForkJoinPool.commonPool());
+  public record Options(
+      long snapshotIntervalRecordCount, LongSupplier nanoClock, Executor snapshotExecutor) {
+    public static final Options DEFAULT = new Options(1_000_000, System::nanoTime);
+
+    public Options(long snapshotIntervalRecordCount, LongSupplier nanoClock) {
+      this(snapshotIntervalRecordCount, nanoClock, ForkJoinPool.commonPool());
+    }
   }
 
   public static final String PRODUCER_NAME = "matcher";
@@ -79,6 +86,10 @@ public final class Matcher implements Runnable {
   private CompletableFuture<?> snapshotUpload = CompletableFuture.completedFuture(null);
   private long snapshotOffset;
 
+  /** The ended matcher epoch that a standby has seen since {@code endedEpochNanos}, or -1. */
+  private long endedEpoch = -1;
+
+  private long endedEpochNanos;
   private volatile boolean stopRequested;
 
   private Matcher(
@@ -187,7 +198,6 @@ public final class Matcher implements Runnable {
             ProducerOptions.DEFAULT
                 .withListener(handler)
                 .withSessionTimeout(SESSION_TIMEOUT)
-                .withContinuousSession()
                 .withApplicationHeartbeats();
         takeover = client.openProducerAsync(streamName, PRODUCER_NAME, producerOptions);
       }
@@ -202,9 +212,21 @@ public final class Matcher implements Runnable {
     }
   }
 
+  /**
+   * An instance whose writes are refused ends its epoch and opens the next. A standby's writes
+   * would be refused too, so it takes over only if that open stays absent for the session timeout.
+   */
   private boolean isTakeoverDue() {
-    return reader.getState() == StreamReader.State.CAUGHT_UP
-        && engine.hasMatcherEnded(takeoverEpoch);
+    if (reader.getState() != StreamReader.State.CAUGHT_UP
+        || !engine.hasMatcherEnded(takeoverEpoch)) {
+      return false;
+    }
+    long nowNanos = options.nanoClock().getAsLong();
+    if (endedEpoch != engine.getLastMatcherEpoch()) {
+      endedEpoch = engine.getLastMatcherEpoch();
+      endedEpochNanos = nowNanos;
+    }
+    return !engine.mayMatcherReopen() || nowNanos - endedEpochNanos >= SESSION_TIMEOUT.toNanos();
   }
 
   /** Only the encoding delays this thread. After a failure, the previous snapshot stays valid. */

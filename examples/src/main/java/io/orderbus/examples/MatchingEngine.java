@@ -81,7 +81,9 @@ final class MatchingEngine {
     lastEventId = event.eventId();
     if (event.producerName().equals(Matcher.PRODUCER_NAME)) {
       lastMatcherEpoch = event.producerEpoch();
-      matcherMayReopen = event.sessionContinues();
+      matcherMayReopen =
+          event.type() == ProducerEvent.Type.WRITE_TIMEOUT
+              || event.type() == ProducerEvent.Type.OUTCOME_QUERY;
     }
     if (event.isClose()) {
       openProducersByEpoch.remove(event.producerEpoch());
@@ -95,13 +97,21 @@ final class MatchingEngine {
     }
   }
 
-  /**
-   * Returns whether the last matcher session has ended, in an epoch no older than {@code minEpoch}.
-   */
+  /** Returns whether the last matcher epoch has ended, and is no older than {@code minEpoch}. */
   boolean hasMatcherEnded(long minEpoch) {
-    return lastMatcherEpoch >= minEpoch
-        && !openProducersByEpoch.containsKey(lastMatcherEpoch)
-        && !matcherMayReopen;
+    return lastMatcherEpoch >= minEpoch && !openProducersByEpoch.containsKey(lastMatcherEpoch);
+  }
+
+  long getLastMatcherEpoch() {
+    return lastMatcherEpoch;
+  }
+
+  /**
+   * Returns whether the last matcher epoch ended only to decide a write. A live instance then opens
+   * the next.
+   */
+  boolean mayMatcherReopen() {
+    return matcherMayReopen;
   }
 
   /** Returns the reports from {@code firstNumber} on, which must not be in the stream yet. */

@@ -124,7 +124,8 @@ final class ExampleVenueTest {
     cluster = new SimulatedCluster(1, config);
     ClientHost host = cluster.startClient("a");
     waitFor(host.getClient().getAdmin().createStreamAsync(STREAM));
-    var options = new Matcher.Options(snapshotIntervalRecordCount, Runnable::run);
+    var options =
+        new Matcher.Options(snapshotIntervalRecordCount, cluster::getTimeNanos, Runnable::run);
     Matcher stopped = waitFor(Matcher.openAsync(host.getClient(), STREAM, options));
     var polling = host.getEventLoop().scheduleRepeating(ofMillis(2).toNanos(), stopped::pollStream);
     new MessageMonitor(cluster)
@@ -229,7 +230,7 @@ final class ExampleVenueTest {
     long matcherEpoch = replayStream().matcherEpoch;
     getActiveHosts().getFirst().powerOff();
 
-    // The query ends the epoch, and only the session remains.
+    // The query ends the epoch, so no session timeout follows.
     waitFor(
         traders
             .getFirst()
@@ -375,7 +376,8 @@ final class ExampleVenueTest {
     List<Runnable> tasks = new ArrayList<>();
 
     CompletableFuture<Matcher> matcher =
-        Matcher.openAsync(client, STREAM, new Matcher.Options(1, tasks::add));
+        Matcher.openAsync(
+            client, STREAM, new Matcher.Options(1, cluster::getTimeNanos, tasks::add));
     while (!matcher.isDone()) {
       cluster.runFor(ofSeconds(2));
       assertThat(matcher).as("the open, outside the executor").isNotDone();
@@ -445,7 +447,8 @@ final class ExampleVenueTest {
   }
 
   private void startMatcher(ClientHost host) {
-    var options = new Matcher.Options(snapshotIntervalRecordCount, Runnable::run);
+    var options =
+        new Matcher.Options(snapshotIntervalRecordCount, cluster::getTimeNanos, Runnable::run);
     Matcher matcher = waitFor(Matcher.openAsync(host.getClient(), STREAM, options));
     matchers.put(host, matcher);
     host.getEventLoop()
