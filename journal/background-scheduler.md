@@ -4,7 +4,7 @@
 fetched entries. None bounded offload's rate. It read as fast as the targets answered, and got more of the loop the busier the loop was. The
 drain after an object store outage rejected orders.
 
-**Choice.** One token bucket in bytes, weighted fair queueing among classes, and a rate with a minimum and a surplus; `docs/architecture.md` has the values.
+**Choice.** One token bucket in bytes, weighted fair queueing among classes, and a rate with a minimum and a surplus; `docs/flow-control.md` has the values.
 
 | Option | Verdict |
 |---|---|

@@ -9,7 +9,7 @@ The research's prototype had no fallback. At a fixed period, it moved the broker
 
 ## The design
 
-The [manual](../docs/architecture.md#forwarding) has the rules. These were the choices:
+The [manual](../docs/replication.md#forwarding) has the rules. These were the choices:
 
 | Question | Choice | Why not the other |
 |---|---|---|

@@ -7,7 +7,7 @@ At the venue, each stream has readers in two zones. So for two streams in three,
 
 ## Batch headers only
 
-The [manual](../docs/architecture.md#followers-without-readers) has the rule. A committed entry without records is evicted at once, with all before it. So no reader, offload or
+The [manual](../docs/replication.md#followers-without-readers) has the rule. A committed entry without records is evicted at once, with all before it. So no reader, offload or
 new owner can meet one, and each of them already knows how to read what the cache lacks.
 
 The loop benchmark, with both variants at the same time on the same three cores of a busy machine. One pair, in ns for each record:

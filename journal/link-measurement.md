@@ -12,7 +12,7 @@ The cause was that no node knew what a link carried. A ping's round trip cannot 
 
 ## Design
 
-`LinkMeter` puts four numbers in the keepalives. A broker judges both of its paths with one `PathComparison`, and one `LinkProbe` sends all padding. The [manual](../docs/architecture.md#link-measurement) has the rules.
+`LinkMeter` puts four numbers in the keepalives. A broker judges both of its paths with one `PathComparison`, and one `LinkProbe` sends all padding. The [manual](../docs/peer-health.md#link-measurement) has the rules.
 
 | Choice | Alternative | Why not |
 |---|---|---|

@@ -53,7 +53,7 @@ back through its loop. While appends wait, that work gets an eighth of its rate,
 By count, the hot stream's group gets 58% of the venue's peak. Loaded streams left their group only for a saturated broker or at twice the load, because such moves had once
 [stalled for 400 to 860 ms](placement.md#moves-that-cost-more-than-they-gained). Those had gone to a saturated broker, which stays forbidden. In the simulation, a move to another group stalls for 22 ms, and one within it for 21.
 
-The clients of a failed broker used the remaining follower, since the owner's loop was the busier one. With [forwarding](../docs/architecture.md#forwarding) it no longer is, and the follower
+The clients of a failed broker used the remaining follower, since the owner's loop was the busier one. With [forwarding](../docs/replication.md#forwarding) it no longer is, and the follower
 receives and sends each append once more. Simulated at 1.4 times the peak with bursts; loops are in percent:
 
 | Each row adds a change | All brokers: busiest loop | Ack p99, ms | One down: the group's two loops | Ack p99, ms |
