@@ -124,6 +124,7 @@ public final class ClusterState {
     if (budget.isExhausted() && metadata.getFeatureLevel() >= 4) {
       commandHistory.setExhaustedVersion(metadata.getVersion());
     }
+    int previousLevel = metadata.getFeatureLevel();
     metadata.apply(update);
     update.streams().forEach(stream -> budget.putStream(stream, change));
     recordSkip(change, update);
@@ -137,7 +138,7 @@ public final class ClusterState {
       case Change.ApplyCommand(OperatorCommand command) -> recordCommand(command);
       case AssignOwner _ -> lastAssignmentVersion = update.version();
       case AddStream add -> creations.addCreation(add.command().nonce());
-      case Change.RaiseFeatureLevel(int level) when level == 4 -> {
+      case Change.RaiseFeatureLevel _ when previousLevel < 4 -> {
         commandHistory.setLevel4Version(update.version());
         dropTombstones();
       }

@@ -29,7 +29,7 @@ public final class CommandHistory {
    *
    * @param appliedCommands oldest first
    * @param forgottenVersion an applied command with a lower base version may be missing
-   * @param level4Version the version that raised the feature level to 4, or 0 if none did
+   * @param level4Version the version that raised the feature level to 4 or higher, or 0 if none did
    * @param exhaustedVersion the last earlier version whose {@link MetadataBudget} was exhausted, or
    *     0
    */

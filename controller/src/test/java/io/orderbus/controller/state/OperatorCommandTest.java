@@ -28,6 +28,8 @@ import io.orderbus.protocol.metadata.Role;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OperatorCommandTest {
   private final ClusterState state = new ClusterState();
@@ -116,15 +118,16 @@ class OperatorCommandTest {
         .isTrue();
   }
 
-  @Test
-  void refusesCopyOfCreationBeyondLimitAfterFinalization() {
+  @ParameterizedTest
+  @ValueSource(ints = {4, 5})
+  void refusesCopyOfCreationBeyondLimitAfterFinalization(int featureLevel) {
     for (int index = 1; index < Limits.MAX_STREAMS_AT_LEVEL_3; index++) {
       state.applyChange(new AddStream(new CreateStream("stream-" + index, 1)));
     }
     var excess = new CreateStreamInOrder(getVersion(), new CreateStream("excess", 1));
     assertFailure(excess, ErrorCode.LIMIT_EXCEEDED);
 
-    state.applyChange(new Change.RaiseFeatureLevel(4));
+    state.applyChange(new Change.RaiseFeatureLevel(featureLevel));
     var restored = new ClusterState();
     restored.installSnapshot(state.createSnapshot());
 

@@ -14,9 +14,6 @@ final class MixedReleases {
   private static final WireVersions PREVIOUS =
       new WireVersions(SchemaVersions.OLDEST, SchemaVersions.CURRENT - 1);
 
-  /** Whether servers of the previous version can join those of the current one. */
-  static final boolean ARE_SUPPORTED = PREVIOUS.max() >= WireVersions.MIN_SERVER_VERSION;
-
   private final SimulatedCluster cluster;
   private final Sampler sampler;
   private Cancellable timer = Cancellable.NONE;
@@ -24,10 +21,8 @@ final class MixedReleases {
   MixedReleases(SimulatedCluster cluster, Sampler sampler) {
     this.cluster = cluster;
     this.sampler = sampler;
-    if (ARE_SUPPORTED) {
-      // Only a fast upgrade with few rollbacks permits a finalization during the faults.
-      scheduleRestart(sampler.drawInt(200, 1000), sampler.drawBoolean(0.5) ? 0.05 : 0.4);
-    }
+    // Only a fast upgrade with few rollbacks permits a finalization during the faults.
+    scheduleRestart(sampler.drawInt(200, 1000), sampler.drawBoolean(0.5) ? 0.05 : 0.4);
   }
 
   static void installPreviousRelease(SimulatedCluster cluster) {

@@ -2,34 +2,21 @@ package io.orderbus.simulation.random;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.netty.buffer.ByteBuf;
-import io.netty.buffer.Unpooled;
 import io.orderbus.client.Admin;
 import io.orderbus.client.OrderbusException;
-import io.orderbus.controller.consensus.LogId;
-import io.orderbus.controller.consensus.LogRecord;
-import io.orderbus.controller.state.Change;
 import io.orderbus.protocol.SchemaVersions;
-import io.orderbus.protocol.codec.Codec;
-import io.orderbus.protocol.metadata.Incarnation;
-import io.orderbus.protocol.metadata.Role;
-import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.fixture.StoredFormats;
 import io.orderbus.transport.Cancellable;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.zip.CRC32C;
 
 /** An operator who finalizes the upgrade of a cluster that starts at the previous feature level. */
 final class UpgradeDriver {
   private static final int PREVIOUS_LEVEL = SchemaVersions.CURRENT - 1;
-  private static final int LOG_FORMAT_VERSION = 4;
   private static final Duration TIMEOUT = Duration.ofSeconds(20);
 
   private final SimulatedCluster cluster;
@@ -52,42 +39,12 @@ final class UpgradeDriver {
 
   /** Makes {@code cluster}, whose servers have not started, begin at the previous level. */
   static void prepareCluster(SimulatedCluster cluster) {
-    if (MixedReleases.ARE_SUPPORTED) {
-      MixedReleases.installPreviousRelease(cluster);
-    } else {
-      writePreviousLogs(cluster);
-    }
+    MixedReleases.installPreviousRelease(cluster);
   }
 
   /** Ends the restarts. Some servers may keep the previous release until {@link #finishUpgrade}. */
   void stopRestarts() {
     releases.stopRestarts();
-  }
-
-  /** Gives each controller the log with which the previous release starts a cluster. */
-  private static void writePreviousLogs(SimulatedCluster cluster) {
-    Codec<LogRecord> codec = Codec.of(LogRecord.class).forVersion(PREVIOUS_LEVEL);
-    var first = new Change.Initialize(Incarnation.create(cluster.getRandom()), PREVIOUS_LEVEL);
-    ByteBuf log = Unpooled.buffer();
-    for (ByteBuf body :
-        List.of(
-            Unpooled.copyInt(LOG_FORMAT_VERSION),
-            codec.encode(new LogRecord.Vote(1, "")),
-            codec.encode(new LogRecord.Entry(new LogId(1, 1), List.of(first))))) {
-      CRC32C checksum = new CRC32C();
-      checksum.update(body.nioBuffer());
-      log.writeInt(body.readableBytes()).writeInt((int) checksum.getValue()).writeBytes(body);
-    }
-    try {
-      for (ServerHost controller : cluster.getServers(Role.CONTROLLER)) {
-        controller.getDisk().createDirectories(ServerHost.DATA_DIRECTORY);
-        controller
-            .getDisk()
-            .replaceFile(ServerHost.DATA_DIRECTORY.resolve("raft.log"), log.nioBuffer());
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   /**
@@ -100,9 +57,6 @@ final class UpgradeDriver {
         "the finalizations end",
         TIMEOUT,
         () -> requests.stream().allMatch(CompletableFuture::isDone));
-    assertThat(requests)
-        .as("the finalizations")
-        .noneMatch(request -> !MixedReleases.ARE_SUPPORTED && hasReturned(request, PREVIOUS_LEVEL));
     if (requests.stream().allMatch(UpgradeDriver::keepsPreviousLevel)) {
       assertThat(cluster.getMetadata().getFeatureLevel())
           .as("the level without a finalization")
