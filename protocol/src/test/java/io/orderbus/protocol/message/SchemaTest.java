@@ -28,7 +28,7 @@ class SchemaTest {
   /** Encoded by release 0.3.0: the types that its clients use or that it stores. Never changes. */
   private static final Path RELEASED_SAMPLES = Path.of("src/test/resources/samples-version-3.txt");
 
-  private static final Path REFERENCE_FILE = Path.of("../docs/messages.md");
+  private static final Path DOCS_DIRECTORY = Path.of("../docs");
 
   @Property(seed = "1", tries = 200)
   void decodesWhatItEncodesForEveryType(@ForAll long seed) {
@@ -96,13 +96,17 @@ class SchemaTest {
 
   @Test
   void matchesMessageReference() throws Exception {
-    String committed = Files.readString(REFERENCE_FILE).replace("\r\n", "\n");
-    String generated = MessageReference.createMarkdown(new DocComments(Path.of("src/main/java")));
-    if (!generated.equals(committed)) {
-      Files.writeString(REFERENCE_FILE, generated);
-      if (!Boolean.getBoolean("schema.update")) {
-        fail("docs/messages.md did not match the schema, and has been regenerated. Commit it.");
+    List<Path> changedFiles = new ArrayList<>();
+    for (Map.Entry<String, String> page :
+        MessageReference.createPages(new DocComments(Path.of("src/main/java"))).entrySet()) {
+      Path file = DOCS_DIRECTORY.resolve(page.getKey());
+      if (!Files.readString(file).replace("\r\n", "\n").equals(page.getValue())) {
+        Files.writeString(file, page.getValue());
+        changedFiles.add(file);
       }
+    }
+    if (!changedFiles.isEmpty() && !Boolean.getBoolean("schema.update")) {
+      fail("%s did not match the schema, and are regenerated. Commit them.", changedFiles);
     }
   }
 
