@@ -50,6 +50,10 @@
       <fileMode>0755</fileMode>
     </fileSet>
     <fileSet>
+      <directory>containers</directory>
+      <outputDirectory>containers</outputDirectory>
+    </fileSet>
+    <fileSet>
       <directory>..</directory>
       <outputDirectory>.</outputDirectory>
       <includes>
@@ -60,6 +64,7 @@
         <include>docs/**</include>
         <include>journal/**</include>
         <include>monitoring/alerts.yml</include>
+        <include>monitoring/dashboard.json</include>
       </includes>
     </fileSet>
     <fileSet>

@@ -90,6 +90,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Security](security.md)
 - [Revocation that takes effect](revocation.md)
 - [Packaging and the format references](packaging.md)
+- [Containers and probes](containers.md)
 
 ## Speed
 

@@ -22,6 +22,13 @@ public interface Node {
   Optional<String> findReadinessProblem();
 
   /**
+   * Returns why a rolling restart must still wait for this node, which has no readiness problem.
+   */
+  default Optional<String> findRejoinProblem() {
+    return Optional.empty();
+  }
+
+  /**
    * Connects to each controller whose address has changed. {@code addressesById} has the same ids
    * as before.
    */

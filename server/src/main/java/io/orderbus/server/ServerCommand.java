@@ -4,6 +4,7 @@ import io.orderbus.controller.ControllerNode;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.NodeProblems;
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.ReleaseTooOldError;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.health.NodeCondition;
@@ -14,6 +15,7 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.server.config.HostMemory;
 import io.orderbus.server.config.HttpConfig;
 import io.orderbus.server.monitoring.MonitoringServer;
+import io.orderbus.server.monitoring.ProbeServer;
 import io.orderbus.server.process.ExitCode;
 import io.orderbus.server.process.HugePages;
 import io.orderbus.server.process.Logging;
@@ -75,6 +77,14 @@ abstract class ServerCommand implements Callable<Void> {
       description = "The node to run, if FILE lists the whole cluster.")
   @Nullable String nodeId;
 
+  @Option(
+      names = "--probe-listen",
+      paramLabel = "HOST:PORT",
+      description =
+          "Also answer /health and /ready here, without TLS and with only a status code; see"
+              + " docs/containers.md.")
+  @Nullable String probeAddress;
+
   // The warm-up keeps about 3 cores busy, which a small machine cannot spare beside its other
   // nodes. Enable it there if the first peak matters more than the start; see journal/warm-up.md.
   @Option(
@@ -133,6 +143,8 @@ abstract class ServerCommand implements Callable<Void> {
     Supplier<Node> starter =
         () -> runtime.invokeAndWait(() -> nodeStarter.startNode(network, security));
     Optional<MonitoringServer> httpPort = startHttpPort(role, security, starter);
+    Optional<ProbeServer> probePort =
+        Optional.ofNullable(probeAddress).map(Address::parse).map(ProbeServer::start);
     var warmUpOptions = new WarmUp.Options(role, security.usesTls(), getLoopOptions(role));
     var warmUp =
         new WarmUpSchedule(
@@ -156,6 +168,7 @@ abstract class ServerCommand implements Callable<Void> {
     CompletableFuture<?> prepared =
         role == Role.CONTROLLER ? CompletableFuture.completedFuture(null) : warmedUp;
     httpPort.ifPresent(server -> server.serveNode(config, role, loop, node, prepared));
+    probePort.ifPresent(server -> server.serveNode(loop, node, prepared));
     scheduling.ifPresent(ThreadScheduling::startUpdating);
     security.reportToStatus(loop, node);
     NodeProblems.Source configProblems =

@@ -56,6 +56,7 @@ public final class StorageNode implements Node, AutoCloseable {
   private final Cancellable listener;
   private final ControllerClient controllers;
   private final ClusterMetadata metadata = new ClusterMetadata();
+  private final ZoneRejoin rejoin;
   private final NodeProblems problems = new NodeProblems();
   private final List<DiskProbe> diskProbes;
   private final Queue<Runnable> drainCallbacks = new ArrayDeque<>();
@@ -88,6 +89,7 @@ public final class StorageNode implements Node, AutoCloseable {
     diskProbes.forEach(problems::addSource);
     problems.addSource(controllers.getClock());
     problems.addSource(new ZoneAdmission(metadata, info));
+    this.rejoin = new ZoneRejoin(metadata, info.zone());
   }
 
   /**
@@ -158,6 +160,11 @@ public final class StorageNode implements Node, AutoCloseable {
       return Optional.of("the WAL and spill are full");
     }
     return Readiness.findRegistrationProblem(metadata, info);
+  }
+
+  @Override
+  public Optional<String> findRejoinProblem() {
+    return rejoin.findProblem();
   }
 
   @Override

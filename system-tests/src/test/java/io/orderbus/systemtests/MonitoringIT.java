@@ -104,6 +104,12 @@ final class MonitoringIT {
                     .filteredOn(name -> name.startsWith("orderbus_"))
                     .isSubsetOf(documentedNames);
               });
+      StringBuilder scrapes = new StringBuilder();
+      for (String node : getServerNames()) {
+        scrapes.append(sendGet(node, "/metrics").body());
+      }
+      DashboardQueries.assertQueriesHaveResults(
+          HOME.resolve("monitoring/dashboard.json"), scrapes.toString(), directory);
       client.getNamedReaders().deleteReader("orders", "drop-copy");
     }
     for (String node : getServerNames()) {

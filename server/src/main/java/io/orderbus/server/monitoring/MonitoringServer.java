@@ -43,16 +43,7 @@ public final class MonitoringServer implements AutoCloseable {
 
   private final HttpServer server;
   private final NodeSecurity security;
-
-  /** One thread for each request in progress, so the connection limit bounds them. */
-  private final ExecutorService threads =
-      Executors.newCachedThreadPool(
-          Thread.ofPlatform()
-              .name("http-", 0)
-              .daemon()
-              // The process's default handler would halt the node.
-              .uncaughtExceptionHandler((_, failure) -> LOG.error("HTTP thread failed", failure))
-              .factory());
+  private final ExecutorService threads = createRequestThreads();
 
   private volatile @Nullable NodeEndpoints endpoints;
 
@@ -95,6 +86,17 @@ public final class MonitoringServer implements AutoCloseable {
   public void close() {
     server.stop(0);
     threads.shutdownNow();
+  }
+
+  /** Has one thread for each request in progress, so the connection limit bounds them. */
+  static ExecutorService createRequestThreads() {
+    return Executors.newCachedThreadPool(
+        Thread.ofPlatform()
+            .name("http-", 0)
+            .daemon()
+            // The process's default handler would halt the node.
+            .uncaughtExceptionHandler((_, failure) -> LOG.error("HTTP thread failed", failure))
+            .factory());
   }
 
   private static HttpsServer createHttpsServer(InetSocketAddress address, SSLContext context)

@@ -66,13 +66,7 @@ final class NodeEndpoints {
     this.config = config;
     this.role = role;
     this.security = security;
-    this.readiness =
-        LoopQuery.of(
-            loop,
-            () ->
-                warmUp.isDone()
-                    ? node.findReadinessProblem()
-                    : Optional.of("the node is warming up"));
+    this.readiness = createReadinessQuery(loop, node, warmUp);
     this.problems = LoopQuery.of(loop, () -> node.getProblems().collectProblems());
     this.clockSkewMicros = LoopQuery.of(loop, () -> node.getClock().getSkewMicros());
     this.roleMetrics =
@@ -85,6 +79,17 @@ final class NodeEndpoints {
         };
     this.statusPage =
         node instanceof ControllerNode controller ? new StatusPage(config, loop, controller) : null;
+  }
+
+  /** Returns a query for the reason why {@code /ready} fails. */
+  static LoopQuery<Optional<String>> createReadinessQuery(
+      EventLoop loop, Node node, Future<?> warmUp) {
+    return LoopQuery.of(
+        loop,
+        () ->
+            warmUp.isDone()
+                ? node.findReadinessProblem().or(node::findRejoinProblem)
+                : Optional.of("the node is warming up"));
   }
 
   Response getResponse(String path) throws UnavailableException, IOException {
