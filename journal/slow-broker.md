@@ -38,3 +38,11 @@ A model's test limited one broker to a quarter of a core at the peak. It was dra
 
 In a run with eight other faults on a contended host, three brokers were drained without such a limit. Each drain came within 10 s of a node's return: after a restart, after the end of another drain, and after a heal.
 So no drain now starts within 20 s of any node's change of status. That run was not repeated.
+
+## Drains at twice the peak
+
+One run of `double-peak.yaml` on 5a7a8a68 drained three healthy brokers in turn, all of the less loaded group, and rejected 47,094 orders in the last drain. A trace of `LoopMonitor` showed why.
+At that load, each broker's delay moves between 1 and 17 ms within seconds, so the peers were often unsaturated for the one moment that the rule looked at.
+The peers, and the broker that serves as the comparison, must now have been unsaturated for the 20 s that already follow a change of status. `SlowBrokerTest.drainsNoBrokerWhileAllAreNearTheirCapacity` failed before.
+
+The cost is that a slow broker is not drained within 20 s of a peer's saturation. The drain was not the cause of the [readers' lag](reader-window.md) at that load: that remained with the drain turned off.

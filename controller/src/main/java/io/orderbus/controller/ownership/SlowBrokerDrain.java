@@ -29,7 +29,7 @@ final class SlowBrokerDrain {
 
   /**
    * After a node's failure or return, brokers catch up and warm up, which says nothing about their
-   * speed.
+   * speed. And a broker that was saturated within this time has no capacity for another's load.
    */
   private static final long SETTLING_NANOS = Duration.ofSeconds(20).toNanos();
 
@@ -43,6 +43,7 @@ final class SlowBrokerDrain {
     final Backoff holdDown = new Backoff(MIN_DRAIN, MAX_DRAIN);
     double peakBytesPerSecond;
     long keptUpNanos;
+    long saturatedNanos = -SETTLING_NANOS;
 
     History(long nowNanos) {
       keptUpNanos = nowNanos;
@@ -84,6 +85,9 @@ final class SlowBrokerDrain {
       if (!status.backlogged()) {
         history.keptUpNanos = nowNanos;
       }
+      if (status.isOverloaded()) {
+        history.saturatedNanos = nowNanos;
+      }
     }
     // Even a slow broker is capacity, which its group may now need.
     if (drain != null
@@ -110,7 +114,7 @@ final class SlowBrokerDrain {
       LoadModel loads = loadSource.get();
       List<String> peerIds = loads.getFollowerIds(broker);
       if (peerIds.size() > 1
-          && areAllUp(health, peerIds, peer -> !peer.getPathStatus().loopSaturated())
+          && areAllUp(health, peerIds, this::hasSpareCapacity)
           && health.getHealthyBrokers().stream()
               .anyMatch(other -> outperforms(other, broker, loads))) {
         history.holdDown.startHoldDown(nowNanos);
@@ -141,12 +145,20 @@ final class SlowBrokerDrain {
     return history != null && nowNanos - history.keptUpNanos > durationNanos;
   }
 
+  /** Near its capacity, a broker is saturated only at times. */
+  private boolean hasSpareCapacity(NodeHealth broker) {
+    History history = historiesByRun.get(broker.info());
+    return history != null
+        && !broker.getPathStatus().loopSaturated()
+        && nowNanos - history.saturatedNanos >= SETTLING_NANOS;
+  }
+
   /**
    * The weights miss a sudden surge, and sent bytes miss an owner's other work, so both must agree.
    */
   private boolean outperforms(NodeHealth other, NodeHealth broker, LoadModel loads) {
     PathStatus status = other.getPathStatus();
-    return !status.loopSaturated()
+    return hasSpareCapacity(other)
         && status.sentBytesPerSecond()
             >= Math.max(
                 PathStatus.REFERENCE_BYTES_PER_SECOND, broker.getPathStatus().sentBytesPerSecond())

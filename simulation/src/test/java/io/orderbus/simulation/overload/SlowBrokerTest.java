@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orderbus.protocol.metadata.NodeStatus;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ServerHost;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -88,20 +89,37 @@ final class SlowBrokerTest {
     assertThat(WriteStatistics.of(peak.producers).backpressureCount()).isPositive();
   }
 
+  /** On shared cores, each broker is slow at times, and none has capacity for another's load. */
+  @Test
+  void drainsNoBrokerWhileAllAreNearTheirCapacity() {
+    peak.setRateFactor(2);
+    peak.runFor(ofSeconds(1));
+    List<ServerHost> brokers = peak.cluster.getServers(Role.BROKER);
+    brokers.forEach(broker -> broker.setCpuCost(PeakCluster.createCpuCost(3)));
+    peak.runFor(ofMillis(300));
+    brokers.forEach(broker -> broker.setCpuCost(PeakCluster.createCpuCost(1)));
+    peak.runFor(ofSeconds(2));
+    ServerHost slow = getHotFollower();
+
+    slow.setCpuCost(PeakCluster.createCpuCost(3));
+
+    assertThat(peak.cluster.runUntil(() -> getStatus(slow) != NodeStatus.UP, ofSeconds(1)))
+        .isFalse();
+  }
+
   /** Slows down the hottest stream's owner, or one of its followers. */
   private ServerHost slowDownBroker(boolean isOwner, int factor) {
     peak.setRateFactor(1);
     peak.runFor(ofSeconds(3));
-    ServerHost owner = peak.cluster.getOwner(peak.streams.getFirst());
-    ServerHost broker =
-        isOwner
-            ? owner
-            : peak.cluster.getServer(
-                owner
-                    .getName()
-                    .replace("-" + owner.getZone(), owner.getZone().equals("a") ? "-b" : "-a"));
+    ServerHost broker = isOwner ? peak.cluster.getOwner(peak.streams.getFirst()) : getHotFollower();
     broker.setCpuCost(PeakCluster.createCpuCost(factor));
     return broker;
+  }
+
+  private ServerHost getHotFollower() {
+    ServerHost owner = peak.cluster.getOwner(peak.streams.getFirst());
+    return peak.cluster.getServer(
+        owner.getName().replace("-" + owner.getZone(), owner.getZone().equals("a") ? "-b" : "-a"));
   }
 
   private NodeStatus getStatus(ServerHost broker) {
