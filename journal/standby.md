@@ -73,7 +73,9 @@ The first design, before any code, moved each stream by itself, let the operator
 Findings on the way:
 
 - **The random runs found a stale answer** in 2 of the first 60 seeds. A restarted client listed both regions, reached only the standby, and took itself for a reader of the standby: it got end offset 1241 where 2478 was known.
-  A standby now announces its peer's addresses, and a client that lists one of them never uses it. Other names for the same brokers defeat that, which the manual says.
+  A standby now announces its peer's addresses, and a client that lists one of them never uses it. Other names for the same brokers defeated that.
+  So the rule is now the inverse: a standby announces its own brokers, and a client uses it only if it can account for every address that it lists. Other names then cost availability, and no right answer.
+  A client option for readers of the standby would need no inference, but every such program and command would have to set it.
 - **A broker and its stream's owner can know different terms.** So a primary's broker turns a mirror's refusal or end offset into `UNAVAILABLE`.
 - **The rig's first lag was wrong.** It counted from an order's scheduled send, so it included the switchover's stall: a p99 of 989 ms. It now counts from the acknowledgement, which is what a promotion can lose.
 

@@ -1,5 +1,9 @@
 package io.orderbus.broker;
 
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.Address;
+import java.util.List;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.broker.feed.FeedServer;
 import io.orderbus.broker.owner.Owner;
@@ -123,8 +127,20 @@ final class InboundConnections implements ConnectionHandler {
 
   private void announceTerm(Connection connection) {
     if (announcedTerm.version() > 0 && connection.supports(AnnounceTerm.class)) {
-      connection.send(AnnounceTerm.of(announcedTerm, peer.listAddresses()));
+      connection.send(
+          AnnounceTerm.of(
+              announcedTerm,
+              peer.listAddresses(),
+              announcedTerm.isPrimary() ? List.of() : listBrokerAddresses()));
     }
+  }
+
+  private List<Address> listBrokerAddresses() {
+    return metadata.getNodes().stream()
+        .map(NodeMetadata::info)
+        .filter(node -> node.role() == Role.BROKER)
+        .map(NodeInfo::address)
+        .toList();
   }
 
   private void authorizeSessions(Connection connection) {

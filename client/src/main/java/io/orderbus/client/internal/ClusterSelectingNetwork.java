@@ -15,8 +15,6 @@ import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.RateLimitedLog;
-import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +31,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A client that lists both a primary and its standby uses only the primary of the latest term
  * that either has announced. Its connections to the other are deferred: they stay idle, and open
- * once that cluster announces itself as the primary.
+ * once that cluster announces itself as the primary. Until it knows that all its addresses lead to
+ * one cluster, a client follows the same rule.
  */
 final class ClusterSelectingNetwork implements Network {
   /** Runs after the connections of the previous choice have closed, and before any other opens. */
@@ -43,7 +42,7 @@ final class ClusterSelectingNetwork implements Network {
 
   private final Network network;
   private final EventLoop eventLoop;
-  private final List<Address> bootstrap;
+  private final BootstrapAddresses bootstrap;
   private final Listener listener;
   private final RateLimitedLog log;
   private final NavigableMap<Long, AnnounceTerm> termsByIncarnation = new TreeMap<>();
@@ -51,23 +50,22 @@ final class ClusterSelectingNetwork implements Network {
   /** The connections whose peer has answered. */
   private final Set<Candidate> candidates = new LinkedHashSet<>();
 
-  /** The bootstrap addresses whose first dial is running. One of them may lead to the primary. */
-  private final Set<Address> pendingAddresses;
-
   /** The cluster that was selected last. */
   private long incarnation = UNKNOWN;
 
   private long historyId = UNKNOWN;
   private boolean isSelectionCurrent;
 
+  /** Stays set when a name gains an address, so that a standby's readers continue. */
+  private boolean areAddressesIdentified;
+
   ClusterSelectingNetwork(
       Network network, EventLoop eventLoop, List<Address> bootstrap, Listener listener) {
     this.network = network;
     this.eventLoop = eventLoop;
-    this.bootstrap = bootstrap;
+    this.bootstrap = new BootstrapAddresses(bootstrap);
     this.listener = listener;
     this.log = new RateLimitedLog(ClusterSelectingNetwork.class, eventLoop);
-    this.pendingAddresses = new HashSet<>(bootstrap);
   }
 
   /** Returns the history of the selected cluster. A broker announces it before any route. */
@@ -84,7 +82,13 @@ final class ClusterSelectingNetwork implements Network {
 
   @Override
   public void listAddresses(Address address, Consumer<List<Address>> callback) {
-    network.listAddresses(address, callback);
+    network.listAddresses(
+        address,
+        addresses -> {
+          bootstrap.recordLookup(address, addresses);
+          updateSelection();
+          callback.accept(addresses);
+        });
   }
 
   @Override
@@ -111,26 +115,20 @@ final class ClusterSelectingNetwork implements Network {
         return cluster.getKey();
       }
     }
-    return termsByIncarnation.isEmpty()
-            || hasTwoClusters()
-            || (incarnation == UNKNOWN && !pendingAddresses.isEmpty())
-        ? UNKNOWN
-        : termsByIncarnation.firstKey();
+    return termsByIncarnation.size() == 1 && areAddressesIdentified
+        ? termsByIncarnation.firstKey()
+        : UNKNOWN;
   }
 
-  /**
-   * Returns whether a second cluster has answered, or the first names a bootstrap address as its
-   * peer's.
-   */
   private boolean hasTwoClusters() {
-    return termsByIncarnation.size() > 1
-        || termsByIncarnation.values().stream()
-            .anyMatch(term -> !Collections.disjoint(term.peerAddresses(), bootstrap));
+    return termsByIncarnation.size() > 1;
   }
 
   private void updateSelection() {
     long previousIncarnation = incarnation;
     long previousHistoryId = historyId;
+    areAddressesIdentified =
+        areAddressesIdentified || bootstrap.findUnidentifiedAddress().isEmpty();
     long selected = selectCluster();
     isSelectionCurrent = selected != UNKNOWN;
     if (isSelectionCurrent) {
@@ -176,7 +174,6 @@ final class ClusterSelectingNetwork implements Network {
     @Override
     public void handleOpen(Connection opened) {
       candidates.add(this);
-      pendingAddresses.remove(address);
       updateSelection();
     }
 
@@ -205,9 +202,6 @@ final class ClusterSelectingNetwork implements Network {
       state = State.CLOSED;
       candidates.remove(this);
       delegate.handleClose(closed, reason, timedOut);
-      if (pendingAddresses.remove(address)) {
-        updateSelection();
-      }
     }
 
     void closeIfUnusable() {
@@ -257,6 +251,8 @@ final class ClusterSelectingNetwork implements Network {
     }
 
     private void recordTerm(long peerIncarnation) {
+      bootstrap.markIdentified(List.of(address));
+      bootstrap.markIdentified(getAnnouncedTerm(peerIncarnation).brokerAddresses());
       termsByIncarnation.merge(
           peerIncarnation,
           getAnnouncedTerm(peerIncarnation),
@@ -266,7 +262,7 @@ final class ClusterSelectingNetwork implements Network {
     private AnnounceTerm getAnnouncedTerm(long peerIncarnation) {
       return announcedTerm != null
           ? announcedTerm
-          : AnnounceTerm.of(ClusterTerm.NONE.resolveIds(peerIncarnation), List.of());
+          : AnnounceTerm.of(ClusterTerm.NONE.resolveIds(peerIncarnation), List.of(), List.of());
     }
 
     private boolean isUsable() {
@@ -277,13 +273,18 @@ final class ClusterSelectingNetwork implements Network {
             && peerIncarnation == incarnation
             && getAnnouncedTerm(incarnation).number() == getTerm(incarnation).number();
       }
-      return isSelectionCurrent || termsByIncarnation.isEmpty();
+      boolean answersAsPrimary = announcedTerm == null || announcedTerm.isPrimary();
+      return (isSelectionCurrent || termsByIncarnation.isEmpty())
+          && (answersAsPrimary || areAddressesIdentified);
     }
 
     private String describeDeferral() {
-      return hasTwoClusters()
-          ? "the broker's cluster is not the primary of the latest term"
-          : "the broker's cluster is not a primary, and another address has not answered yet";
+      return "the broker's cluster is not the primary of the latest term"
+          + bootstrap
+              .findUnidentifiedAddress()
+              .filter(unused -> !hasTwoClusters())
+              .map(silent -> ", and " + silent + ", which has not answered, may be the primary's")
+              .orElse("");
     }
 
     private Connection getConnection() {

@@ -348,7 +348,9 @@ public sealed interface ClientMessage extends Message {
    * @param version orders the announcements of one cluster
    * @param lineage equal in a primary and its standby
    * @param historyId takes the place of the incarnation in a reader's position
-   * @param peerAddresses brokers of the other cluster. A client that lists one uses only a primary.
+   * @param peerAddresses brokers of the other cluster
+   * @param brokerAddresses all brokers of this cluster, unless it is a primary. A client uses such
+   *     a cluster only if each address that it lists is among them, or has answered for it.
    */
   @Since(4)
   @TypeId(248)
@@ -358,16 +360,18 @@ public sealed interface ClientMessage extends Message {
       boolean isPrimary,
       long lineage,
       long historyId,
-      List<Address> peerAddresses)
+      List<Address> peerAddresses,
+      @Since(5) List<Address> brokerAddresses)
       implements ClientMessage {
-    public static AnnounceTerm of(ClusterTerm term, List<Address> peerAddresses) {
+    public static AnnounceTerm of(ClusterTerm term, List<Address> peerAddresses, List<Address> brokerAddresses) {
       return new AnnounceTerm(
           term.version(),
           term.number(),
           term.isPrimary(),
           term.lineage(),
           term.historyId(),
-          peerAddresses);
+          peerAddresses,
+          brokerAddresses);
     }
   }
 

@@ -25,7 +25,7 @@ import java.util.function.Supplier;
  */
 public final class ClientHost extends Host {
   private OrderbusClient client;
-  private ServerHost bootstrapBroker;
+  private List<Address> fixedBootstrap;
   private Identity identity = DefaultClient.IDENTITY;
   private final List<SimulatedCluster> regions;
 
@@ -36,7 +36,12 @@ public final class ClientHost extends Host {
 
   /** Restarts the client with the address of only {@code broker}, instead of all brokers'. */
   public void restartWithBootstrap(ServerHost broker) {
-    bootstrapBroker = broker;
+    restartWithBootstrap(List.of(broker.getAddress()));
+  }
+
+  /** Restarts the client with {@code addresses}, instead of all brokers'. */
+  public void restartWithBootstrap(List<Address> addresses) {
+    fixedBootstrap = addresses;
     kill();
     start();
   }
@@ -130,12 +135,12 @@ public final class ClientHost extends Host {
   @Override
   void startProcess() {
     List<Address> bootstrap =
-        bootstrapBroker == null
+        fixedBootstrap == null
             ? regions.stream()
                 .flatMap(region -> region.getServers(Role.BROKER).stream())
                 .map(ServerHost::getAddress)
                 .toList()
-            : List.of(bootstrapBroker.getAddress());
+            : fixedBootstrap;
     client =
         new DefaultClient(
             ClientConfig.create(bootstrap, getZone()),

@@ -1,5 +1,6 @@
 package io.orderbus.simulation.standby;
 
+import io.orderbus.protocol.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -212,6 +213,32 @@ final class SwitchoverTest {
 
     assertThatThrownBy(() -> east.waitForResult("the end", Regions.TIMEOUT, end))
         .hasMessageContaining("not the primary of the latest term");
+  }
+
+  @Test
+  void newClientWithAnotherNameForThePrimaryGetsNoStaleAnswer() {
+    regions.cutLink();
+    var forwardedPort = new Address(east.getServers(Role.BROKER).getFirst().getAddress().host(), 1);
+    List<Address> bootstrap = new ArrayList<>(List.of(forwardedPort));
+    west.getServers(Role.BROKER).forEach(broker -> bootstrap.add(broker.getAddress()));
+    ClientHost near = west.startClient("a");
+    near.restartWithBootstrap(bootstrap);
+
+    CompletableFuture<Long> end = near.getClient().getEndOffsetAsync(NAME);
+
+    assertThatThrownBy(() -> east.waitForResult("the end", Regions.TIMEOUT, end))
+        .hasMessageContaining(forwardedPort + ", which has not answered, may be the primary's");
+  }
+
+  @Test
+  void newClientOfTheStandbyNeedsNoAnswerFromAStoppedBroker() {
+    long knownEndOffset = stream.getKnownEndOffset();
+    west.getServers(Role.BROKER).getFirst().kill();
+    east.runFor(Duration.ofSeconds(3));
+    OrderbusClient near = west.startClient("a", List.of(west)).getClient();
+
+    assertThat(east.waitForResult("the end", Regions.TIMEOUT, near.getEndOffsetAsync(NAME)))
+        .isGreaterThanOrEqualTo(knownEndOffset);
   }
 
   @Test
