@@ -186,3 +186,8 @@ Each group has 12 equal streams. The rate rises in steps of 7 s, up to 800,000 r
 
 The required growth of 1.8 is missed, so I did not run 8 groups. The floor more than doubled with the second pair of groups, and a round trip is not the product's work. So the machines probably share hosts, and the run measures those.
 The last row turns off polling and socket threads. A server's machine used 3 cores at a fifth of the peak, mostly in polling loops, which costs nothing on dedicated cores but may cause steal time here. One run does not prove that.
+
+## After the drain of a slow broker
+
+**The questions.** Does the [drain](slow-broker.md) end the rejections that a starved machine caused at the peak on 12 server machines, and what causes the rest?
+And does throughput grow with the groups when each machine is small enough that its own cores are the limit, and not the shared host? One machine can answer neither.
