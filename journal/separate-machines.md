@@ -191,3 +191,33 @@ The last row turns off polling and socket threads. A server's machine used 3 cor
 
 **The questions.** Does the [drain](slow-broker.md) end the rejections that a starved machine caused at the peak on 12 server machines, and what causes the rest?
 And does throughput grow with the groups when each machine is small enough that its own cores are the limit, and not the shared host? One machine can answer neither.
+
+**The answers: the peak is still not free of rejections, and the saturated throughput grows 1.7 and 1.8 times.** The product was `5a7a8a68`, with TLS and real disks. Each row is one run, and no history had a violation.
+The runs took 83 core-hours, 30 of them while a blocked command kept me from ending the second cluster.
+
+### The peak again
+
+Twelve machines with 8 cores each ran one broker and one target. Zone a was cut for 16 s. No order of the majority side was rejected once the cut had lasted for 5 s.
+
+| Load | Most steal time of a server, cores | Rejected before the cut | After the heal | Ack p50, ms | Floor p50, p99, ms |
+|---|---|---|---|---|---|
+| `venue-peak` | 2.7 | 0 | About 70,000 a second for 3.5 s, and 29,000 later. None in the last 20 s. | 18 | 3.6, 33 |
+| The same, with that machine replaced | 1.9 | 152,841 within 7 s | About 45,000 a second for 4 s, and 163 later | 18 | 3.7, 27 |
+| `venue-spread` | 1.4 | 9,116 | 516,032 in the last 20 s, with 206,921 unknown | 15 | 5.1, 20 |
+
+- The first two runs rejected at most 70,000 orders a second, which is one zone's share of the hot stream. So one link is the suspect. I did not trace single orders.
+- In the third run, one machine's send queues to three others stayed full from the heal on. Alone, it later sent 81 to 174 MB/s on one connection, where the others sent 125 to 214. Its broker was drained only at the end of the traffic, because no drain starts within 20 s of a heal.
+- Four connections carried 1.6 to 2.1 times what one did, in 10 pairs of machines. So striping a stream over connections would help on this network. It is not built.
+
+### Groups on small machines
+
+Each machine had 3 cores for a broker, a target, the rig's router and its tunnel. Each group had 12 equal streams, and the rate rose in steps of 100,000 records/s for each group.
+
+| Groups | Server machines | Highest step without a rejection | Most committed records/s, in the overload | Growth | Ack p50, p99 at the first step, ms |
+|---|---|---|---|---|---|
+| 2 | 6 | 400,000 | 1.14 million | | 29, 146 |
+| 4 | 12 | 400,000; 0.8% rejected at 800,000 | 1.96 million | 1.73 | 38, 254 |
+| 8 | 24 | 800,000; 0.2% rejected at 1.6 million | 3.59 million | 1.83 | 31, 222 |
+
+Nearly every server showed 2.3 cores of work and 0.4 of steal time in the overload, so the machines' own limit decided, as intended. That is too little CPU time for a useful latency, and the overload left 0.1 to 2% of the writes unknown.
+The growth says that no central part limits 8 groups. It is no figure for sizing.

@@ -35,9 +35,7 @@ final class BootstrapAddresses {
 
   /** Returns a listed address that may belong to another cluster. */
   Optional<Address> findUnidentifiedAddress() {
-    return names.stream()
-        .flatMap(name -> listUnidentifiedAddresses(name).stream())
-        .findFirst();
+    return names.stream().flatMap(name -> listUnidentifiedAddresses(name).stream()).findFirst();
   }
 
   /** An answer at a name with several addresses identifies only one of them. */

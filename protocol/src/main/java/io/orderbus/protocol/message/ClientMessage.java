@@ -363,7 +363,8 @@ public sealed interface ClientMessage extends Message {
       List<Address> peerAddresses,
       @Since(5) List<Address> brokerAddresses)
       implements ClientMessage {
-    public static AnnounceTerm of(ClusterTerm term, List<Address> peerAddresses, List<Address> brokerAddresses) {
+    public static AnnounceTerm of(
+        ClusterTerm term, List<Address> peerAddresses, List<Address> brokerAddresses) {
       return new AnnounceTerm(
           term.version(),
           term.number(),

@@ -1,10 +1,10 @@
 package io.orderbus.simulation.standby;
 
-import io.orderbus.protocol.Address;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orderbus.client.OrderbusClient;
+import io.orderbus.protocol.Address;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClientHost;
