@@ -89,6 +89,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [What healthy means](progress-checks.md)
 - [Security](security.md)
 - [Revocation that takes effect](revocation.md)
+- [Rights in one place](stored-rights.md)
 - [Packaging and the format references](packaging.md)
 - [Containers and probes](containers.md)
 

@@ -18,6 +18,8 @@ Removing an authority already ended its connections.
 Each node reports its reload error, and digests of the rights and authorities in force. The status compares the digests, and so
 also finds a valid copy that is merely old. A revoked client still has access while the status is `DEGRADED`.
 
+Release 0.5.0 [replicates the rights](stored-rights.md) after all, and keeps the file only until the first change.
+
 ## Expiry
 
 A connection's periodic check closes it when the peer's certificate, an intermediate one or the authority expires. It counts monotonic

@@ -98,6 +98,14 @@ The procedure is a step of the rig, and not a list of timed faults, because each
 The traffic has a fixed duration, which must cover 27 restarts. With its warm-up, a broker's or target's restart takes 21 s on an idle machine, and a controller's 3 s. So the small form runs without the warm-up.
 [The scorecard's runs](scorecard-runs.md) have the results.
 
+## Release 0.4.0
+
+Commit 5a7a8a68 became 0.4.0, and main got version 5. Servers of versions 4 and 5 can meet, so the simulation mixes them without a patched copy, and no longer writes the previous level's logs by hand.
+The patch remains for `scripts/test-upgrade` without `--from`, since CI has no build of the previous release.
+
+Reading every use of the level found one bug: the controllers recorded when level 4 began only for a rise to exactly 4. After a step from 3 to 5, a creation that was refused at the old stream limit
+could have applied later, and no tombstone was dropped. `OperatorCommandTest` and `UpgradeTest` now cover both steps.
+
 ## Not done
 
 No declaration can be removed from a released version. That needs an `Until` annotation, or a rise of the oldest version.

@@ -16,6 +16,7 @@ import io.orderbus.broker.owner.Owner;
 import io.orderbus.broker.owner.ordering.SessionTimeouts;
 import io.orderbus.broker.path.PathMonitor;
 import io.orderbus.broker.primary.PrimaryCluster;
+import io.orderbus.broker.primary.RightsSync;
 import io.orderbus.broker.primary.SettingsSync;
 import io.orderbus.broker.primary.StandbyMonitor;
 import io.orderbus.broker.primary.TermSync;
@@ -59,6 +60,7 @@ import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.protocol.statistics.ClientStatistics;
@@ -186,6 +188,7 @@ public final class BrokerNode implements Node {
             new StandbyMonitor(
                 primary,
                 new SettingsSync(primary, eventLoop, metadata, controllers),
+                new RightsSync(primary, metadata, controllers),
                 new TermSync(primary, eventLoop, metadata, controllers),
                 metadata,
                 controllers.getClock()));
@@ -234,9 +237,9 @@ public final class BrokerNode implements Node {
     return new BrokerNode(config, eventLoop, network, objectStore, policy);
   }
 
-  /** Replaces the clients' rights, and ends the sessions and subscriptions that lose theirs. */
+  /** Replaces the rights of the file, and ends the sessions and subscriptions that lose theirs. */
   public void setAccessPolicy(AccessPolicy policy) {
-    connections.setAccessPolicy(policy);
+    connections.getRights().setFilePolicy(policy);
   }
 
   @Override
@@ -244,6 +247,11 @@ public final class BrokerNode implements Node {
     draining = true;
     this.onDrained = onDrained;
     context.controllers().sendHeartbeat();
+  }
+
+  @Override
+  public RightsTable getStoredRights() {
+    return connections.getRights().getStoredRights();
   }
 
   @Override
@@ -354,6 +362,7 @@ public final class BrokerNode implements Node {
       idleScanRunner = null;
     }
     connections.getRegistry().handleTick();
+    connections.getRights().readUnlessKnown();
     deletionFences.retryRequests();
     loadReporter.sendReportIfDue();
     checkDrained();
@@ -411,6 +420,7 @@ public final class BrokerNode implements Node {
 
     @Override
     public void handleMetadataUpdate(MetadataUpdate update) {
+      connections.getRights().handleMetadataUpdate();
       connections.announceNewTerm();
       streams.applyUpdate(update);
       update.quotas().forEach(connections.getRegistry()::putQuota);

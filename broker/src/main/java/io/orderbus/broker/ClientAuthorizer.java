@@ -1,6 +1,5 @@
 package io.orderbus.broker;
 
-import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.Permission;
 import io.orderbus.node.access.Permission.Right;
 import io.orderbus.node.access.Permission.RightById;
@@ -11,6 +10,7 @@ import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
 import io.orderbus.protocol.message.ClientMessage.Subscribe;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import io.orderbus.protocol.message.ClientMessage.SubscriptionStatus;
+import io.orderbus.protocol.message.Command.ControllerCommand;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Message.Request;
@@ -28,29 +28,46 @@ import java.util.Optional;
  * Checks each message of a client against its rights, before the broker serves or forwards it.
  *
  * <p>A session or subscription can name a stream that this broker does not know yet. If the client
- * has any right, its request is deferred, and checked again when the metadata has the stream.
+ * has any right, its request is deferred, and checked again when the metadata has the stream. All
+ * are deferred until the broker knows the rights.
  */
 final class ClientAuthorizer {
   private final ClusterMetadata metadata;
   private final RateLimitedLog log;
-  private AccessPolicy policy;
+  private final BrokerRights rights;
 
-  ClientAuthorizer(EventLoop eventLoop, ClusterMetadata metadata, AccessPolicy policy) {
+  ClientAuthorizer(EventLoop eventLoop, ClusterMetadata metadata, BrokerRights rights) {
     this.metadata = metadata;
     this.log = new RateLimitedLog(ClientAuthorizer.class, eventLoop);
-    this.policy = policy;
+    this.rights = rights;
   }
 
-  void setPolicy(AccessPolicy newPolicy) {
-    policy = newPolicy;
+  /** Returns the error message for the client, if its certificate is revoked. */
+  Optional<String> findRevocation(Connection connection) {
+    return rights
+        .getPolicy()
+        .findRevocation(connection.getPeer().nodeId(), connection.getPeerSerialNumber());
   }
 
   /** Returns whether to serve {@code message}. If not, the client has been told why. */
   boolean authorizeMessage(Connection connection, Message message) {
     Permission permission = Permissions.getRequired(message);
     // RoleCheckingNetwork has checked the sender's role.
-    if (permission instanceof Permission.Sender || policy.isUnrestricted()) {
+    if (permission instanceof Permission.Sender || rights.getPolicy().isUnrestricted()) {
       return true;
+    }
+    boolean startsSession = message instanceof AttachProducer || message instanceof Subscribe;
+    // An operator needs the commands that work without a quorum to restore that quorum.
+    if (!rights.areKnown() && !(message instanceof Request(_, ControllerCommand _))) {
+      if (!startsSession) {
+        refuseMessage(connection, message, rights.createUnknownRightsFailure());
+      }
+      return startsSession;
+    }
+    Optional<String> revocation = findRevocation(connection);
+    if (revocation.isPresent()) {
+      denyMessage(connection, message, revocation.get());
+      return false;
     }
     if (permission instanceof RightById byId
         && metadata.getDroppedTombstones().containsId(byId.streamId())) {
@@ -59,19 +76,22 @@ final class ClientAuthorizer {
       return false;
     }
     Optional<Right> right = resolveRight(permission, connection.getPeer().nodeId());
-    if (right.isEmpty() && (message instanceof AttachProducer || message instanceof Subscribe)) {
+    if (right.isEmpty() && startsSession) {
       return true;
     }
     if (right.isEmpty()) {
       refuseMessage(connection, message, Failure.createUnavailable("the stream id is unknown"));
       return false;
     }
-    Optional<String> denial = policy.findDenial(connection.getPeer().nodeId(), right.get());
-    if (denial.isPresent()) {
-      log.logWarning("Permission denied: " + denial.get());
-      refuseMessage(connection, message, new Failure(ErrorCode.PERMISSION_DENIED, denial.get()));
-    }
+    Optional<String> denial =
+        rights.getPolicy().findDenial(connection.getPeer().nodeId(), right.get());
+    denial.ifPresent(text -> denyMessage(connection, message, text));
     return denial.isEmpty();
+  }
+
+  private void denyMessage(Connection connection, Message message, String denial) {
+    log.logWarning("Permission denied: " + denial);
+    refuseMessage(connection, message, new Failure(ErrorCode.PERMISSION_DENIED, denial));
   }
 
   private Optional<Right> resolveRight(Permission permission, String clientName) {
@@ -82,7 +102,7 @@ final class ClientAuthorizer {
           .map(StreamMetadata::name)
           .or(
               () ->
-                  policy.hasAnyRight(clientName)
+                  rights.getPolicy().hasAnyRight(clientName)
                       ? Optional.empty()
                       : Optional.of("#" + right.streamId()))
           .map(right::resolveName);

@@ -9,32 +9,37 @@ import io.orderbus.protocol.message.ClientCommands.ListClients;
 import io.orderbus.protocol.message.ClientCommands.ListQuotas;
 import io.orderbus.protocol.message.Command.ClientCommand;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.RightsCommands.ConfirmRights;
+import io.orderbus.protocol.message.RightsCommands.ReadRights;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
-/** Answers the commands about clients and their quotas. */
+/** Answers the commands about clients, their quotas and their rights. */
 final class ClientRequests {
-  private static final Logger LOG = LoggerFactory.getLogger(ClientRequests.class);
   private static final long FORWARD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** This many clients or revocations cost about as much to encode as one stream. */
+  private static final int RIGHTS_PER_ITEM = 8;
 
   private final BrokerContext broker;
   private final ClientRegistry clients;
   private final PeerPool peers;
   private final ClusterReads clusterReads;
   private final AdminQueue adminQueue;
+  private final BrokerRights rights;
 
   ClientRequests(
       BrokerContext broker,
       ClientRegistry clients,
       PeerPool peers,
       ClusterReads clusterReads,
-      AdminQueue adminQueue) {
+      AdminQueue adminQueue,
+      BrokerRights rights) {
+    this.rights = rights;
     this.broker = broker;
     this.clients = clients;
     this.peers = peers;
@@ -59,19 +64,45 @@ final class ClientRequests {
               list.brokerId(),
               sender,
               list,
-              () -> new Result.ClientsListed(clients.listClients(list)),
+              onResult -> onResult.accept(new Result.ClientsListed(clients.listClients(list))),
               callback);
       case DisconnectClient disconnect ->
           executeAt(
               disconnect.brokerId(),
               sender,
               disconnect,
-              () -> disconnectClient(disconnect, sender),
-              result -> {
-                logDisconnect(disconnect, sender, result);
-                callback.accept(result);
-              });
+              onResult -> onResult.accept(disconnectClient(disconnect, sender)),
+              callback);
+      case ReadRights read -> readRights(read, sender, callback);
+      case ConfirmRights confirm ->
+          executeAt(
+              confirm.brokerId(),
+              sender,
+              confirm,
+              onResult -> rights.confirmRights(confirm.version(), onResult),
+              callback);
     }
+  }
+
+  private void readRights(ReadRights command, Connection sender, Consumer<Result> callback) {
+    RightsTable stored = rights.getStoredRights();
+    // A follower needs the answer before any of its streams, and an endpoint within its lease.
+    if (command.allowsStale()
+        && (sender.getPeer().role() == Role.BROKER || command.knownVersion() == stored.version())) {
+      callback.accept(rights.readRights(command));
+      return;
+    }
+    adminQueue.submitCommand(
+        sender,
+        (stored.grants().clients().size() + stored.revocations().size()) / RIGHTS_PER_ITEM,
+        onResult -> {
+          if (command.allowsStale()) {
+            onResult.accept(rights.readRights(command));
+          } else {
+            clusterReads.readLinearizably(() -> rights.readRights(command), onResult);
+          }
+        },
+        callback);
   }
 
   /**
@@ -82,7 +113,7 @@ final class ClientRequests {
       String brokerId,
       Connection sender,
       ClientCommand command,
-      Supplier<Result> action,
+      Consumer<Consumer<Result>> action,
       Consumer<Result> callback) {
     boolean isLocal = brokerId.equals(broker.self().nodeId());
     adminQueue.submitCommand(
@@ -90,7 +121,7 @@ final class ClientRequests {
         isLocal ? ListClients.PAGE_SIZE : 0,
         onResult -> {
           if (isLocal) {
-            onResult.accept(action.get());
+            action.accept(onResult);
           } else if (sender.getPeer().role() == Role.BROKER
               || !peers.tryCall(brokerId, command, FORWARD_TIMEOUT_NANOS, onResult)) {
             onResult.accept(
@@ -108,19 +139,5 @@ final class ClientRequests {
             .toList();
     connections.forEach(connection -> connection.close("an operator has disconnected the client"));
     return new Result.ClientDisconnected(connections.size());
-  }
-
-  /** Only the caller's own broker knows its name. */
-  private static void logDisconnect(DisconnectClient command, Connection sender, Result result) {
-    if (sender.getPeer().role() == Role.CLIENT
-        && result instanceof Result.ClientDisconnected(int connectionCount)
-        && connectionCount > 0) {
-      LOG.info(
-          "Client \"{}\" has closed {} connections of client \"{}\" at broker {}",
-          sender.getPeer().nodeId(),
-          connectionCount,
-          command.clientName(),
-          command.brokerId());
-    }
   }
 }

@@ -16,6 +16,7 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -68,9 +69,13 @@ final class ClusterReads {
   }
 
   void listQuotas(ListQuotas command, Consumer<Result> callback) {
+    readLinearizably(() -> selectQuotas(command), callback);
+  }
+
+  /** Passes on the result of {@code read} once the metadata is current, or else the failure. */
+  void readLinearizably(Supplier<Result> read, Consumer<Result> callback) {
     observations.readValue(
-        result ->
-            callback.accept(result instanceof ClusterObserved ? selectQuotas(command) : result));
+        result -> callback.accept(result instanceof ClusterObserved ? read.get() : result));
   }
 
   private Result selectQuotas(ListQuotas command) {

@@ -1,10 +1,12 @@
 package io.orderbus.broker;
 
+import io.orderbus.node.access.ClientRights;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.message.ClientCommands.SetQuota;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.RightsCommands.StoreRights;
 import java.util.Optional;
 
 /**
@@ -40,6 +42,10 @@ final class CommandLimits {
         Limits.checkName("client name", set.clientName());
         Limits.checkQuota(set.appendBytesPerSecond());
         Limits.checkQuota(set.replayBytesPerSecond());
+      }
+      case StoreRights store -> {
+        store.rights().checkLimits();
+        store.rights().grants().clients().forEach(ClientRights::parse);
       }
       default -> {}
     }

@@ -8,6 +8,7 @@ import io.orderbus.broker.primary.PrimaryCluster;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.broker.session.ClientConnection;
 import io.orderbus.broker.session.ClientRegistry;
+import io.orderbus.broker.session.ServedStream;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
@@ -30,14 +31,24 @@ import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
+import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 
 /** Handles the connections that clients and followers open to this broker. */
 final class InboundConnections implements ConnectionHandler {
+  /**
+   * A new connection with a revoked certificate is denied everything for this long, and then
+   * closed. So its client learns the cause, redials slowly, and takes up a new certificate.
+   */
+  private static final long REVOKED_CONNECTION_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final EventLoop eventLoop;
+  private final BrokerRights rights;
   private final StreamRegistry streams;
   private final RequestRouter requests;
   private final ClientAuthorizer authorizer;
@@ -54,6 +65,7 @@ final class InboundConnections implements ConnectionHandler {
   private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
   private final BatchReader batchReader = new BatchReader();
   private ClusterTerm announcedTerm = ClusterTerm.NONE;
+  private boolean servesSessions;
 
   InboundConnections(
       BrokerContext broker,
@@ -65,7 +77,10 @@ final class InboundConnections implements ConnectionHandler {
     this.metadata = broker.metadata();
     this.peer = broker.standby().getPrimary();
     this.pathMonitor = pathMonitor;
-    this.authorizer = new ClientAuthorizer(broker.eventLoop(), broker.metadata(), policy);
+    this.eventLoop = broker.eventLoop();
+    this.rights = new BrokerRights(broker, streams.getPeers(), policy, this::handleRightsChange);
+    this.servesSessions = rights.areKnown();
+    this.authorizer = new ClientAuthorizer(eventLoop, metadata, rights);
     long timeoutNanos = broker.config().failureTimeout().toNanos();
     this.registry =
         new ClientRegistry(
@@ -74,7 +89,7 @@ final class InboundConnections implements ConnectionHandler {
             report -> streams.getPeers().callAll(report, timeoutNanos, _ -> {}));
     broker.counters().setClients(clients.keySet());
     this.streams = streams;
-    this.requests = new RequestRouter(broker, streams, pathMonitor, registry);
+    this.requests = new RequestRouter(broker, streams, pathMonitor, registry, rights);
     this.controlMessages = new ControlMessageQueue(broker.eventLoop(), this::handleClientMessage);
     this.brokerControlMessages =
         new ControlMessageQueue(broker.eventLoop(), this::handleBrokerMessage);
@@ -93,9 +108,8 @@ final class InboundConnections implements ConnectionHandler {
     clients.keySet().forEach(connection -> connection.close(reason));
   }
 
-  void setAccessPolicy(AccessPolicy policy) {
-    authorizer.setPolicy(policy);
-    clients.keySet().forEach(this::authorizeSessions);
+  BrokerRights getRights() {
+    return rights;
   }
 
   /**
@@ -143,17 +157,38 @@ final class InboundConnections implements ConnectionHandler {
         .toList();
   }
 
-  private void authorizeSessions(Connection connection) {
-    Objects.requireNonNull(clients.get(connection))
-        .retainSessions(request -> authorizer.authorizeMessage(connection, request));
+  private void handleRightsChange() {
+    clients.forEach(
+        (connection, client) ->
+            authorizer
+                .findRevocation(connection)
+                .ifPresentOrElse(
+                    connection::close,
+                    () ->
+                        client.retainSessions(
+                            request -> authorizer.authorizeMessage(connection, request))));
+    if (rights.areKnown() && !servesSessions) {
+      servesSessions = true;
+      resumeDeferredRequests(metadata.createUpdate(/* baseVersion= */ 0));
+    }
+  }
+
+  /** A session or subscription is deferred while this finds no stream. */
+  private Optional<ServedStream> findStream(int streamId) {
+    return servesSessions ? streams.findStream(streamId) : Optional.empty();
   }
 
   @Override
   public void handleOpen(Connection connection) {
     switch (connection.getPeer().role()) {
       case CLIENT -> {
-        clients.put(connection, registry.addConnection(connection, streams::findStream));
+        clients.put(connection, registry.addConnection(connection, this::findStream));
         announceTerm(connection);
+        authorizer
+            .findRevocation(connection)
+            .ifPresent(
+                reason ->
+                    eventLoop.schedule(REVOKED_CONNECTION_NANOS, () -> connection.close(reason)));
       }
       case BROKER -> {}
       case STORAGE, CONTROLLER -> connection.close("this address belongs to a broker");

@@ -27,6 +27,7 @@ import io.orderbus.protocol.message.Message.Response;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.StreamRoute;
+import io.orderbus.protocol.message.RightsCommands.StoreRights;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -46,12 +47,17 @@ final class RequestRouter {
   private final ClusterReads clusterReads;
   private final ClientRequests clientRequests;
   private final ControllerCommands controllerCommands;
+  private final BrokerRights rights;
+  private final AuditLog auditLog;
 
   RequestRouter(
       BrokerContext broker,
       StreamRegistry streams,
       PathMonitor pathMonitor,
-      ClientRegistry clients) {
+      ClientRegistry clients,
+      BrokerRights rights) {
+    this.rights = rights;
+    this.auditLog = new AuditLog(broker.metadata(), rights);
     this.pathMonitor = pathMonitor;
     this.broker = broker;
     this.streams = streams;
@@ -63,7 +69,7 @@ final class RequestRouter {
     this.rankings = new BrokerRanking(broker.metadata());
     this.clusterReads = new ClusterReads(broker);
     this.clientRequests =
-        new ClientRequests(broker, clients, streams.getPeers(), clusterReads, adminQueue);
+        new ClientRequests(broker, clients, streams.getPeers(), clusterReads, adminQueue, rights);
     this.controllerCommands = new ControllerCommands(broker, streams);
     this.snapshots =
         new SnapshotService(
@@ -73,13 +79,14 @@ final class RequestRouter {
   }
 
   void handleRequest(Connection connection, Request request) {
-    Consumer<Result> callback =
+    Consumer<Result> responder =
         result -> connection.send(new Response(request.requestId(), result));
     Optional<Failure> violation = CommandLimits.findViolation(request.command());
     if (violation.isPresent()) {
-      callback.accept(violation.get());
+      responder.accept(violation.get());
       return;
     }
+    Consumer<Result> callback = auditLog.recordRequest(connection, request, responder);
     switch (request.command()) {
       case StreamCommand command ->
           executeStreamCommand(command, connection.getPeer().role() == Role.BROKER, callback);
@@ -90,7 +97,7 @@ final class RequestRouter {
           adminQueue.submitCommand(
               connection,
               countAnswerItems(command),
-              onResult -> executeAdminCommand(command, onResult),
+              onResult -> executeAdminCommand(connection, command, onResult),
               callback);
       case GetCondition _ ->
           callback.accept(
@@ -174,10 +181,15 @@ final class RequestRouter {
     };
   }
 
-  private void executeAdminCommand(AdminCommand adminCommand, Consumer<Result> callback) {
+  private void executeAdminCommand(
+      Connection sender, AdminCommand adminCommand, Consumer<Result> callback) {
     switch (adminCommand) {
       case ControllerCommand command -> controllerCommands.executeCommand(command, callback);
       case DescribeCluster command -> clusterReads.describeCluster(command, callback);
+      case StoreRights store ->
+          rights
+              .findRefusal(store, sender)
+              .ifPresentOrElse(callback, () -> broker.controllers().call(store, callback));
       case Command.PromoteStandby _ ->
           broker
               .standby()

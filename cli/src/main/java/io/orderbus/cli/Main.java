@@ -9,6 +9,7 @@ import io.orderbus.cli.client.OutcomeCommand;
 import io.orderbus.cli.client.ProduceCommand;
 import io.orderbus.cli.client.QuotaCommand;
 import io.orderbus.cli.client.ReaderCommand;
+import io.orderbus.cli.client.RightsCommand;
 import io.orderbus.cli.client.SnapshotCommand;
 import io.orderbus.cli.client.StreamCommand;
 import io.orderbus.cli.cluster.ClusterCommand;
@@ -68,6 +69,7 @@ public final class Main {
           ReaderCommand.class,
           ClientCommand.class,
           QuotaCommand.class,
+          RightsCommand.class,
           OutcomeCommand.class,
           SnapshotCommand.class,
           VerifyCommand.class,

@@ -111,6 +111,8 @@ public interface OrderbusClient extends AutoCloseable {
 
   ClientAdmin getClientAdmin();
 
+  RightsAdmin getRightsAdmin();
+
   /**
    * Closes all producers as {@link Producer#close} does, then the readers and the connections.
    * Pending requests fail. On the event loop thread it starts this and returns. Idempotent.

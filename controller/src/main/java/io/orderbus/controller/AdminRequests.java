@@ -23,8 +23,10 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.Result.ClusterObserved;
 import io.orderbus.protocol.message.Result.Failure;
+import io.orderbus.protocol.message.RightsCommands.StoreRights;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.NodeMode;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -214,6 +216,9 @@ final class AdminRequests {
                   "a quota needs feature level 4: run cluster finalize-upgrade first"));
         }
       }
+      // The sender has seen the level, so this controller lags, and must propose nothing new yet.
+      case StoreRights _
+          when state.getMetadata().getFeatureLevel() < RightsTable.FEATURE_LEVEL -> {}
       case OperatorCommand command -> {
         if (hasVersion(command.baseVersion()) && request.success == null) {
           proposer.proposeChange(new ApplyCommandInOrder(command));

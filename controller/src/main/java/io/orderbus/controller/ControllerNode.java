@@ -49,6 +49,7 @@ import io.orderbus.protocol.message.Message.Response;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
@@ -236,6 +237,11 @@ public final class ControllerNode implements Node {
       RequestReport request, BiConsumer<String, ControllerMessage> listener) {
     reportListener = listener;
     publisher.broadcastMessage(request);
+  }
+
+  @Override
+  public RightsTable getStoredRights() {
+    return state.getMetadata().getRights();
   }
 
   @Override

@@ -5,9 +5,11 @@ import io.orderbus.cli.client.ClusterOptions;
 import io.orderbus.client.OrderbusClient;
 import io.orderbus.kafka.request.EndpointSet;
 import io.orderbus.kafka.server.Endpoint;
+import io.orderbus.kafka.server.EndpointRights;
 import io.orderbus.kafka.server.EndpointSecurity;
 import io.orderbus.kafka.server.PlaintextSecurity;
 import io.orderbus.kafka.server.TlsSecurity;
+import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.protocol.Address;
 import io.orderbus.server.process.CommandException;
 import io.orderbus.server.process.Logging;
@@ -16,9 +18,11 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -58,7 +62,7 @@ public final class KafkaCommand implements Callable<Void> {
   @Option(
       names = "--rights",
       paramLabel = "FILE",
-      description = "The cluster's rights file. Required with --credentials.")
+      description = "The rights file, for a cluster that stores no rights. Needs --credentials.")
   @Nullable Path rightsFile;
 
   @Option(names = "--allow-plaintext", description = "Listen beyond loopback without TLS.")
@@ -84,25 +88,38 @@ public final class KafkaCommand implements Callable<Void> {
             endpoints.isEmpty()
                 ? List.of(advertised)
                 : endpoints.stream().map(Address::parse).toList());
-    EndpointSecurity security = openSecurity(listenAddress);
-    Logging.enableServerEvents();
     try (OrderbusClient client = cluster.createClient()) {
+      EndpointSecurity security = openSecurity(listenAddress, client);
+      Logging.enableServerEvents();
       new Endpoint(client, security, endpointSet).serve(listenAddress);
     }
     return null;
   }
 
-  private EndpointSecurity openSecurity(Address listenAddress) throws IOException {
+  private Supplier<AccessPolicy> openRightsFile(OrderbusClient client) throws IOException {
+    if (rightsFile != null) {
+      return NodeSecurity.watchRights(rightsFile)::getValue;
+    }
+    if (client.getRightsAdmin().getRights().changeTime().isEmpty()) {
+      throw new IllegalArgumentException(
+          "the cluster stores no rights: run orderbus rights apply first, or give --rights");
+    }
+    AccessPolicy noRights = AccessPolicy.create(Map.of());
+    return () -> noRights;
+  }
+
+  private EndpointSecurity openSecurity(Address listenAddress, OrderbusClient client) {
     Optional<Path> credentials = cluster.findCredentials();
-    if (credentials.isPresent() && rightsFile != null) {
+    if (credentials.isPresent()) {
       try {
-        return TlsSecurity.open(credentials.get(), rightsFile);
+        return TlsSecurity.open(
+            credentials.get(), new EndpointRights(client.getRightsAdmin(), openRightsFile(client)));
       } catch (IOException e) {
         throw new IllegalArgumentException(CommandException.formatMessage(e), e);
       }
     }
-    if (credentials.isPresent() || rightsFile != null) {
-      throw new IllegalArgumentException("give both --credentials and --rights, or neither");
+    if (rightsFile != null) {
+      throw new IllegalArgumentException("--rights needs --credentials");
     }
     if (!allowsPlaintext && !NodeSecurity.isLoopback(listenAddress)) {
       throw new IllegalArgumentException(

@@ -1,6 +1,7 @@
 package io.orderbus.node;
 
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.metadata.RightsTable;
 import java.util.Map;
 import java.util.Optional;
 
@@ -17,6 +18,9 @@ public interface Node {
   NodeProblems getProblems();
 
   ClusterClock getClock();
+
+  /** Returns the newest stored rights that this node has. Any thread may call this. */
+  RightsTable getStoredRights();
 
   /** Returns why this node cannot do its part now, or nothing if it is ready. */
   Optional<String> findReadinessProblem();

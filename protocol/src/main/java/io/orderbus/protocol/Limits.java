@@ -16,6 +16,15 @@ public final class Limits {
   /** Largest log entry, including its header. */
   public static final int MAX_ENTRY_BYTES = 4 << 20;
 
+  /** Most bytes of all names and patterns in the stored rights, with 4 more for each. */
+  public static final int MAX_GRANT_BYTES = 1 << 20;
+
+  /** Latest time of the stored rights, so that a later change always has a later time. */
+  public static final long MAX_GRANT_TIME_MILLIS = 253_402_300_799_999L;
+
+  /** Most revoked certificates in the life of a cluster. */
+  public static final int MAX_REVOCATIONS = 16_384;
+
   /** Largest wire frame. */
   public static final int MAX_FRAME_BYTES = 16 << 20;
 

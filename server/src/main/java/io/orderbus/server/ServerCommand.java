@@ -156,6 +156,7 @@ abstract class ServerCommand implements Callable<Void> {
       loop.execute(watch::cancel);
     }
     Node node = starter.get();
+    security.attachNode(loop, node);
     CompletableFuture<?> warmedUp =
         warmUpEnabled
             ? warmUp.runAfterJoining(
@@ -170,7 +171,6 @@ abstract class ServerCommand implements Callable<Void> {
     httpPort.ifPresent(server -> server.serveNode(config, role, loop, node, prepared));
     probePort.ifPresent(server -> server.serveNode(loop, node, prepared));
     scheduling.ifPresent(ThreadScheduling::startUpdating);
-    security.reportToStatus(loop, node);
     NodeProblems.Source configProblems =
         sink ->
             controllerAddresses.findError().map(ServerCommand::createConfigProblem).ifPresent(sink);

@@ -25,6 +25,7 @@ import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.statistics.NodeStatistics.TargetStatistics;
 import io.orderbus.transport.Cancellable;
@@ -135,6 +136,11 @@ public final class StorageNode implements Node, AutoCloseable {
 
   public TargetStatistics collectStatistics() {
     return store.collectStatistics();
+  }
+
+  @Override
+  public RightsTable getStoredRights() {
+    return metadata.getRights();
   }
 
   @Override

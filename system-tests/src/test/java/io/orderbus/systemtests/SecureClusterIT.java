@@ -114,7 +114,7 @@ class SecureClusterIT {
     runClient(venue, "admin", "", "stream", "create", "secret").assertSuccess();
     String address = "127.0.0.1:" + (basePort + 207);
     var order = new ProducerRecord<String, String>("orders", "BUY");
-    try (var _ =
+    try (var endpoint =
             new KafkaEndpoint(
                 basePort + 207,
                 "--bootstrap=127.0.0.1:" + (basePort + 100),
@@ -138,6 +138,19 @@ class SecureClusterIT {
           rights, Files.readString(rights).replace("read: [\"orders\"]", "monitor: true"));
       assertThatThrownBy(() -> KafkaEndpoint.pollRecords(copy, 1))
           .isInstanceOf(TopicAuthorizationException.class);
+
+      // The endpoint's own file stays as it is.
+      Path stored = directory.resolve("stored.yaml");
+      Files.writeString(stored, Files.readString(rights).replace("gateway*", "other*"));
+      runClient(venue, "admin", "", "rights", "apply", stored.toString()).assertSuccess();
+      assertThatThrownBy(() -> gateway.send(order).get())
+          .hasCauseInstanceOf(TopicAuthorizationException.class);
+
+      runClient(venue, "admin", "", "rights", "revoke", "gateway", "--directory=" + venue)
+          .assertSuccess();
+      await()
+          .atMost(KafkaEndpoint.TIMEOUT)
+          .until(() -> endpoint.readLog().contains("of client gateway is revoked"));
     }
   }
 

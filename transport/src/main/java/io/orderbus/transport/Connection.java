@@ -27,6 +27,13 @@ public interface Connection {
   }
 
   /**
+   * Returns the serial number of the certificate with which the other end has connected, if any.
+   */
+  default String getPeerSerialNumber() {
+    return "";
+  }
+
+  /**
    * Returns the highest wire version that both ends support. A sender uses no message of a later
    * version. Valid once the connection has opened. The default is for two ends in one process.
    */

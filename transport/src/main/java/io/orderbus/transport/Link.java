@@ -2,6 +2,7 @@ package io.orderbus.transport;
 
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.MalformedDataException;
+import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Message;
@@ -220,8 +221,19 @@ public final class Link {
   /**
    * Sends a request. Unless cancelled, {@code callback} runs exactly once, never within this call.
    * It gets {@link ErrorCode#UNAVAILABLE} on a timeout, and if the link is or becomes disconnected.
+   * It gets {@link ErrorCode#PRECONDITION_FAILED} if the peer's release lacks the command.
    */
   public Cancellable call(Command command, long timeoutNanos, Consumer<Result> callback) {
+    if (connected
+        && getWireVersion() < SchemaVersions.CURRENT
+        && !getConnection().supports(command.getClass())) {
+      var failure =
+          new Result.Failure(
+              ErrorCode.PRECONDITION_FAILED,
+              "%s has an earlier release, which lacks the command %s"
+                  .formatted(address, command.getClass().getSimpleName()));
+      return eventLoop.schedule(0, () -> callback.accept(failure));
+    }
     long requestId = nextRequestId++;
     String cause = connected ? "request timed out" : disconnectReason;
     Cancellable timeout =

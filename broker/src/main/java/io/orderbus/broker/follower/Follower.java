@@ -88,7 +88,7 @@ public final class Follower implements StreamRole {
 
   @Override
   public void handleProducerHeartbeat(long producerEpoch) {
-    if (owner != null) {
+    if (owner != null && owner.mayForward()) {
       owner.getLink().send(new ProducerHeartbeat(log.getStreamId(), producerEpoch));
     }
   }
@@ -100,7 +100,7 @@ public final class Follower implements StreamRole {
     if (peer == null) {
       callback.accept(
           Failure.createUnavailable("stream %s has no owner".formatted(metadata.name())));
-    } else if (!peer.getLink().isWritable()) {
+    } else if (!peer.mayForward() || !peer.getLink().isWritable()) {
       callback.accept(
           Failure.createUnavailable(
               "owner %s of stream %s is unreachable"

@@ -27,11 +27,13 @@ final class Peer implements Link.Listener {
   private final NodeInfo node;
   private final Link link;
   private final PeerMonitor monitor;
+  private final PeerPool.Handshake handshake;
   private final MessageBatcher appends;
   private final ProducerQueues queues;
   private final IntObjectMap<Follower> followersByStreamId = new IntObjectHashMap<>();
 
   private boolean standby;
+  private boolean handshakeComplete;
 
   Peer(
       EventLoop eventLoop,
@@ -39,7 +41,9 @@ final class Peer implements Link.Listener {
       NodeInfo node,
       TickClock clock,
       QueueBudget queueBudget,
-      LongSupplier stallTimeoutNanos) {
+      LongSupplier stallTimeoutNanos,
+      PeerPool.Handshake handshake) {
+    this.handshake = handshake;
     this.node = node;
     link =
         new Link(
@@ -82,9 +86,14 @@ final class Peer implements Link.Listener {
     link.send(new Unfollow(streamId));
   }
 
+  /** Returns whether the link may carry the appends and commands of clients. */
+  boolean mayForward() {
+    return handshakeComplete && link.isConnected();
+  }
+
   /** Forwards or queues the current batch of {@code batch}. Returns false if it was dropped. */
   boolean forward(BatchReader batch) {
-    return link.isConnected() && queues.offerBatch(batch);
+    return mayForward() && queues.offerBatch(batch);
   }
 
   /** Followers need ticks while their link is slow, since it may hide that they lag. */
@@ -107,6 +116,8 @@ final class Peer implements Link.Listener {
   @Override
   public void handleConnect() {
     link.prioritizeInput();
+    handshakeComplete = false;
+    handshake.start(link, () -> handshakeComplete = true);
     monitor.sendProbe();
     followersByStreamId.values().forEach(Follower::sendFollow);
   }

@@ -30,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Links to all other brokers. They are open before they are needed, to keep failover short. */
 public final class PeerPool {
+  /** The first exchange of each connection. It carries nothing of a client until that ends. */
+  public interface Handshake {
+    void start(Link link, Runnable onEnd);
+  }
+
   // In failure timeouts.
   private static final int PROBE_INTERVAL_TIMEOUTS = 2;
   private static final int STALL_TIMEOUTS = 3;
@@ -47,6 +52,7 @@ public final class PeerPool {
   private final Set<String> downBrokerIds = new HashSet<>();
 
   private long probeRoundCount;
+  private Handshake handshake = (_, onEnd) -> onEnd.run();
 
   public PeerPool(
       NodeConfig config,
@@ -61,6 +67,15 @@ public final class PeerPool {
     this.queueBudget = queueBudget;
     this.failureTimeoutNanos = config.failureTimeout().toNanos();
     eventLoop.scheduleRepeating(PROBE_INTERVAL_TIMEOUTS * failureTimeoutNanos, this::sendProbes);
+  }
+
+  /** Call this before any update. */
+  public void setHandshake(Handshake newHandshake) {
+    handshake = newHandshake;
+  }
+
+  public List<Link> listConnectedLinks() {
+    return peersById.values().stream().map(Peer::getLink).filter(Link::isConnected).toList();
   }
 
   /** Connects to a broker that is new or has moved, and disconnects from one that is removed. */
@@ -87,7 +102,8 @@ public final class PeerPool {
     }
     peersById.put(
         node.nodeId(),
-        new Peer(eventLoop, network, node, clock, queueBudget, this::getStallTimeoutNanos));
+        new Peer(
+            eventLoop, network, node, clock, queueBudget, this::getStallTimeoutNanos, handshake));
   }
 
   /** Returns the brokers that run, and to which this broker cannot forward its appends. */

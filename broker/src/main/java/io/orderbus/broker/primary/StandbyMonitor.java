@@ -39,6 +39,7 @@ public final class StandbyMonitor {
 
   private final PrimaryCluster primary;
   private final SettingsSync settings;
+  private final RightsSync rights;
   private final TermSync terms;
   private final ClusterMetadata metadata;
   private final ClusterClock clock;
@@ -52,11 +53,13 @@ public final class StandbyMonitor {
   public StandbyMonitor(
       PrimaryCluster primary,
       SettingsSync settings,
+      RightsSync rights,
       TermSync terms,
       ClusterMetadata metadata,
       ClusterClock clock) {
     this.primary = primary;
     this.settings = settings;
+    this.rights = rights;
     this.metadata = metadata;
     this.clock = clock;
     this.terms = terms;
@@ -205,7 +208,8 @@ public final class StandbyMonitor {
         .findRefusal()
         .filter(_ -> metadata.isUnused())
         .or(() -> settings.findLastingFailure(MAX_LAG.toNanos()))
-        .map("cannot repeat a change of the primary's streams: %s."::formatted);
+        .map("cannot repeat a change of the primary's streams: %s."::formatted)
+        .or(() -> rights.findRefusal().map("cannot store the primary's rights: %s."::formatted));
   }
 
   /** Rounds up, since each change of the text is sent to the controllers. */

@@ -47,6 +47,7 @@ public final class TermSync {
   private int confirmedCount;
   private long progressNanos;
   private String unconfirmedStreamName = "";
+  private boolean lacksRights;
 
   public TermSync(
       PrimaryCluster peer,
@@ -147,7 +148,9 @@ public final class TermSync {
     return createRefusal(
         "the switchover was cancelled, and the primary continues: %s did not catch up within %d s"
             .formatted(
-                unconfirmedStreamName.isEmpty() ? "a stream" : "stream " + unconfirmedStreamName,
+                unconfirmedStreamName.isEmpty()
+                    ? (lacksRights ? "the stored rights" : "a stream")
+                    : "stream " + unconfirmedStreamName,
                 HANDOVER_TIMEOUT.toSeconds()));
   }
 
@@ -192,7 +195,8 @@ public final class TermSync {
       progressNanos = nowNanos;
     }
     unconfirmedStreamName = unconfirmed.isEmpty() ? "" : unconfirmed.getFirst().name();
-    if (unconfirmed.isEmpty() && metadata.getStreams().size() == streamCount) {
+    lacksRights = !metadata.getRights().includes(peer.getMetadata().getRights());
+    if (unconfirmed.isEmpty() && metadata.getStreams().size() == streamCount && !lacksRights) {
       sendLocalCommand(new EndHandover(offer, streamCount, /* isAccepted= */ true));
     } else if (nowNanos - progressNanos >= HANDOVER_TIMEOUT.toNanos()) {
       sendLocalCommand(new EndHandover(offer, streamCount, /* isAccepted= */ false));

@@ -43,10 +43,15 @@ public final class ClusterOptions {
   Duration timeout;
 
   public OrderbusClient createClient() throws IOException {
+    return createClient(resolveBootstrap());
+  }
+
+  /** Returns a client of the cluster at {@code addresses}, with the other options of this one. */
+  OrderbusClient createClient(String addresses) {
     ClientBuilder builder = OrderbusClient.builder();
     findCredentials().ifPresent(builder::credentials);
     return builder
-        .bootstrap(resolveBootstrap())
+        .bootstrap(addresses)
         .zone(zone)
         .requestTimeout(timeout)
         .writeTimeout(timeout)

@@ -19,6 +19,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 import org.bouncycastle.asn1.x509.GeneralName;
@@ -27,12 +28,13 @@ import org.bouncycastle.asn1.x509.GeneralName;
 final class DeploymentDirectory {
   /** One row of a command's output. */
   record CertificateRow(
-      String name, String role, String expires, String issuer, String directory) {}
+      String name, String role, String expires, String issuer, String directory, String serial) {}
 
   static final String ADMIN_NAME = "admin";
   static final String RIGHTS_FILE = "rights.yaml";
   static final String CREDENTIALS_DIRECTORY = "credentials";
   private static final String AUTHORITY_DIRECTORY = "authority";
+  private static final String REPLACED_DIRECTORY = "replaced";
 
   private final Path directory;
   private final AuthorityDirectory authorities;
@@ -55,7 +57,7 @@ final class DeploymentDirectory {
     List<NamePattern> everyStream = List.of(NamePattern.ANY);
     PrivateFiles.writeFile(
         deployment.getRightsFile(),
-        "# The rights of each client; see docs/security.md. Nodes reload this file.\n"
+        "# The rights of each client; see docs/security.md. After an edit, run: orderbus rights apply FILE\n"
             + RightsFile.formatClient(
                 ADMIN_NAME, new ClientRights(List.of(), everyStream, everyStream, false)));
     deployment.issueCertificate(ADMIN_NAME, Role.CLIENT, List.of(), expiry);
@@ -99,11 +101,42 @@ final class DeploymentDirectory {
         authorities
             .readSigningAuthority()
             .issueCertificate(new Identity(authorities.getClusterId(), role, name), hosts, expiry);
+    if (hasCertificate(name)) {
+      recordReplacedCertificate(name);
+    }
     writeTrustedCertificates(name);
     PrivateFiles.writeFile(
         target.resolve(Credentials.KEY_FILE), PrivateFiles.formatPem(issued.key()));
     PrivateFiles.writeFile(
         target.resolve(Credentials.CERTIFICATE_FILE), PrivateFiles.formatPem(issued.certificate()));
+  }
+
+  /** Returns the earlier certificates of {@code name}, which stay valid unless they are revoked. */
+  List<X509Certificate> readReplacedCertificates(String name) throws IOException {
+    Path parent = getReplacedDirectory(name);
+    List<X509Certificate> certificates = new ArrayList<>();
+    for (String fileName : Files.exists(parent) ? listNames(parent) : List.<String>of()) {
+      if (fileName.endsWith(".crt")) {
+        certificates.add(PemFiles.readCertificates(parent.resolve(fileName)).getFirst());
+      }
+    }
+    return certificates;
+  }
+
+  private void recordReplacedCertificate(String name) throws IOException, GeneralSecurityException {
+    X509Certificate certificate;
+    try {
+      certificate = readCertificate(name);
+    } catch (IOException _) {
+      return; // A damaged file has no serial number, and must be replaceable.
+    }
+    PrivateFiles.writeFile(
+        getReplacedDirectory(name).resolve(Credentials.formatSerialNumber(certificate) + ".crt"),
+        PrivateFiles.formatPem(certificate));
+  }
+
+  private Path getReplacedDirectory(String name) {
+    return directory.resolve(REPLACED_DIRECTORY).resolve(Limits.checkName("the name", name));
   }
 
   /** Issues a certificate with the role and the hosts of the current one. */
@@ -176,7 +209,8 @@ final class DeploymentDirectory {
               IdentityUri.parse(certificate).role().formatName(),
               certificate.getNotAfter().toInstant().toString(),
               certificate.getIssuerX500Principal().getName(),
-              getCredentialsDirectory(name).toString()));
+              getCredentialsDirectory(name).toString(),
+              Credentials.formatSerialNumber(certificate)));
     }
     return rows.build().toList();
   }

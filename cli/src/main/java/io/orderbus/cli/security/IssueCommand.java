@@ -24,7 +24,7 @@ import picocli.CommandLine.Parameters;
     name = "issue",
     description = {
       "Create the credentials of new clients or nodes, and add the clients' rights to rights.yaml."
-          + " Then copy that file to every node.",
+          + " Then run: rights apply.",
       "A STREAM or PRODUCER is a name, or a prefix followed by *."
     },
     sortOptions = false,
@@ -72,7 +72,7 @@ final class IssueCommand implements Callable<Void> {
   @Option(
       names = "--replace",
       description =
-          "Replace an existing certificate, to change its role or hosts. The old one stays valid.")
+          "Replace an existing certificate, to change its role or hosts. The old one stays valid until: rights revoke --keep-current.")
   boolean replace;
 
   @Mixin Output output;
@@ -114,7 +114,9 @@ final class IssueCommand implements Callable<Void> {
     }
     output.printTable(deployment.describeCertificates(distinctNames));
     if (hasRights) {
-      output.printText("Copy %s to every node.".formatted(deployment.getRightsFile()));
+      output.printText(
+          "To put the rights in force, run: orderbus rights apply %s"
+              .formatted(deployment.getRightsFile()));
     } else if (role == Role.CLIENT && !listedClients.containsAll(names)) {
       output.printText("A client has no right until " + deployment.getRightsFile() + " lists it.");
     }

@@ -158,7 +158,7 @@ final class TlsCluster implements AutoCloseable {
   private <T extends Node> T startNode(NodeConfig config, Supplier<T> starter) {
     T node = nodeRuntime.invokeAndWait(starter);
     STARTED_NODES.add(node);
-    getSecurity(config.nodeId()).reportToStatus(nodeRuntime.getEventLoop(), node);
+    getSecurity(config.nodeId()).attachNode(nodeRuntime.getEventLoop(), node);
     return node;
   }
 

@@ -8,6 +8,7 @@ import io.orderbus.node.ClusterClock;
 import io.orderbus.node.Node;
 import io.orderbus.node.NodeProblems;
 import io.orderbus.protocol.Address;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.transport.netty.NettyRuntime;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -41,6 +42,11 @@ final class ProbeServerTest {
     @Override
     public NodeProblems getProblems() {
       throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public RightsTable getStoredRights() {
+      return RightsTable.NONE;
     }
 
     @Override

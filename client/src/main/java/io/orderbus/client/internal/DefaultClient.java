@@ -12,6 +12,7 @@ import io.orderbus.client.ProducerOptions;
 import io.orderbus.client.ReaderOptions;
 import io.orderbus.client.ReaderSet;
 import io.orderbus.client.RejectReason;
+import io.orderbus.client.RightsAdmin;
 import io.orderbus.client.SnapshotStore;
 import io.orderbus.client.StreamHistory;
 import io.orderbus.client.StreamReader;
@@ -59,6 +60,7 @@ public final class DefaultClient implements OrderbusClient {
   private final ClientContext context;
   private final OperationRunner operations;
   private final Admin admin;
+  private final RightsAdmin rightsAdmin;
   private final Runnable stopEventLoop;
   private final TickTimer tickTimer;
   private final CompletableFuture<Void> termination = new EventLoopFuture<>(Thread.currentThread());
@@ -78,6 +80,7 @@ public final class DefaultClient implements OrderbusClient {
     this.context = new ClientContext(config, eventLoop, network, memoryBudget);
     this.operations = context.getOperations();
     this.admin = new DefaultAdmin(context);
+    this.rightsAdmin = new DefaultRightsAdmin(context);
     this.stopEventLoop = stopEventLoop;
     this.tickTimer = new TickTimer(eventLoop, this::handleTick);
     context.getSessions().setActivityListener(tickTimer::resume);
@@ -267,6 +270,11 @@ public final class DefaultClient implements OrderbusClient {
   @Override
   public ClientAdmin getClientAdmin() {
     return new DefaultClientAdmin(context);
+  }
+
+  @Override
+  public RightsAdmin getRightsAdmin() {
+    return rightsAdmin;
   }
 
   @Override

@@ -23,6 +23,7 @@ import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 import java.util.Optional;
@@ -363,6 +364,10 @@ public final class ClusterState {
       case Decision.PutStream(StreamMetadata stream) -> Optional.of(toUpdate(stream));
       case Decision.PutNode(NodeMetadata node) -> Optional.of(toUpdate(node));
       case Decision.PutQuota(ClientQuota quota) -> Optional.of(toUpdate(quota));
+      case Decision.PutRights(RightsTable rights) ->
+          Optional.of(
+              new MetadataUpdate(metadata.getVersion(), rights.version(), List.of(), List.of())
+                  .withRights(rights));
       case Decision.PutTerm(ClusterTerm term, List<StreamMetadata> streams) ->
           Optional.of(
               new MetadataUpdate(metadata.getVersion(), term.version(), List.of(), streams)

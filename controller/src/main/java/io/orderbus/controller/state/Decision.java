@@ -5,6 +5,7 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClientQuota;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.List;
 
@@ -23,6 +24,9 @@ sealed interface Decision {
 
   /** The command replaces a node. */
   record PutNode(NodeMetadata node) implements Decision {}
+
+  /** The command replaces the stored rights. */
+  record PutRights(RightsTable rights) implements Decision {}
 
   /** The command replaces a quota. */
   record PutQuota(ClientQuota quota) implements Decision {}

@@ -39,7 +39,8 @@ public final class MetadataBudget {
   private static final long MAX_CHAIN_BYTES = 32 << 20;
 
   /**
-   * Leaves room for the nodes, the quotas, the creation nonces and the changes of one Raft entry.
+   * Leaves room for the nodes, the quotas, the rights, the creation nonces and the changes of one
+   * Raft entry.
    */
   private static final long MAX_TOTAL_BYTES = 90 << 20;
 

@@ -23,6 +23,7 @@ import io.orderbus.protocol.message.Command.StreamOperatorCommand;
 import io.orderbus.protocol.message.Command.TermCommand;
 import io.orderbus.protocol.message.ErrorCode;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.RightsCommands.StoreRights;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.NodeMetadata;
@@ -105,6 +106,8 @@ final class OperatorTransitions {
       case TermCommand change -> termTransitions.apply(version).decideCommand(change);
       case PutMirror put -> MirrorTransitions.putMirror(metadata, put, version);
       case SetQuota set -> QuotaTransitions.setQuota(metadata.getQuotas(), set, version);
+      case StoreRights store ->
+          RightsTransitions.mergeRights(metadata.getRights(), store.rights(), version);
       case SetNodeMode change -> new NodeTransitions(metadata).setMode(change, version);
       case StreamOperatorCommand change ->
           metadata
@@ -117,7 +120,12 @@ final class OperatorTransitions {
   /** A stream that is being deleted needs no version, since it refuses every command. */
   private Optional<Decision> recordCommandVersion(OperatorCommand command, long version) {
     return switch (command) {
-      case CreateStreamInOrder _, SetQuota _, SnapshotChange _, PutMirror _, TermCommand _ ->
+      case CreateStreamInOrder _,
+          SetQuota _,
+          StoreRights _,
+          SnapshotChange _,
+          PutMirror _,
+          TermCommand _ ->
           Optional.empty();
       case SetNodeMode change ->
           new NodeTransitions(metadata).recordCommandVersion(change, version);

@@ -4,6 +4,7 @@ import io.orderbus.protocol.metadata.BucketIndex;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.StreamAttribute.OperatorVersion;
 import io.orderbus.protocol.metadata.StreamAttribute.RecordedBucket;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -56,7 +57,8 @@ final class TombstoneTransitions {
             metadata.getFeatureLevel(),
             metadata.getDroppedTombstones().withTombstones(dropped, version),
             /* quotas= */ List.of(),
-            ClusterTerm.NONE));
+            ClusterTerm.NONE,
+            RightsTable.NONE));
   }
 
   /** Returns the ids of the tombstones that hold state of the whole cluster. */

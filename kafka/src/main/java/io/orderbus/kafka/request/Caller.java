@@ -17,6 +17,12 @@ import org.apache.kafka.common.protocol.Errors;
 public record Caller(String name, AccessPolicy policy) {
   public static final Caller ANONYMOUS = new Caller("anonymous", AccessPolicy.UNRESTRICTED);
 
+  /** Returns whether {@code other}, which has the same name, may do exactly the same. */
+  public boolean hasSameRights(Caller other) {
+    return policy.equals(other.policy)
+        || policy.getRights(name).equals(other.policy.getRights(name));
+  }
+
   public boolean hasRight(Action action, String topic) {
     return policy.findDenial(name, new Right(action, topic)).isEmpty();
   }

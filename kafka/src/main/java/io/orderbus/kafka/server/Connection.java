@@ -26,11 +26,13 @@ final class Connection {
   private static final Duration IDENTITY_CHECK_INTERVAL = Duration.ofSeconds(1);
   private static final int MAX_PENDING_RESPONSES = 16;
 
+  /** The response to a request that {@code caller} has sent. */
+  private record Response(Caller caller, CompletableFuture<ByteBuffer> frame) {}
+
   private final Socket plainSocket;
   private final EndpointSecurity security;
   private final RequestDispatcher dispatcher;
-  private final BlockingQueue<CompletableFuture<ByteBuffer>> responses =
-      new ArrayBlockingQueue<>(MAX_PENDING_RESPONSES);
+  private final BlockingQueue<Response> responses = new ArrayBlockingQueue<>(MAX_PENDING_RESPONSES);
 
   Connection(Socket plainSocket, EndpointSecurity security, RequestDispatcher dispatcher) {
     this.plainSocket = plainSocket;
@@ -48,7 +50,7 @@ final class Connection {
       Socket socket = security.secureSocket(plainSocket, /* outbound= */ false);
       socket.setSoTimeout((int) IDLE_TIMEOUT.toMillis());
       var frames = new FramedSocket(socket);
-      Thread writer = Thread.startVirtualThread(() -> writeResponses(frames));
+      Thread writer = Thread.startVirtualThread(() -> writeResponses(socket, frames));
       try {
         readRequests(socket, frames, fetches);
       } finally {
@@ -67,23 +69,34 @@ final class Connection {
     long checkNanos = System.nanoTime();
     while (true) {
       ByteBuffer frame = frames.readFrame();
-      if (System.nanoTime() - checkNanos > IDENTITY_CHECK_INTERVAL.toNanos()) {
+      if (System.nanoTime() - checkNanos > IDENTITY_CHECK_INTERVAL.toNanos()
+          || !security.hasCurrentPolicy(caller)) {
         caller = security.identifyPeer(socket);
         checkNanos = System.nanoTime();
       }
-      CompletableFuture<ByteBuffer> response = dispatcher.dispatchRequest(caller, fetches, frame);
+      var response = new Response(caller, dispatcher.dispatchRequest(caller, fetches, frame));
       if (!responses.offer(response, IDLE_TIMEOUT.toNanos(), TimeUnit.NANOSECONDS)) {
         throw new IOException("the client does not read its responses");
       }
     }
   }
 
-  private void writeResponses(FramedSocket frames) {
+  private void writeResponses(Socket socket, FramedSocket frames) {
     try (plainSocket) {
+      Caller caller = identifyPeer(socket);
       while (true) {
-        ByteBuffer response = responses.take().get();
-        if (response.hasRemaining()) {
-          frames.writeFrame(response);
+        Response response = responses.poll(IDENTITY_CHECK_INTERVAL.toNanos(), TimeUnit.NANOSECONDS);
+        ByteBuffer frame = response == null ? null : response.frame.get();
+        if (!security.hasCurrentPolicy(caller)) {
+          caller = identifyPeer(socket);
+        }
+        // A fetch can wait for records that are appended after its caller has lost the right.
+        if (response != null && !response.caller.hasSameRights(caller)) {
+          LOG.info("Closed a connection of client {}, whose rights have changed", caller.name());
+          return;
+        }
+        if (frame != null && frame.hasRemaining()) {
+          frames.writeFrame(frame);
         }
       }
     } catch (InterruptedException | IOException _) {
@@ -92,6 +105,16 @@ final class Connection {
       logFailure(e);
     } finally {
       responses.clear();
+    }
+  }
+
+  /** The reading thread sees only a closed socket after this fails, so this logs the cause. */
+  private Caller identifyPeer(Socket socket) throws IOException {
+    try {
+      return security.identifyPeer(socket);
+    } catch (IOException e) {
+      logFailure(e);
+      throw e;
     }
   }
 

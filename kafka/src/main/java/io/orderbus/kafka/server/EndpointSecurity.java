@@ -17,4 +17,9 @@ public sealed interface EndpointSecurity permits PlaintextSecurity, TlsSecurity 
    * trusted.
    */
   Caller identifyPeer(Socket socket) throws IOException;
+
+  /** Returns false if any rights have changed since {@code caller} was identified. */
+  default boolean hasCurrentPolicy(Caller caller) throws IOException {
+    return true;
+  }
 }

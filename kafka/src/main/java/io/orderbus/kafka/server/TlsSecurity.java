@@ -3,33 +3,33 @@ package io.orderbus.kafka.server;
 import io.orderbus.kafka.request.Caller;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.protocol.metadata.Role;
-import io.orderbus.server.security.NodeSecurity;
 import io.orderbus.server.security.ReloadingSslContext;
 import io.orderbus.transport.Identity;
 import io.orderbus.transport.tls.CredentialStore;
 import io.orderbus.transport.tls.Credentials;
-import io.orderbus.transport.tls.FileWatcher;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Path;
 import java.security.cert.CertificateException;
+import java.util.Optional;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocket;
 
-/** Mutual TLS with the cluster's authority and rights, both of which it reloads. */
+/** Mutual TLS with the cluster's authority, which it reloads, and its rights. */
 public final class TlsSecurity implements EndpointSecurity {
   private final CredentialStore store;
   private final SSLContext context;
-  private final FileWatcher<AccessPolicy> policy;
+  private final EndpointRights rights;
 
-  private TlsSecurity(CredentialStore store, FileWatcher<AccessPolicy> policy) {
+  private TlsSecurity(CredentialStore store, EndpointRights rights) {
     this.store = store;
     this.context = ReloadingSslContext.create(store);
-    this.policy = policy;
+    this.rights = rights;
   }
 
-  public static TlsSecurity open(Path credentialsDirectory, Path rightsFile) throws IOException {
+  public static TlsSecurity open(Path credentialsDirectory, EndpointRights rights)
+      throws IOException {
     CredentialStore store = CredentialStore.open(credentialsDirectory);
     try {
       store.getCredentials().checkServerHandshake();
@@ -39,7 +39,7 @@ public final class TlsSecurity implements EndpointSecurity {
               .formatted(credentialsDirectory, e.getMessage()),
           e);
     }
-    return new TlsSecurity(store, NodeSecurity.watchRights(rightsFile));
+    return new TlsSecurity(store, rights);
   }
 
   @Override
@@ -71,9 +71,21 @@ public final class TlsSecurity implements EndpointSecurity {
         throw new CertificateException(
             "the certificate of %s is not that of a trusted client".formatted(peer.nodeId()));
       }
-      return new Caller(peer.nodeId(), policy.getValue());
+      AccessPolicy policy = rights.getPolicy();
+      Optional<String> revocation =
+          policy.findRevocation(peer.nodeId(), Credentials.getPeerSerialNumber(session));
+      if (revocation.isPresent()) {
+        throw new CertificateException(revocation.get());
+      }
+      return new Caller(peer.nodeId(), policy);
     } catch (CertificateException e) {
       throw new IOException(e.getMessage(), e);
     }
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality") // Each change creates a new policy.
+  public boolean hasCurrentPolicy(Caller caller) throws IOException {
+    return caller.policy() == rights.getPolicy();
   }
 }

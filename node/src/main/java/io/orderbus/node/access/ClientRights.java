@@ -1,6 +1,7 @@
 package io.orderbus.node.access;
 
 import io.orderbus.node.access.Permission.Right;
+import io.orderbus.protocol.metadata.RightsTable.ClientGrants;
 import java.util.List;
 
 /** The rights of one client. The patterns of {@code read} and {@code administer} name streams. */
@@ -35,6 +36,15 @@ public record ClientRights(
     append = List.copyOf(append);
     read = List.copyOf(read);
     administer = List.copyOf(administer);
+  }
+
+  /** Throws an {@link IllegalArgumentException} if a pattern is invalid. */
+  public static ClientRights parse(ClientGrants grants) {
+    return new ClientRights(
+        grants.append().stream().map(Append::parse).toList(),
+        grants.read().stream().map(NamePattern::new).toList(),
+        grants.administer().stream().map(NamePattern::new).toList(),
+        grants.monitor());
   }
 
   public boolean includes(Right right) {

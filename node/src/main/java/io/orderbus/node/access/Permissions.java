@@ -12,6 +12,7 @@ import io.orderbus.protocol.message.FeedMessage;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.ReaderCommands;
 import io.orderbus.protocol.message.ReplicationMessage;
+import io.orderbus.protocol.message.RightsCommands;
 import io.orderbus.protocol.message.TargetMessage;
 
 /**
@@ -46,6 +47,8 @@ public final class Permissions {
       case Command.FinalizeUpgrade _, Command.PromoteStandby _ -> Right.ADMINISTER_CLUSTER;
       case ClientCommands.SetQuota _, ClientCommands.DisconnectClient _ -> Right.ADMINISTER_CLUSTER;
       case ClientCommands.ListQuotas _, ClientCommands.ListClients _ -> Right.MONITOR;
+      case RightsCommands.StoreRights _ -> Right.ADMINISTER_CLUSTER;
+      case RightsCommands.ReadRights _, RightsCommands.ConfirmRights _ -> Right.MONITOR;
       case ClientCommands.ChargeQuotas _ -> Sender.BROKER;
       case Command.RequestSwitchover _, Command.RequestFailback _ -> Right.ADMINISTER_CLUSTER;
       case Command.PutMirror _, Command.DeleteMirror _ -> Sender.BROKER;

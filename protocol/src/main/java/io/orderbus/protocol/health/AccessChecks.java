@@ -12,7 +12,11 @@ final class AccessChecks {
         report.conditions().stream()
             .filter(condition -> !condition.accessDigests().equals(AccessDigests.NONE))
             .toList();
-    compareDigests(conditions, "rights file", node -> node.accessDigests().rights(), findings);
+    compareDigests(
+        conditions.stream().filter(node -> !node.accessDigests().rights().isEmpty()).toList(),
+        "rights file",
+        node -> node.accessDigests().rights(),
+        findings);
     compareDigests(conditions, "ca.crt", node -> node.accessDigests().authorities(), findings);
   }
 

@@ -55,15 +55,20 @@ public sealed interface Command {
           ReaderCommands.CommitReader,
           ReaderCommands.DeleteReader {}
 
-  /** A command about clients and their quotas, which a broker answers. */
+  /** A command about clients, their quotas or their rights, which a broker answers. */
   sealed interface ClientCommand extends Command
       permits ClientCommands.ListQuotas,
           ClientCommands.ListClients,
           ClientCommands.DisconnectClient,
-          ClientCommands.ChargeQuotas {}
+          ClientCommands.ChargeQuotas,
+          RightsCommands.ReadRights,
+          RightsCommands.ConfirmRights {}
 
   /** Changes a client's quota. */
   sealed interface QuotaChange extends OperatorCommand permits ClientCommands.SetQuota {}
+
+  /** Changes the stored rights. */
+  sealed interface RightsChange extends OperatorCommand permits RightsCommands.StoreRights {}
 
   /** Client to any broker, on a connection that carries no appends or deliveries. */
   sealed interface SnapshotCommand extends Command {

@@ -13,6 +13,7 @@ import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.Snapshot;
 import io.orderbus.protocol.statistics.ClientStatistics;
 import io.orderbus.protocol.statistics.ReaderStatistics;
@@ -66,6 +67,11 @@ public sealed interface Result {
   @Since(4)
   @TypeId(210)
   record QuotasListed(long metadataVersion, List<ClientQuota> quotas) implements Result {}
+
+  /** The stored rights, or {@code NONE} if there are none or the sender knows them. */
+  @Since(5)
+  @TypeId(122)
+  record RightsRead(long metadataVersion, int featureLevel, RightsTable rights) implements Result {}
 
   /** One page of a broker's clients. */
   @Since(4)

@@ -58,6 +58,7 @@ public final class ClusterMetadata {
   private int featureLevel = SchemaVersions.OLDEST;
   private BucketGeneration bucketGeneration = BucketGeneration.NONE;
   private ClusterTerm term = ClusterTerm.NONE;
+  private volatile RightsTable rights = RightsTable.NONE;
 
   /** Applies {@code update}, unless it is outdated or leaves a gap. Returns whether it did. */
   public boolean apply(MetadataUpdate update) {
@@ -78,6 +79,9 @@ public final class ClusterMetadata {
     raiseFeatureLevel(update.featureLevel());
     if (update.term().version() > term.version()) {
       term = update.term();
+    }
+    if (update.rights().version() > rights.version()) {
+      rights = update.rights();
     }
     return true;
   }
@@ -123,7 +127,8 @@ public final class ClusterMetadata {
         featureLevel,
         droppedTombstones.version() > baseVersion ? droppedTombstones : DroppedTombstones.NONE,
         quotas.listChanges(baseVersion),
-        term.version() > baseVersion ? term : ClusterTerm.NONE);
+        term.version() > baseVersion ? term : ClusterTerm.NONE,
+        rights.version() > baseVersion ? rights : RightsTable.NONE);
   }
 
   /** Returns whether over {@code count} streams have changed after {@code baseVersion}. */
@@ -154,6 +159,11 @@ public final class ClusterMetadata {
 
   public QuotaTable getQuotas() {
     return quotas;
+  }
+
+  /** Any thread may call this. */
+  public RightsTable getRights() {
+    return rights;
   }
 
   public BucketIndex getBucketIndex() {

@@ -13,6 +13,7 @@ import java.util.List;
  *     publishes
  * @param droppedTombstones all of them if one was dropped after {@code baseVersion}, or else none
  * @param term the cluster's if that has changed after {@code baseVersion}, or else NONE
+ * @param rights the same for the stored rights
  */
 public record MetadataUpdate(
     long baseVersion,
@@ -22,9 +23,10 @@ public record MetadataUpdate(
     @Since(value = 4, fallback = "3") int featureLevel,
     @Since(value = 4, fallback = "NONE") DroppedTombstones droppedTombstones,
     @Since(4) List<ClientQuota> quotas,
-    @Since(value = 4, fallback = "NONE") ClusterTerm term) {
+    @Since(value = 4, fallback = "NONE") ClusterTerm term,
+    @Since(value = 5, fallback = "NONE") RightsTable rights) {
 
-  /** Creates an update that drops no tombstone, and changes no quota and no term. */
+  /** Creates an update that drops no tombstone, and changes no quota, term or right. */
   public MetadataUpdate(
       long baseVersion,
       long version,
@@ -39,7 +41,8 @@ public record MetadataUpdate(
         featureLevel,
         DroppedTombstones.NONE,
         List.of(),
-        ClusterTerm.NONE);
+        ClusterTerm.NONE,
+        RightsTable.NONE);
   }
 
   /** Creates an update that does not change the feature level. */
@@ -50,21 +53,66 @@ public record MetadataUpdate(
 
   public MetadataUpdate withStreams(List<StreamMetadata> newStreams) {
     return new MetadataUpdate(
-        baseVersion, version, nodes, newStreams, featureLevel, droppedTombstones, quotas, term);
+        baseVersion,
+        version,
+        nodes,
+        newStreams,
+        featureLevel,
+        droppedTombstones,
+        quotas,
+        term,
+        rights);
   }
 
   public MetadataUpdate withQuotas(List<ClientQuota> newQuotas) {
     return new MetadataUpdate(
-        baseVersion, version, nodes, streams, featureLevel, droppedTombstones, newQuotas, term);
+        baseVersion,
+        version,
+        nodes,
+        streams,
+        featureLevel,
+        droppedTombstones,
+        newQuotas,
+        term,
+        rights);
   }
 
   public MetadataUpdate withTerm(ClusterTerm newTerm) {
     return new MetadataUpdate(
-        baseVersion, version, nodes, streams, featureLevel, droppedTombstones, quotas, newTerm);
+        baseVersion,
+        version,
+        nodes,
+        streams,
+        featureLevel,
+        droppedTombstones,
+        quotas,
+        newTerm,
+        rights);
   }
 
   public MetadataUpdate withNodes(List<NodeMetadata> newNodes) {
     return new MetadataUpdate(
-        baseVersion, version, newNodes, streams, featureLevel, droppedTombstones, quotas, term);
+        baseVersion,
+        version,
+        newNodes,
+        streams,
+        featureLevel,
+        droppedTombstones,
+        quotas,
+        term,
+        rights);
+  }
+
+  public MetadataUpdate withRights(RightsTable newRights) {
+    return new MetadataUpdate(
+        baseVersion,
+        version,
+        nodes,
+        streams,
+        featureLevel,
+        droppedTombstones,
+        quotas,
+        term,
+        newRights);
   }
 }

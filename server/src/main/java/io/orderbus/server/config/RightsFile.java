@@ -36,10 +36,10 @@ public final class RightsFile {
     return rightsByClient;
   }
 
-  /** Returns the lines of one client that has at least one right. */
+  /** Returns the lines of one client. */
   public static String formatClient(String name, ClientRights rights) {
     return name
-        + ":\n"
+        + (rights.equals(ClientRights.NONE) ? ": {}\n" : ":\n")
         + formatList("append", rights.append())
         + formatList("read", rights.read())
         + formatList("administer", rights.administer())

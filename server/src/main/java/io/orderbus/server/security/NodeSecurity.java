@@ -4,10 +4,12 @@ import io.orderbus.node.Node;
 import io.orderbus.node.NodeConfig;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.Permission.Right;
+import io.orderbus.node.access.PolicyCache;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.health.AccessDigests;
 import io.orderbus.protocol.health.Problem.Kind;
 import io.orderbus.protocol.health.ReportedProblem;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.server.config.RightsFile;
 import io.orderbus.server.config.SecurityConfig;
@@ -18,6 +20,7 @@ import io.orderbus.transport.Identity;
 import io.orderbus.transport.Network;
 import io.orderbus.transport.netty.NettyRuntime;
 import io.orderbus.transport.tls.CredentialStore;
+import io.orderbus.transport.tls.Credentials;
 import io.orderbus.transport.tls.FileWatcher;
 import io.orderbus.transport.tls.IdentityUri;
 import java.io.IOException;
@@ -29,6 +32,7 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSession;
 import org.jspecify.annotations.Nullable;
@@ -38,9 +42,11 @@ import org.slf4j.LoggerFactory;
 /** The credentials and the clients' rights of one server, which it reloads. Thread-safe. */
 public final class NodeSecurity implements AutoCloseable {
   private record Tls(CredentialStore credentials, FileWatcher<AccessPolicy> policy) {
-    AccessDigests getDigests() {
+    AccessDigests getDigests(RightsTable stored) {
       return new AccessDigests(
-          policy.getValue().getDigest(), credentials.getCredentials().getAuthoritiesDigest());
+          stored.grants().isStored() ? "" : policy.getValue().getDigest(),
+          credentials.getCredentials().getAuthoritiesDigest(),
+          stored.version());
     }
 
     void reportProblems(Consumer<ReportedProblem> sink) {
@@ -69,6 +75,8 @@ public final class NodeSecurity implements AutoCloseable {
   private final Identity identity;
   private final SecurityConfig config;
   private final @Nullable Tls tls;
+  private final PolicyCache policies = new PolicyCache();
+  private volatile Supplier<RightsTable> storedRights = () -> RightsTable.NONE;
 
   private NodeSecurity(Path configFile, Identity identity) throws IOException {
     this.configFile = configFile;
@@ -113,6 +121,7 @@ public final class NodeSecurity implements AutoCloseable {
     return tls != null;
   }
 
+  /** Returns the policy of the rights file. */
   public AccessPolicy getPolicy() {
     return tls == null ? AccessPolicy.UNRESTRICTED : tls.policy.getValue();
   }
@@ -120,7 +129,13 @@ public final class NodeSecurity implements AutoCloseable {
   /** With TLS, calls {@code listener} now and after each reload, on any thread. */
   public void setPolicyListener(Consumer<AccessPolicy> listener) {
     if (tls != null) {
-      tls.policy.setListener(listener);
+      tls.policy.setListener(
+          policy -> {
+            if (storedRights.get().grants().isStored()) {
+              LOG.warn("The rights file has no effect until you run: orderbus rights apply FILE");
+            }
+            listener.accept(policy);
+          });
     }
   }
 
@@ -143,22 +158,27 @@ public final class NodeSecurity implements AutoCloseable {
         return Optional.of("the certificate is not trusted");
       }
       Identity peer = tls.credentials.getCredentials().identifyPeer(session);
-      return peer.role() == Role.CLIENT
-          ? getPolicy().findDenial(peer.nodeId(), Right.MONITOR)
-          : Optional.empty();
+      if (peer.role() != Role.CLIENT) {
+        return Optional.empty();
+      }
+      AccessPolicy policy = policies.getPolicy(getPolicy(), storedRights.get());
+      return policy
+          .findRevocation(peer.nodeId(), Credentials.getPeerSerialNumber(session))
+          .or(() -> policy.findDenial(peer.nodeId(), Right.MONITOR));
     } catch (CertificateException e) {
       return Optional.of(CommandException.formatMessage(e));
     }
   }
 
-  /** Makes the cluster's status show when the files of {@code node} are not in force. */
-  public void reportToStatus(EventLoop loop, Node node) {
+  /** Enforces the stored rights of {@code node}, and reports what is in force in its condition. */
+  public void attachNode(EventLoop loop, Node node) {
+    storedRights = node::getStoredRights;
     Tls files = tls;
     if (files != null) {
       loop.execute(
           () -> {
             node.getProblems().addSource(files::reportProblems);
-            node.getProblems().setAccessDigests(files::getDigests);
+            node.getProblems().setAccessDigests(() -> files.getDigests(node.getStoredRights()));
           });
     }
   }

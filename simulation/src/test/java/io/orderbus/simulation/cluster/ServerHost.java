@@ -13,6 +13,7 @@ import io.orderbus.protocol.Address;
 import io.orderbus.protocol.InvariantViolationError;
 import io.orderbus.protocol.ReleaseTooOldError;
 import io.orderbus.protocol.WireVersions;
+import io.orderbus.protocol.health.AccessDigests;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.storage.StorageConfig;
 import io.orderbus.storage.StorageNode;
@@ -158,6 +159,10 @@ public final class ServerHost extends Host {
     exitCause = null;
     try {
       node = startNode();
+      if (!cluster.getAccessPolicy().isUnrestricted()) {
+        node.getProblems()
+            .setAccessDigests(() -> new AccessDigests("", "", node.getStoredRights().version()));
+      }
     } catch (RuntimeException | InvariantViolationError | ReleaseTooOldError e) {
       handleFatalError(e);
     }
@@ -210,7 +215,8 @@ public final class ServerHost extends Host {
                     config, sizes.cacheBytes(), sizes.tuning(), cluster.getPrimaryAddresses()),
                 getEventLoop(),
                 network,
-                objectStoreRouter.apply(objectStoreClient));
+                objectStoreRouter.apply(objectStoreClient),
+                cluster.getAccessPolicy());
         MissedTickCheck.startChecks(broker, getEventLoop(), cluster.getSimulator());
         yield broker;
       }

@@ -3,6 +3,7 @@ package io.orderbus.simulation.cluster;
 import io.orderbus.archive.InMemoryObjectStore;
 import io.orderbus.controller.ControllerNode;
 import io.orderbus.node.NodeConfig;
+import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.protocol.Address;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Role;
@@ -67,6 +68,7 @@ public final class SimulatedCluster {
   private List<Address> primaryAddresses = List.of();
   private List<SimulatedCluster> clientRegions = List.of(this);
   private String clusterId = ServerHost.CLUSTER_ID;
+  private AccessPolicy accessPolicy = AccessPolicy.UNRESTRICTED;
   private Duration failureTimeout = NodeConfig.DEFAULT_FAILURE_TIMEOUT;
   private ClusterMetadata newestMetadata = new ClusterMetadata();
 
@@ -104,6 +106,7 @@ public final class SimulatedCluster {
     environmentLoop = primary.environmentLoop;
     objectStore = createObjectStore();
     clusterId = primary.clusterId;
+    accessPolicy = primary.accessPolicy;
     primaryAddresses =
         primary.getServers(Role.BROKER).stream().map(ServerHost::getAddress).toList();
   }
@@ -156,6 +159,15 @@ public final class SimulatedCluster {
   /** Sets the id. For the initializer, before the servers start. */
   public void setClusterId(String clusterId) {
     this.clusterId = clusterId;
+  }
+
+  AccessPolicy getAccessPolicy() {
+    return accessPolicy;
+  }
+
+  /** Sets the content of the nodes' rights files. For the initializer, before they start. */
+  public void setAccessPolicy(AccessPolicy accessPolicy) {
+    this.accessPolicy = accessPolicy;
   }
 
   Duration getFailureTimeout() {

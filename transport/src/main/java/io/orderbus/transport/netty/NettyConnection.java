@@ -59,6 +59,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   private State state = State.OPENING;
   private @Nullable NettySocket socket;
   private @Nullable TlsRenewal tls;
+  private String peerSerialNumber = "";
   private @Nullable Identity peer;
   private int wireVersion;
   private Codec<Message> codec = Message.CODEC;
@@ -94,6 +95,11 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   @Override
   public Identity getPeer() {
     return Objects.requireNonNull(peer, "the connection has not opened");
+  }
+
+  @Override
+  public String getPeerSerialNumber() {
+    return peerSerialNumber;
   }
 
   @Override
@@ -364,6 +370,7 @@ final class NettyConnection implements Connection, NettySocket.Listener, TlsRene
   private void handleHello(Identity peerIdentity) {
     if (tls != null) {
       tls.getSession().authenticatePeer(peerIdentity);
+      peerSerialNumber = tls.getSession().getPeerSerialNumber();
     }
     WireFormat.checkCluster(identity, peerIdentity);
     if (peerIdentity.role() != Role.CLIENT && wireVersion < WireVersions.MIN_SERVER_VERSION) {

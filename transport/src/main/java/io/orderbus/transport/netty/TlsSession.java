@@ -172,6 +172,10 @@ final class TlsSession {
     }
   }
 
+  String getPeerSerialNumber() {
+    return Credentials.getPeerSerialNumber(handler.engine().getSession());
+  }
+
   /** Returns why the open connection must close now, if it must. Called periodically. */
   Optional<String> findCloseReason() {
     Credentials credentials = store.getCredentials();

@@ -129,6 +129,20 @@ public final class Credentials {
     }
   }
 
+  /** Returns the serial number in the form that a revocation has. */
+  public static String formatSerialNumber(X509Certificate certificate) {
+    return certificate.getSerialNumber().abs().toString(16);
+  }
+
+  /** Returns the same for the peer of a completed handshake, or an empty string without one. */
+  public static String getPeerSerialNumber(SSLSession session) {
+    try {
+      return formatSerialNumber(getPeerChain(session)[0]);
+    } catch (CertificateException e) {
+      return "";
+    }
+  }
+
   public List<X509Certificate> getAuthorities() {
     return authorities;
   }

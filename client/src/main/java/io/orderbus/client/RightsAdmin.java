@@ -1,0 +1,73 @@
+package io.orderbus.client;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads and changes the rights that a cluster with TLS stores. A read needs the right {@code
+ * monitor}. A change needs {@code administer} on every stream and feature level 5, and is refused
+ * if its caller would lose that right. After {@code UNAVAILABLE} it may have taken effect, and can
+ * be repeated. Thread-safe.
+ */
+public interface RightsAdmin {
+  /**
+   * A process that enforces the rights itself, such as a Kafka endpoint, may use a result of {@link
+   * #pollRightsAsync} for this long after the call. Every change waits for that.
+   */
+  Duration LEASE = Duration.ofSeconds(2);
+
+  /** One client's rights, with the patterns of a rights file. */
+  record Grants(
+      String clientName,
+      List<String> append,
+      List<String> read,
+      List<String> administer,
+      boolean monitor) {}
+
+  /**
+   * One certificate of a client.
+   *
+   * @param serialNumber in lower-case hexadecimal, without leading zeros
+   */
+  record Certificate(String clientName, String serialNumber) {}
+
+  /**
+   * What the cluster stores.
+   *
+   * @param changeTime when {@code clients} were stored. If it is empty, each node's rights file is
+   *     in force instead.
+   */
+  record Rights(Optional<Instant> changeTime, List<Grants> clients, List<Certificate> revoked) {}
+
+  /**
+   * Which nodes enforce a change that is stored.
+   *
+   * @param unconfirmedNodeIds those that run, and did not confirm it within the request timeout
+   * @param downNodeIds those that are down or cut off
+   */
+  record Confirmation(
+      List<String> confirmedNodeIds, List<String> unconfirmedNodeIds, List<String> downNodeIds) {}
+
+  Rights getRights();
+
+  CompletableFuture<Rights> getRightsAsync();
+
+  /**
+   * Returns the newest rights that this client has seen, after asking one broker for a change. It
+   * needs no controller quorum, and returns the same instance while nothing changes.
+   */
+  CompletableFuture<Rights> pollRightsAsync();
+
+  /** Replaces the rights of all clients, and waits for the nodes. Revocations stay. */
+  Confirmation replaceRights(List<Grants> clients);
+
+  CompletableFuture<Confirmation> replaceRightsAsync(List<Grants> clients);
+
+  /** Revokes {@code certificates} for good, and waits for the nodes. Their connections end. */
+  Confirmation revokeCertificates(List<Certificate> certificates);
+
+  CompletableFuture<Confirmation> revokeCertificatesAsync(List<Certificate> certificates);
+}

@@ -1,0 +1,150 @@
+package io.orderbus.client.internal;
+
+import io.orderbus.client.RightsAdmin;
+import io.orderbus.client.RightsAdmin.Confirmation;
+import io.orderbus.protocol.health.ClusterReport;
+import io.orderbus.protocol.health.ControllerReport;
+import io.orderbus.protocol.message.Command;
+import io.orderbus.protocol.message.Command.InspectCluster;
+import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.RightsCommands.ConfirmRights;
+import io.orderbus.protocol.metadata.NodeMetadata;
+import io.orderbus.protocol.metadata.NodeStatus;
+import io.orderbus.protocol.metadata.Role;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Waits until each running node reports a version of the rights. It then asks the other brokers
+ * directly, since one that is cut off from the controllers can still serve. Last, it waits for the
+ * {@link RightsAdmin#LEASE}. These two steps can pass the operation's deadline.
+ */
+final class RightsConfirmation {
+  private static final long POLL_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long BROKER_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private enum State {
+    CONFIRMED,
+    UNCONFIRMED,
+    DOWN
+  }
+
+  private final ClientContext context;
+  private final Operation<Confirmation> operation;
+  private final long version;
+  private final Map<String, State> statesByNodeId = new TreeMap<>();
+  private List<NodeMetadata> nodes = List.of();
+  private int pendingBrokerCount;
+
+  RightsConfirmation(ClientContext context, Operation<Confirmation> operation, long version) {
+    this.context = context;
+    this.operation = operation;
+    this.version = version;
+  }
+
+  void pollNodes() {
+    operation.call(
+        context.getBrokers()::getBrokers,
+        Command.DescribeCluster.ofPage(Integer.MAX_VALUE, /* maxStreamCount= */ 1),
+        result -> {
+          if (result instanceof Result.ClusterDescribed described) {
+            nodes = described.update().nodes();
+            readConditions(described.update().version());
+          } else {
+            handlePollFailure(result);
+          }
+        });
+  }
+
+  private void readConditions(long metadataVersion) {
+    operation.call(
+        context.getBrokers()::getBrokers,
+        new InspectCluster(metadataVersion, InspectCluster.Requirement.LEADER),
+        result -> {
+          if (result instanceof Result.ClusterInspected inspected) {
+            handleReport(inspected.report());
+          } else {
+            handlePollFailure(result);
+          }
+        });
+  }
+
+  private void handlePollFailure(Result result) {
+    if (statesByNodeId.isEmpty()) {
+      var cause = Operation.toException(result);
+      operation.fail(
+          cause.getCode(), "the change is stored, but not confirmed: " + cause.getMessage());
+    } else {
+      askOtherBrokers();
+    }
+  }
+
+  private void handleReport(ClusterReport report) {
+    statesByNodeId.clear();
+    for (NodeMetadata node : nodes) {
+      recordState(report, node.info().nodeId(), node.status() == NodeStatus.DOWN);
+    }
+    for (ControllerReport controller : report.controllers()) {
+      recordState(
+          report,
+          controller.controllerId(),
+          controller.state() == ControllerReport.State.UNREACHABLE);
+    }
+    if (statesByNodeId.containsValue(State.UNCONFIRMED)
+        && operation.getRemainingNanos() > 2 * POLL_INTERVAL_NANOS) {
+      context.getEventLoop().schedule(POLL_INTERVAL_NANOS, this::pollNodes);
+    } else {
+      askOtherBrokers();
+    }
+  }
+
+  private void recordState(ClusterReport report, String nodeId, boolean isDown) {
+    boolean isConfirmed =
+        report
+            .findCondition(nodeId)
+            .filter(condition -> condition.accessDigests().rightsVersion() >= version)
+            .isPresent();
+    statesByNodeId.put(
+        nodeId, isConfirmed ? State.CONFIRMED : isDown ? State.DOWN : State.UNCONFIRMED);
+  }
+
+  private void askOtherBrokers() {
+    pendingBrokerCount = 1;
+    for (NodeMetadata node : nodes) {
+      String nodeId = node.info().nodeId();
+      if (node.info().role() == Role.BROKER && statesByNodeId.get(nodeId) != State.CONFIRMED) {
+        pendingBrokerCount++;
+        operation.callWithin(
+            BROKER_TIMEOUT_NANOS,
+            context.getBrokers()::getBrokers,
+            new ConfirmRights(nodeId, version),
+            result -> {
+              if (result instanceof Result.Done) {
+                statesByNodeId.put(nodeId, State.CONFIRMED);
+              }
+              finishBrokerRequest();
+            });
+      }
+    }
+    finishBrokerRequest();
+  }
+
+  private void finishBrokerRequest() {
+    if (--pendingBrokerCount == 0) {
+      var confirmation =
+          new Confirmation(
+              listNodeIds(State.CONFIRMED),
+              listNodeIds(State.UNCONFIRMED),
+              listNodeIds(State.DOWN));
+      context
+          .getEventLoop()
+          .schedule(RightsAdmin.LEASE.toNanos(), () -> operation.complete(confirmation));
+    }
+  }
+
+  private List<String> listNodeIds(State state) {
+    return statesByNodeId.keySet().stream().filter(id -> statesByNodeId.get(id) == state).toList();
+  }
+}

@@ -1,0 +1,39 @@
+package io.orderbus.protocol.message;
+
+import io.orderbus.protocol.codec.Since;
+import io.orderbus.protocol.codec.TypeId;
+import io.orderbus.protocol.message.Command.ClientCommand;
+import io.orderbus.protocol.message.Command.RightsChange;
+import io.orderbus.protocol.metadata.RightsTable;
+
+/** The {@link Command}s about the rights that the cluster stores. */
+public final class RightsCommands {
+  private RightsCommands() {}
+
+  /**
+   * Merges {@code rights}, whose version is ignored, into the cluster's. A broker refuses it if its
+   * sender would lose the right to send it.
+   */
+  @Since(5)
+  @TypeId(121)
+  public record StoreRights(long baseVersion, RightsTable rights) implements RightsChange {}
+
+  /**
+   * Result: {@link Result.RightsRead}.
+   *
+   * @param knownVersion the result omits a table of this version
+   * @param allowsStale whether the broker answers at once with the table that it enforces.
+   *     Otherwise it is a linearizable read.
+   */
+  @Since(5)
+  @TypeId(122)
+  public record ReadRights(long knownVersion, boolean allowsStale) implements ClientCommand {}
+
+  /**
+   * Makes {@code brokerId}, to which any other broker forwards it, fetch the rights from the other
+   * brokers if it lacks {@code version}. Result: {@link Result.Done} once it enforces them.
+   */
+  @Since(5)
+  @TypeId(123)
+  public record ConfirmRights(String brokerId, long version) implements ClientCommand {}
+}

@@ -1,0 +1,119 @@
+package io.orderbus.protocol.metadata;
+
+import io.orderbus.protocol.Limits;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * The clients' rights and revoked certificates that a cluster stores. Every change is a merge, in
+ * which the later grants win and revocations accumulate. So repeated and delayed commands are
+ * harmless, and a primary and its standby converge.
+ *
+ * @param revocations ordered by name and serial number
+ * @param version the metadata version of the last change, or 0
+ */
+public record RightsTable(Grants grants, List<Revocation> revocations, long version) {
+  public static final RightsTable NONE = new RightsTable(Grants.NONE, List.of(), 0);
+
+  /** The first feature level at which a cluster stores a table. */
+  public static final int FEATURE_LEVEL = 5;
+
+  /**
+   * The rights of all clients.
+   *
+   * @param changeTimeMillis above that of the grants which they replace. It is 0 if none are
+   *     stored, and the nodes' rights files are then in force.
+   * @param nonce orders two changes with the same time
+   */
+  public record Grants(long changeTimeMillis, long nonce, List<ClientGrants> clients) {
+    public static final Grants NONE = new Grants(0, 0, List.of());
+
+    public boolean isStored() {
+      return changeTimeMillis > 0;
+    }
+
+    public boolean isAfter(Grants other) {
+      return changeTimeMillis == other.changeTimeMillis
+          ? isStored() && nonce > other.nonce
+          : changeTimeMillis > other.changeTimeMillis;
+    }
+  }
+
+  /** One client's rights, with the patterns of a rights file. */
+  public record ClientGrants(
+      String clientName,
+      List<String> append,
+      List<String> read,
+      List<String> administer,
+      boolean monitor) {
+    private long countBytes() {
+      return Stream.of(List.of(clientName), append, read, administer)
+          .flatMap(List::stream)
+          .mapToLong(text -> Integer.BYTES + text.length())
+          .sum();
+    }
+  }
+
+  /**
+   * One certificate of a client.
+   *
+   * @param serialNumber in lower-case hexadecimal, without leading zeros
+   */
+  public record Revocation(String clientName, String serialNumber) {
+    private static final Pattern SERIAL_NUMBER = Pattern.compile("0|[1-9a-f][0-9a-f]{0,39}");
+    private static final Comparator<Revocation> ORDER =
+        Comparator.comparing(Revocation::clientName).thenComparing(Revocation::serialNumber);
+
+    private void checkLimits() {
+      Limits.checkName("a client name", clientName);
+      if (!SERIAL_NUMBER.matcher(serialNumber).matches()) {
+        throw new IllegalArgumentException(
+            "a serial number must have 1 to 40 hexadecimal digits: \"%s\"".formatted(serialNumber));
+      }
+    }
+  }
+
+  /** Returns whether merging {@code other} would change nothing. */
+  public boolean includes(RightsTable other) {
+    return !other.grants.isAfter(grants)
+        && (revocations.equals(other.revocations)
+            || new HashSet<>(revocations).containsAll(other.revocations));
+  }
+
+  public RightsTable merge(RightsTable other, long newVersion) {
+    return new RightsTable(
+        other.grants.isAfter(grants) ? other.grants : grants,
+        Stream.concat(revocations.stream(), other.revocations.stream())
+            .distinct()
+            .sorted(Revocation.ORDER)
+            .toList(),
+        newVersion);
+  }
+
+  /** Throws an {@link IllegalArgumentException} for a name, number or size that is not allowed. */
+  public void checkLimits() {
+    revocations.forEach(Revocation::checkLimits);
+    Set<String> names = new HashSet<>();
+    for (ClientGrants client : grants.clients) {
+      if (!names.add(Limits.checkName("a client name", client.clientName))) {
+        throw new IllegalArgumentException(
+            "client %s is listed twice".formatted(client.clientName));
+      }
+    }
+    long byteCount = grants.clients.stream().mapToLong(ClientGrants::countBytes).sum();
+    if (byteCount > Limits.MAX_GRANT_BYTES) {
+      throw new IllegalArgumentException(
+          "the rights have %d bytes, and the limit is %d: use prefixes instead of names"
+              .formatted(byteCount, Limits.MAX_GRANT_BYTES));
+    }
+    if (grants.changeTimeMillis < 0 || grants.changeTimeMillis > Limits.MAX_GRANT_TIME_MILLIS) {
+      throw new IllegalArgumentException(
+          "changeTimeMillis=%d is outside the years 1970 to 9999"
+              .formatted(grants.changeTimeMillis));
+    }
+  }
+}
