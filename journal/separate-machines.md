@@ -193,11 +193,11 @@ The last row turns off polling and socket threads. A server's machine used 3 cor
 And does throughput grow with the groups when each machine is small enough that its own cores are the limit, and not the shared host? One machine can answer neither.
 
 **The answers: the peak is still not free of rejections, and the saturated throughput grows 1.7 and 1.8 times.** The product was `5a7a8a68`, with TLS and real disks. Each row is one run, and no history had a violation.
-The runs took 83 core-hours, 30 of them while a blocked command kept me from ending the second cluster.
+The runs took 84 core-hours, about 16 of them while a blocked command kept me from ending the second cluster.
 
 ### The peak again
 
-Twelve machines with 8 cores each ran one broker and one target. Zone a was cut for 16 s. No order of the majority side was rejected once the cut had lasted for 5 s.
+Twelve machines with 8 cores each ran one broker and one target. Zone a was cut for 16 s. In the windows that lie wholly within the cut, no order of the majority side was rejected.
 
 | Load | Most steal time of a server, cores | Rejected before the cut | After the heal | Ack p50, ms | Floor p50, p99, ms |
 |---|---|---|---|---|---|

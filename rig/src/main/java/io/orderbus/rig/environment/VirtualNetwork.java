@@ -33,6 +33,11 @@ public final class VirtualNetwork {
   private static final String HOST_SETUP_SCRIPT =
       "echo reno > /proc/sys/net/ipv4/tcp_congestion_control && ip -batch -";
 
+  /** One connection moves at most one buffer in each round trip; see docs/standby.md. */
+  private static final String LARGE_BUFFER_SCRIPT =
+      "echo 4096 16384 33554432 > /proc/sys/net/ipv4/tcp_wmem"
+          + " && echo 4096 131072 33554432 > /proc/sys/net/ipv4/tcp_rmem";
+
   private record Link(Host source, Host destination) {}
 
   private final Path directory;
@@ -41,6 +46,7 @@ public final class VirtualNetwork {
   private final Set<Host> sourcesWithTable = new HashSet<>();
   private final Set<Link> cutLinks = new HashSet<>();
   private final Set<Link> delayedLinks = new LinkedHashSet<>();
+  private volatile boolean hasLargeBuffers;
 
   /** Configures the current network namespace, which must be a sandbox's, as the router. */
   public VirtualNetwork(Path directory) {
@@ -93,7 +99,10 @@ public final class VirtualNetwork {
                 ROUTER_MAC_ADDRESS,
                 host.getAddress(),
                 ROUTER_ADDRESS),
-        List.of("nsenter", "--net=" + host.namespaceFile(), "sh", "-c", HOST_SETUP_SCRIPT));
+        createShellCommand(host, HOST_SETUP_SCRIPT));
+    if (hasLargeBuffers) {
+      enlargeHostBuffers(host);
+    }
     runIpCommands(
         """
         link set %1$s up
@@ -101,6 +110,20 @@ public final class VirtualNetwork {
         route add %2$s dev %1$s src %4$s
         """
             .formatted(getVethDevice(host), host.getAddress(), HOST_MAC_ADDRESS, ROUTER_ADDRESS));
+  }
+
+  /** Lets the TCP buffers of all hosts grow to 32 MiB, which links between regions need. */
+  public synchronized void enlargeBuffers() {
+    hasLargeBuffers = true;
+    hosts.forEach(VirtualNetwork::enlargeHostBuffers);
+  }
+
+  private static void enlargeHostBuffers(Host host) {
+    Commands.runWithInput("", createShellCommand(host, LARGE_BUFFER_SCRIPT));
+  }
+
+  private static List<String> createShellCommand(Host host, String script) {
+    return List.of("nsenter", "--net=" + host.namespaceFile(), "sh", "-c", script);
   }
 
   /** Removes the network stack of {@code host}. Its peers get neither a FIN nor an ICMP error. */

@@ -98,6 +98,7 @@ final class Testbed {
   void setRemoteRegion(Set<String> names, long roundTripNanos) {
     remoteNames = names;
     regionRoundTripNanos = roundTripNanos;
+    network.enlargeBuffers();
   }
 
   /** Cuts every link between these machines and the others, in place of the last such cut. */
