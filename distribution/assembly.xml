@@ -63,6 +63,14 @@
         <include>NOTICE</include>
         <include>docs/**</include>
         <include>journal/**</include>
+        <!-- The manual links to these. -->
+        <include>benchmark/src/main/resources/**/*.properties</include>
+        <include>distribution/client-project/pom.xml</include>
+        <include>distribution/client-project/src/**</include>
+        <include>examples/src/main/java/**</include>
+        <include>spec/*.md</include>
+        <include>spec/*.pml</include>
+        <include>workloads/**</include>
         <include>monitoring/alerts.yml</include>
         <include>monitoring/dashboard.json</include>
       </includes>
