@@ -6,6 +6,7 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 
 - [An attach above the last sequence suppressed acknowledgements](attach-ahead-suppresses-acks.md)
 - [A listener that blocks hangs its client (open)](blocked-listener-hangs-client.md)
+- [A follower took a new generation's first epoch for a past one](epoch-reached-too-early.md)
 - [A cancelled open fenced the next producer](cancelled-open-fences.md)
 - [A close left a new epoch open](close-leaves-epoch-open.md)
 - [The next writes of evicted producers were rejected](evicted-writes-rejected.md)

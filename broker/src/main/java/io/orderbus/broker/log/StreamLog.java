@@ -145,11 +145,6 @@ public final class StreamLog {
     return index < entries.getFirstIndex() || index > getLastIndex() ? null : entries.get(index);
   }
 
-  /** Returns whether {@code producerEpoch} is opened by a committed entry, or never will be. */
-  public boolean hasReachedEpoch(long producerEpoch) {
-    return producerEpoch <= producers.getEpochShifts().toEpoch(commitIndex);
-  }
-
   /** Returns the size of the entries from {@code firstIndex} to {@code lastIndex} in memory. */
   public long countCachedBytes(long firstIndex, long lastIndex) {
     long byteCount = 0;

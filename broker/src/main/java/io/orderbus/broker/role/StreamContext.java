@@ -25,6 +25,14 @@ public record StreamContext(
     return metadata.get();
   }
 
+  /** Returns whether {@code producerEpoch} is opened by a committed entry, or never will be. */
+  public boolean hasReachedEpoch(long producerEpoch) {
+    return log.getProducers()
+        .getEpochShifts()
+        .hasReachedEpoch(
+            producerEpoch, log.getCommitIndex(), getMetadata().getGenerationStartIndex());
+  }
+
   /** Returns an {@code EXPIRED} failure that names {@code cause} and the first retained offset. */
   public Failure createExpiryFailure(String cause) {
     StreamMetadata stream = getMetadata();

@@ -191,7 +191,7 @@ final class ProducerSession implements Producer.Observer {
   void update() {
     updateReadiness();
     // A follower can be behind the entry that opened the epoch.
-    if (search == null && log.hasReachedEpoch(producerEpoch)) {
+    if (search == null && stream.getContext().hasReachedEpoch(producerEpoch)) {
       var producerSearch = new ProducerSearch(log, getReader(), producerName);
       search = producerSearch;
       producerSearch.findRow(

@@ -26,7 +26,7 @@ public record EpochShifts(List<Shift> shifts) {
    * @param generationStartIndex the first index after the stream's last origin, if it has one
    */
   public long createEpoch(long index, long generationStartIndex, RandomGenerator random) {
-    if (!shifts.isEmpty() && shifts.get(shifts.size() - 1).startIndex >= generationStartIndex) {
+    if (hasShift(generationStartIndex)) {
       return toEpoch(index);
     }
     long producerEpoch = index + random.nextLong(MAX_AMOUNT);
@@ -44,8 +44,21 @@ public record EpochShifts(List<Shift> shifts) {
     return new EpochShifts(List.copyOf(extended));
   }
 
-  /** Returns the highest epoch that a log which ends at {@code lastIndex} can have opened. */
-  public long toEpoch(long lastIndex) {
+  /**
+   * Returns whether a log that ends at {@code lastIndex} has opened {@code producerEpoch}, or never
+   * will. Until a generation's first open, the previous shift says nothing about its epochs.
+   */
+  public boolean hasReachedEpoch(long producerEpoch, long lastIndex, long generationStartIndex) {
+    boolean awaitsShift = lastIndex + 1 >= generationStartIndex && !hasShift(generationStartIndex);
+    return producerEpoch <= (awaitsShift ? lastIndex : toEpoch(lastIndex));
+  }
+
+  private boolean hasShift(long generationStartIndex) {
+    return !shifts.isEmpty() && shifts.get(shifts.size() - 1).startIndex >= generationStartIndex;
+  }
+
+  /** Returns the epoch that the last shift gives the entry at {@code lastIndex}. */
+  private long toEpoch(long lastIndex) {
     return shifts.isEmpty() ? lastIndex : lastIndex + shifts.get(shifts.size() - 1).amount;
   }
 

@@ -156,6 +156,12 @@ public record StreamMetadata(
     return getOrigins().stream().map(origin -> origin.end().offset()).toList();
   }
 
+  /** Returns the first index after the last origin, or 0 if the stream has none. */
+  public long getGenerationStartIndex() {
+    List<Origin> origins = getOrigins();
+    return origins.isEmpty() ? 0 : origins.get(origins.size() - 1).getNextStart().index();
+  }
+
   public boolean isDeleting() {
     return findAttribute(StreamAttribute.Deleting.class).isPresent();
   }

@@ -30,8 +30,6 @@ import io.orderbus.protocol.message.Result.EndOffset;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.Result.ProducerInfo;
 import io.orderbus.protocol.message.SessionStart;
-import io.orderbus.protocol.metadata.Origin;
-import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
@@ -68,8 +66,7 @@ public final class CommandExecutor {
     this.featureLevel = () -> stream.broker().metadata().getFeatureLevel();
     this.log = stream.log();
     this.generation = stream.getMetadata().getGeneration();
-    List<Origin> origins = stream.getMetadata().getOrigins();
-    this.generationStartIndex = origins.isEmpty() ? 0 : origins.getLast().getNextStart().index();
+    this.generationStartIndex = stream.getMetadata().getGenerationStartIndex();
     this.random = stream.broker().eventLoop().getRandom();
     this.sequencer = sequencer;
     this.producers = new ProducerResolver(stream);

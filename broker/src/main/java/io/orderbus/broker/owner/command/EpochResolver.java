@@ -27,7 +27,7 @@ final class EpochResolver {
   }
 
   void checkEpoch(CheckEpoch query, Consumer<Result> callback) {
-    if (!stream.log().hasReachedEpoch(query.producerEpoch())) {
+    if (!stream.hasReachedEpoch(query.producerEpoch())) {
       callback.accept(
           new Failure(
               ErrorCode.INVALID_ARGUMENT,
