@@ -27,8 +27,13 @@ public final class SendWindow {
   private static final int MIN_BYTES = 64 << 10;
   private static final int INCREMENT_BYTES = 8 << 10;
 
-  /** This keeps a producer below the protocol's limit on unacknowledged batches. */
-  private static final int MAX_BYTES = 2 << 20;
+  /** Bounds how long a producer's backlog delays the others on its connections. */
+  private static final int BASE_BYTES = 2 << 20;
+
+  /** A fast producer's window holds the writes of this time, up to {@link #MAX_BYTES}. */
+  private static final long COVERED_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
+
+  private static final int MAX_BYTES = 8 << 20;
 
   private static final int MIN_SLOW_START_BYTES = 32 << 10;
 
@@ -44,7 +49,8 @@ public final class SendWindow {
 
   /** Returns whether another batch, of any length, may be sent. */
   public boolean hasCapacity() {
-    return sentBytes < Math.min(limitBytes, slowStartLimitBytes);
+    return sentBytes < Math.min(limitBytes, slowStartLimitBytes)
+        && sentBytes < Math.max(BASE_BYTES, commitRate * COVERED_NANOS);
   }
 
   /** Returns the length of the prefix of the unacknowledged batches that was sent. */
@@ -99,7 +105,7 @@ public final class SendWindow {
   }
 
   /**
-   * Doubles the limit of a slow start, which so ends within six ticks however slow the stream is.
+   * Doubles the limit of a slow start, which so ends within eight ticks however slow the stream is.
    * Returns whether one was in progress.
    */
   public boolean advanceSlowStart() {
