@@ -24,6 +24,9 @@ final class ReadAhead {
    */
   private static final int MAX_RANGE_COUNT = 9;
 
+  /** A tail reader must outrun its stream, while busy loops lengthen the round trip. */
+  private static final int MAX_TAIL_RANGE_COUNT = 24;
+
   /** Entries that stay unread for this long are discarded, so a stuck cursor holds no buffer. */
   private static final long UNREAD_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
@@ -124,7 +127,8 @@ final class ReadAhead {
   }
 
   private void extendWindow() {
-    maxRangeCount = Math.min(maxRangeCount + 1, MAX_RANGE_COUNT);
+    int limit = workClass == WorkClass.TAIL_FETCH ? MAX_TAIL_RANGE_COUNT : MAX_RANGE_COUNT;
+    maxRangeCount = Math.min(maxRangeCount + 1, limit);
     startReads();
   }
 

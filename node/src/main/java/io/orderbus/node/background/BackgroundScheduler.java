@@ -56,7 +56,8 @@ public final class BackgroundScheduler {
   /** Holds the credit of a late, large commit, in steps. */
   private static final int MAX_TAIL_CREDIT_STEPS = 32;
 
-  private static final int TAIL_CREDIT_STEPS_PER_ITERATION = 2;
+  /** The iterations of a saturated loop lengthen, so this limit leaves most of it to appends. */
+  private static final int TAIL_CREDIT_STEPS_PER_ITERATION = 6;
 
   private static final class WorkQueue {
     final WorkClass workClass;
@@ -179,14 +180,12 @@ public final class BackgroundScheduler {
   }
 
   /**
-   * Lets {@link WorkClass#TAIL_FETCH} run {@code byteCount} beyond its share of the rate, unless
-   * appends wait for the loop. The rate follows only this node's own appends and their delay, so it
-   * can be less than a reader needs to keep pace with its stream.
+   * Lets {@link WorkClass#TAIL_FETCH} run {@code byteCount} beyond its steps of each iteration. Those
+   * alone are less than a busy stream commits in a long iteration.
    */
   public void addTailCredit(long byteCount) {
     tailCreditBytes =
         Math.min(tailCreditBytes + byteCount, (long) MAX_TAIL_CREDIT_STEPS * burstBytes);
-    wakeUpFor(getQueue(WorkClass.TAIL_FETCH));
   }
 
   public boolean tryAcquireBuffer(WorkClass workClass) {
@@ -253,10 +252,7 @@ public final class BackgroundScheduler {
   }
 
   private void wakeUpFor(WorkQueue queue) {
-    if (queue.hasRunnableTask()
-        && (refillTimer == null
-            || queue.workClass.unpacedStepCount > 0
-            || canUseTailCredit(queue))) {
+    if (queue.hasRunnableTask() && (refillTimer == null || queue.workClass.unpacedStepCount > 0)) {
       if (!runRequested) {
         refillTokens();
       }
@@ -264,10 +260,12 @@ public final class BackgroundScheduler {
     }
   }
 
-  private boolean canUseTailCredit(WorkQueue queue) {
-    return queue.workClass == WorkClass.TAIL_FETCH
-        && tailCreditBytes > 0
-        && !eventLoop.hasUnreadRequests();
+  private void spendTailCredit() {
+    WorkQueue queue = getQueue(WorkClass.TAIL_FETCH);
+    long endBytes = Math.max(0, tailCreditBytes - (long) TAIL_CREDIT_STEPS_PER_ITERATION * burstBytes);
+    while (tailCreditBytes > endBytes && queue.hasRunnableTask()) {
+      tailCreditBytes -= queue.runTask();
+    }
   }
 
   private void requestRun() {
@@ -285,13 +283,8 @@ public final class BackgroundScheduler {
           && queue.hasRunnableTask()) {
         byteCount += queue.runTask();
       }
-      long endCreditBytes = tailCreditBytes - (long) TAIL_CREDIT_STEPS_PER_ITERATION * burstBytes;
-      while (canUseTailCredit(queue)
-          && tailCreditBytes > endCreditBytes
-          && queue.hasRunnableTask()) {
-        tailCreditBytes -= queue.runTask();
-      }
     }
+    spendTailCredit();
     refillTokens();
     WorkQueue next = findNextPacedQueue();
     for (; next != null && tokenBytes >= 0; next = findNextPacedQueue()) {

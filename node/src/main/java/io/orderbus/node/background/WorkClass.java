@@ -18,7 +18,7 @@ public enum WorkClass {
    * A reader that was near the tail, and has fallen behind the tail cache. It also gets {@linkplain
    * BackgroundScheduler#addTailCredit credit}.
    */
-  TAIL_FETCH(0, 4, 24),
+  TAIL_FETCH(2, 0, 48),
   /** Another reader that is not far behind the tail cache. */
   CATCH_UP(0, 4, 24),
   /** A reader that is far behind. However many replays run, they share this one weight. */

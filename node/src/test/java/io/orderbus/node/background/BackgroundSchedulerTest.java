@@ -97,7 +97,8 @@ final class BackgroundSchedulerTest {
 
     assertThat(scheduler.tryChargeBytes(STEP_BYTES)).isFalse();
     simulator.runFor(ofMillis(1));
-    assertThat(bytesByClass).containsOnlyKeys(WorkClass.SEARCH, WorkClass.TAIL_READ);
+    assertThat(bytesByClass)
+        .containsOnlyKeys(WorkClass.SEARCH, WorkClass.TAIL_READ, WorkClass.TAIL_FETCH);
     simulator.runFor(ofMillis(120));
     assertThat(bytesByClass).containsOnlyKeys(WorkClass.values());
   }

@@ -7,8 +7,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.orderbus.node.disk.SimulatedDisk;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.RecordingReader;
+import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
+import io.orderbus.transport.ReadLimits;
+import io.orderbus.transport.simulated.CpuCost;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
@@ -38,6 +41,29 @@ final class TailCreditTest {
       withExceptions = AssertionError.class)
   void catchesUpWhileReadsAreSlowToo() {
     verifyCatchUp(disk -> disk.setLatency(DISK_LATENCY_NANOS, DISK_LATENCY_NANOS));
+  }
+
+  /** Like a matcher with a backlog of outputs, the producer is always at the read limit. */
+  @Test
+  void catchesUpWhileAProducerFillsTheOwnersLoop() {
+    ServerHost owner = cluster.getOwner(stream);
+    RecordingReader reader = cluster.startClient(owner.getZone()).openReader(stream, 0);
+    owner.setCpuCost(new CpuCost(10, 2_000, 10_000, ReadLimits.DEFAULT_BYTES));
+    OverloadCluster.setRate(
+        load.producers.get(SimulatedCluster.ZONES.indexOf(owner.getZone())),
+        2 * STREAM_BYTES_PER_SECOND);
+    load.runForSeconds(1);
+    reader.setPollRate(ofHours(1), 1);
+    load.runForSeconds(2);
+
+    reader.pollWithoutLimit();
+
+    cluster.waitUntil(
+        "the reader reaches the tail",
+        ofSeconds(5),
+        () -> stream.getKnownEndOffset() - reader.getNextOffset() < RECORDS_PER_SECOND / 10);
+    WriteStatistics writes = WriteStatistics.of(load.producers);
+    assertThat(writes.rejectedCount() + writes.unknownCount()).as("%s", writes).isZero();
   }
 
   private void verifyCatchUp(Consumer<SimulatedDisk> slowdown) {
