@@ -87,3 +87,41 @@ These are single traced runs with TLS and emulated syncs. None was quiet, so the
 
 **Credit showed no gain there.** For 6 s after the overload, appends still waited unread at up to two thirds of the commits, and the hot stream's readers got 14 to 60 MB/s.
 The matchers' outputs kept the brokers at 1.3 to 1.6 times the peak meanwhile. The owner changes are not traced. `cold-replay` was not run.
+
+## The lag at twice the peak was a threshold effect
+
+**Problem.** On the benchmark machine, `double-peak.yaml` had a read p99 of 10.7 to 16.6 s on 5a7a8a68, against 0.2 to 0.3 s on 1573fadb. A bisection found no single commit. It also showed that 1573fadb had an output p99 of 8.9 s.
+
+| Build | Steal, cores | Read p99, s |
+|---|---|---|
+| 1573fadb | 0.63 | 0.31 |
+| 290f972a, before the tail readers' class | 0.24 | 13.0 |
+| 4cc1dc2c, with it | 0.03 | 5.3 |
+| c4cf0598, before the two passes | 0.7 | 15.6 |
+| 6a5989f0, after them | 0.11 | 15.3 |
+| 5a7a8a68 | 2.06 | 14.6 |
+| 5a7a8a68 without the [drain of slow brokers](slow-broker.md) | 1.49 | 11.1 |
+
+So each of my suspects was wrong. A trace of every subscription, reader, producer and loop showed this sequence:
+
+1. The cache holds 0.75 s of the hot stream. In the first seconds, the clients compile and share 3 cores, so its readers fall 0.7 to 1.3 s behind. Whether they leave the cache is chance.
+2. The hot matcher then has a backlog of outputs, and keeps its connection at the broker's read limit. `hasUnreadRequests` was true for up to 70% of the owner's time.
+3. That withheld the tail credit, and cut the background rate to an eighth. The reader had credit, a free connection and fetched entries, and got 0.4 to 0.9 times its stream's rate.
+
+The matcher's own window was a second limit: it stayed at 2 MiB for most of a run, with up to 21 MB queued. That carries 85 MB/s only below a latency of 25 ms. The window now holds 60 ms of commits, up to 8 MiB.
+
+The cells below are from `PeakCluster`. *Replays* is `TailReaderTest.overtakesReplaysAndDelaysNoAppend`, whose limit is 20 ms. *Lag* is that of the owner's reader at 2.3 times the peak, in records, 3 s after a pause of 2 s. No variant refused an append.
+
+| A tail reader behind the cache gets, in each iteration | Replays: longest append, ms | Lag | All readers at twice the peak: catch-up, s |
+|---|---|---|---|
+| Credit for up to 2 steps of 128 KiB unless appends are unread, and weight 4 (before) | Under 20 | 5,085 | 3.2 |
+| 4 steps, and no credit | Under 20 | 4,092 | |
+| 6 steps | 23 | 3,189 | |
+| 8 steps | 27 | | 2.7 |
+| **2 steps, and credit for up to 6 more** | Under 20 | 2,928 | 2.8 |
+
+A fixed number of steps is too many for a short iteration, or too few for a long one. The bound of 8 steps is what protects appends, since a saturated loop has few iterations. A tail reader also reads up to 24 ranges ahead instead of 9; that is not measured alone.
+`TailCreditTest.catchesUpWhileAProducerFillsTheOwnersLoop` had not caught up after 5 s before, and now needs 2.9 s.
+
+One quiet run on the benchmark machine had the variant with 8 steps, and the larger window. It rejected nothing, and had an ack p99 of 91 ms and a **read p99 of 0.68 s**, or 0.25 s from the fifth second on.
+No reader left the cache in that run, so it does not show the return. **The output p99 was still 12.4 s.** The hot owner had 200 to 300 iterations a second, and each reads 256 KiB from the matcher: 50 to 75 MB/s of the 85 that it needs.

@@ -180,8 +180,8 @@ public final class BackgroundScheduler {
   }
 
   /**
-   * Lets {@link WorkClass#TAIL_FETCH} run {@code byteCount} beyond its steps of each iteration. Those
-   * alone are less than a busy stream commits in a long iteration.
+   * Lets {@link WorkClass#TAIL_FETCH} run {@code byteCount} beyond its steps of each iteration.
+   * Those alone are less than a busy stream commits in a long iteration.
    */
   public void addTailCredit(long byteCount) {
     tailCreditBytes =
@@ -262,7 +262,8 @@ public final class BackgroundScheduler {
 
   private void spendTailCredit() {
     WorkQueue queue = getQueue(WorkClass.TAIL_FETCH);
-    long endBytes = Math.max(0, tailCreditBytes - (long) TAIL_CREDIT_STEPS_PER_ITERATION * burstBytes);
+    long endBytes =
+        Math.max(0, tailCreditBytes - (long) TAIL_CREDIT_STEPS_PER_ITERATION * burstBytes);
     while (tailCreditBytes > endBytes && queue.hasRunnableTask()) {
       tailCreditBytes -= queue.runTask();
     }
