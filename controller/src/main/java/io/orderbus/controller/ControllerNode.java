@@ -228,6 +228,11 @@ public final class ControllerNode implements Node {
     return consensus.isLeader();
   }
 
+  /** See {@link OwnershipPlanner#isClusterRestarting}. */
+  public boolean isClusterRestarting() {
+    return planner.isClusterRestarting();
+  }
+
   /**
    * Asks the connected brokers and targets for their statistics.
    *

@@ -44,6 +44,20 @@ class MassTakeoverTest {
   }
 
   @Test
+  void spreadsStreamsOfBrokersThatStoppedOneAfterTheOther() {
+    for (String brokerId : BROKER_IDS) {
+      cluster.killProcess(brokerId);
+      cluster.runMillis(1000);
+    }
+    BROKER_IDS.forEach(cluster::startNode);
+
+    cluster.runMillis(2000);
+
+    assertThat(cluster.getMetadata().getStreams().stream().map(StreamMetadata::ownerId).distinct())
+        .containsExactlyInAnyOrderElementsOf(BROKER_IDS);
+  }
+
+  @Test
   void assignsShareOfBrokerThatDoesNotRestart() {
     BROKER_IDS.forEach(cluster::killProcess);
     cluster.runMillis(300);

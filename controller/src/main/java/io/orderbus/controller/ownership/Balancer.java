@@ -40,6 +40,7 @@ final class Balancer {
   private final StreamRates rates;
   private final StreamCursor preferredZoneCursor = new StreamCursor();
   private long failoverEndNanos;
+  private long restartEndNanos;
   private long nextReliefNanos;
   private long nextRoundNanos;
   private long lastBalancedNanos;
@@ -59,6 +60,23 @@ final class Balancer {
   void handleFailover(long nowNanos) {
     failoverEndNanos = nowNanos + BrokerStability.MIN_HOLD_DOWN_NANOS;
     remainingMoveCount = 0;
+  }
+
+  /**
+   * Keeps the placement from before a restart of all brokers. At first the rates are unknown, then
+   * they include the clients' backlogs, and every broker is slow until it has compiled its code.
+   */
+  void handleRestoredOwner(long nowNanos) {
+    if (!keepsRestoredOwners(nowNanos)) {
+      // A new leader has taken the metadata that it loaded for a failover.
+      failoverEndNanos = nowNanos;
+    }
+    restartEndNanos = nowNanos + BrokerStability.MIN_HOLD_DOWN_NANOS;
+    remainingMoveCount = 0;
+  }
+
+  boolean keepsRestoredOwners(long nowNanos) {
+    return nowNanos < restartEndNanos;
   }
 
   /** Starts the delays after a change of owner that may have been a failover or a move. */
@@ -91,7 +109,7 @@ final class Balancer {
     boolean isStarting = stability.isStarting();
     if (!round.getAssignments().isEmpty()
         || nowNanos < nextRoundNanos
-        || (nowNanos < failoverEndNanos && !isStarting)) {
+        || (nowNanos < failoverEndNanos ? !isStarting : keepsRestoredOwners(nowNanos))) {
       return;
     }
     nextRoundNanos = nowNanos + (isStarting ? STARTUP_ROUND_INTERVAL_NANOS : ROUND_INTERVAL_NANOS);
@@ -113,7 +131,7 @@ final class Balancer {
     }
     nextReliefNanos = nowNanos + RELIEF_INTERVAL_NANOS;
     if (nowNanos < failoverEndNanos
-        || !new MovePolicy(metadata, round, stability).areAllBrokersStable()) {
+        || (!keepsRestoredOwners(nowNanos) && !new MovePolicy(metadata, round, stability).areAllBrokersStable())) {
       new MoveSearch(round, new SaturationRelief(round, stability, rates), STOP_TOLERANCE)
           .addMoves(getMaxMoveCount(round), "its owner is saturated");
     }

@@ -15,6 +15,7 @@ import io.orderbus.protocol.metadata.StreamMetadata;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -114,6 +115,11 @@ public final class OwnershipPlanner {
     return health.getHealthyBrokers().stream()
         .filter(uploads::isSuspect)
         .anyMatch(broker -> !streams.getOwnedStreams(broker).entriesById.isEmpty());
+  }
+
+  /** Returns whether the cluster has streams, and recently had no broker for them. */
+  public boolean isClusterRestarting() {
+    return stability.isStarting() && !metadata.getStreams().isEmpty();
   }
 
   /** Forgets the grace periods, which run only while this controller is the leader. */
@@ -253,6 +259,7 @@ public final class OwnershipPlanner {
 
   private void assignOwnerlessStreams(AssignmentRound round, OwnerSelector selector) {
     double startupShare = computeStartupShare();
+    boolean restoresOwners = stability.isStarting() && (balancer.keepsRestoredOwners(nowNanos) || wasEachBrokerAnOwner());
     ownerlessCursor.visitNextPart(
         round,
         this::listOwnerlessStreamIds,
@@ -261,12 +268,51 @@ public final class OwnershipPlanner {
           if (entry == null || round.findUpOwner(entry.stream).isPresent()) {
             return;
           }
+          boolean precedesStartup = stability.precedesStartup(entry.stream.ownerBootId());
+          if (precedesStartup && restoresOwners && tryRestoreOwner(round, entry)) {
+            return;
+          }
           Predicate<NodeHealth> filter =
-              stability.precedesStartup(entry.stream.ownerBootId())
+              precedesStartup
                   ? broker -> round.getLoads().getOwnedWeight(broker) < startupShare
                   : _ -> true;
           replaceOwner(round, selector, entry, filter, "it has no running owner");
         });
+  }
+
+  /**
+   * Assigns a stream from before a restart to the new run of its owner, or waits a moment for that.
+   * The rates of the streams may be unknown now, and the previous placement was made with them.
+   *
+   * @return false if another broker must take the stream
+   */
+  private boolean tryRestoreOwner(AssignmentRound round, StreamIndex.Entry entry) {
+    NodeHealth owner =
+        health
+            .findNode(entry.stream.ownerId())
+            .filter(round.getCandidates(entry.stream)::contains)
+            .filter(broker -> !stability.sharesZoneWithFailedPath(broker))
+            .orElse(null);
+    if (owner == null) {
+      return isInStartupDelay() && listExpectedBrokerIds().contains(entry.stream.ownerId());
+    }
+    round.assignOwner(entry, owner, "its owner has restarted");
+    balancer.handleRestoredOwner(nowNanos);
+    return true;
+  }
+
+  /** Brokers that stop one after the other leave all streams to the last ones. */
+  private boolean wasEachBrokerAnOwner() {
+    Set<String> ownerIds = new HashSet<>();
+    streams.getStreamsByRun().keySet().stream().filter(run -> stability.precedesStartup(run.bootId())).forEach(run -> ownerIds.add(run.brokerId()));
+    return ownerIds.containsAll(listExpectedBrokerIds());
+  }
+
+  private List<String> listExpectedBrokerIds() {
+    return metadata.getNodes().stream()
+        .filter(node -> node.info().role() == Role.BROKER && node.mode() != NodeMode.DRAINED)
+        .map(node -> node.info().nodeId())
+        .toList();
   }
 
   /**
@@ -277,10 +323,7 @@ public final class OwnershipPlanner {
     if (!isInStartupDelay()) {
       return Double.POSITIVE_INFINITY;
     }
-    long expectedCount =
-        metadata.getNodes().stream()
-            .filter(node -> node.info().role() == Role.BROKER && node.mode() != NodeMode.DRAINED)
-            .count();
+    int expectedCount = listExpectedBrokerIds().size();
     return expectedCount > health.getHealthyBrokers().size()
         ? streams.getTotalWeight() / expectedCount
         : Double.POSITIVE_INFINITY;
