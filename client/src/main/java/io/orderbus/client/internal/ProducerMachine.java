@@ -471,6 +471,10 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
       rejectBacklogIfDue(
           2 * latencyNanos, sender.findSuspensionCause().orElse(RejectReason.OVERLOADED));
     }
+    // After an outage, all producers send their backlogs at once, to servers that may be cold.
+    if (epochEndCause == RejectReason.UNAVAILABLE) {
+      rejectBacklogIfDue(writeTimeoutNanos * 7 / 8, RejectReason.UNAVAILABLE);
+    }
     reopenPending = false;
     beginEpoch(toPosition(info));
     advanceClose();
