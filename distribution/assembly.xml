@@ -79,6 +79,7 @@
       <directory>../scripts</directory>
       <outputDirectory>libexec</outputDirectory>
       <includes>
+        <include>archive-classes.sh</include>
         <include>find-jdk.sh</include>
         <include>jvm-flags.sh</include>
         <include>reserve-descriptors.sh</include>

@@ -1,5 +1,6 @@
 # shellcheck shell=bash
 # Sourced by ./orderbus and by the distribution's launcher. Sets jvm_flags for the command in $1.
+# The launcher sets class_archive to the file of archive-classes.sh.
 
 jvm_flags=(
   --enable-native-access=ALL-UNNAMED
@@ -13,6 +14,11 @@ jvm_flags=(
 # By default the JVM sizes these pools for all cores. A burst of cold reads or compilation then
 # starves the event loop for longer than failure_timeout; see journal/latency.md.
 server_flags=(-XX:+UseZGC -XX:CICompilerCount=2 -XX:ConcGCThreads=1 -Djdk.virtualThreadScheduler.parallelism=2)
+# Compact headers save cache misses; see journal/loop-cost.md. With one layout, all roles can use one class data archive.
+server_flags+=(-XX:+UseCompactObjectHeaders)
+if [[ -f ${class_archive:-} ]]; then
+  server_flags+=("-XX:SharedArchiveFile=$class_archive" -XX:+VerifySharedSpaces)
+fi
 # A server's crash needs its report, and exit code 3 has no other meaning for a server.
 server_flags+=(-XX:-CrashOnOutOfMemoryError -XX:+ExitOnOutOfMemoryError -XX:-SuppressFatalErrorMessage)
 # A page fault can stall the event loop, so the heap that is normally used is resident from the start.
@@ -20,15 +26,14 @@ resident_heap_flags=(-XX:+AlwaysPreTouch -XX:-ZUncommit)
 # A loop spends much of its time on cache and TLB misses; see journal/loop-cost.md. The JVM would warn that it
 # cannot put ZGC's heap in huge pages, which the server then does itself.
 if [[ ${1:-} =~ ^(broker|storage)$ ]]; then
-  jvm_flags+=(-XX:+UseCompactObjectHeaders)
   if [[ -r /sys/kernel/mm/transparent_hugepage/enabled ]]; then
     jvm_flags+=(-XX:+UseTransparentHugePages -Xlog:pagesize=off:stderr)
   fi
   # malloc requests huge pages only for a separate mapping.
   export GLIBC_TUNABLES=glibc.malloc.hugetlb=1:glibc.malloc.mmap_threshold=2097152${GLIBC_TUNABLES:+:$GLIBC_TUNABLES}
 fi
-# The warm-up waits for C2, so it gets a second thread, which exists only while the queue is long.
-compiler_flags=(-XX:CICompilerCount=3)
+# The warm-up waits for C2, so it gets a second thread. Both exist from the start, at which the server lowers their priority.
+compiler_flags=(-XX:CICompilerCount=3 -XX:-UseDynamicNumberOfCompilerThreads)
 # cluster check compares cache_size with its own limit, so it gets that of a broker.
 broker_memory_flag=-XX:MaxDirectMemorySize=8g
 case ${1:-} in

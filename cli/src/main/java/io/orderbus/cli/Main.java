@@ -43,6 +43,7 @@ import picocli.CommandLine.ScopeType;
     description = "A strictly ordered, durable order bus.",
     versionProvider = Main.VersionProvider.class,
     footer = {
+      "  archive-classes  Make servers start faster. Run it after installing.",
       "  kafka       Serve the streams to Kafka clients.",
       "  demo        Run the main job through a failure (source checkout only).",
       "  workload    Run a workload file on the test rig (source checkout only).",

@@ -37,7 +37,7 @@ public final class BrokerCommand extends ServerCommand {
     var objectStore =
         CompletableFuture.supplyAsync(() -> new S3ObjectStore(config.objectStore(), loop));
     loop.execute(() -> loop.reserveMemory(config.broker().getExpectedBufferBytes()));
-    return (network, security) -> {
+    return (network, security) -> () -> {
       Thread.ofPlatform()
           .name("download-reserve")
           .daemon()

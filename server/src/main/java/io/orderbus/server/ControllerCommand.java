@@ -24,7 +24,7 @@ public final class ControllerCommand extends ServerCommand {
         Role.CONTROLLER,
         config.node(),
         DIRECT_BYTES,
-        loop -> (network, _) -> ControllerNode.start(config, loop, network, new LocalDisk()));
+        loop -> (network, _) -> () -> ControllerNode.start(config, loop, network, new LocalDisk()));
   }
 
   @Override

@@ -21,6 +21,7 @@ import io.orderbus.server.process.HugePages;
 import io.orderbus.server.process.Logging;
 import io.orderbus.server.process.SoftHeapLimit;
 import io.orderbus.server.security.NodeSecurity;
+import io.orderbus.server.warmup.CompilerExclusions;
 import io.orderbus.server.warmup.OutageWatch;
 import io.orderbus.server.warmup.WarmUp;
 import io.orderbus.server.warmup.WarmUpSchedule;
@@ -37,6 +38,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -48,9 +50,10 @@ import picocli.CommandLine.Option;
 
 /** Runs one node until a signal or a fatal error ends the process. */
 abstract class ServerCommand implements Callable<Void> {
-  /** Starts a node, on its event loop. */
+  /** Starts a node in two steps, both on its event loop. */
   interface NodeStarter {
-    Node startNode(Network network, NodeSecurity security);
+    /** Does what may overlap the warm-up, and returns the step that joins the cluster. */
+    Supplier<? extends Node> openNode(Network network, NodeSecurity security);
   }
 
   private static final Logger LOG = LoggerFactory.getLogger(ServerCommand.class);
@@ -96,7 +99,7 @@ abstract class ServerCommand implements Callable<Void> {
               + " are fast. Default: true with more than 4 cores.")
   boolean warmUpEnabled = HAS_SPARE_CORES;
 
-  private static void deriveCodecs() {
+  static void deriveCodecs() {
     for (int version = WireVersions.CURRENT.max();
         version >= WireVersions.CURRENT.min();
         version--) {
@@ -114,6 +117,9 @@ abstract class ServerCommand implements Callable<Void> {
   Void runNode(
       Role role, NodeConfig config, long directBytes, Function<EventLoop, NodeStarter> preparation)
       throws IOException, InterruptedException {
+    CompletableFuture<Optional<SchedulerCalls>> schedulerCalls =
+        CompletableFuture.supplyAsync(
+            () -> prepareCompilers(role), Thread.ofPlatform().name("compiler-setup").daemon()::start);
     HostMemory.checkProcess(config.nodeId(), directBytes, warmUpEnabled);
     Logging.enableServerEvents();
     SoftHeapLimit.followLiveHeap();
@@ -134,14 +140,15 @@ abstract class ServerCommand implements Callable<Void> {
             List.of(configFile),
             new ControllerAddressLoader(config.controllers().keySet(), this::readNodeConfig));
     Optional<ThreadScheduling> scheduling =
-        SchedulerCalls.find()
+        schedulerCalls.join()
             .map(
                 calls ->
                     new ThreadScheduling(
                         calls, role, runtime.invokeOnEachThread(calls::getCurrentThreadId)));
     Network network = security.createNetwork(runtime, config.getIdleTimeout());
-    Supplier<Node> starter =
-        () -> runtime.invokeAndWait(() -> nodeStarter.startNode(network, security));
+    CompletableFuture<Supplier<? extends Node>> opened =
+        CompletableFuture.supplyAsync(() -> nodeStarter.openNode(network, security), loop::execute);
+    Supplier<Node> starter = () -> runtime.invokeAndWait(() -> opened.join().get());
     Optional<MonitoringServer> httpPort = startHttpPort(role, security, starter);
     Optional<ProbeServer> probePort =
         Optional.ofNullable(probeAddress).map(Address::parse).map(ProbeServer::start);
@@ -151,9 +158,7 @@ abstract class ServerCommand implements Callable<Void> {
             WarmUpSchedule.Timing.DEFAULT,
             cancellation -> startWarmUp(warmUpOptions, cancellation, scheduling));
     if (warmUpEnabled && role != Role.CONTROLLER) {
-      OutageWatch watch = runtime.invokeAndWait(() -> new OutageWatch(role, config, loop, network));
-      warmUp.runBeforeJoining(watch.getFirstReport(), watch.getOutage());
-      loop.execute(watch::cancel);
+      waitUntilJoin(role, config, security, warmUp, opened);
     }
     Node node = starter.get();
     security.attachNode(loop, node);
@@ -163,7 +168,8 @@ abstract class ServerCommand implements Callable<Void> {
                 () -> runtime.invokeAndWait(node::findReadinessProblem).isEmpty(),
                 () ->
                     runtime.invokeAndWait(
-                        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime))
+                        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime),
+                () -> node instanceof ControllerNode controller && runtime.invokeAndWait(controller::isClusterRestarting))
             : CompletableFuture.completedFuture(null);
     // A controller has no traffic to prepare for, so only its first failover needs the warm-up.
     CompletableFuture<?> prepared =
@@ -204,6 +210,33 @@ abstract class ServerCommand implements Callable<Void> {
 
   /** Reads the configuration file again. */
   abstract NodeConfig readNodeConfig();
+
+  private static Optional<SchedulerCalls> prepareCompilers(Role role) {
+    Optional<SchedulerCalls> calls = SchedulerCalls.find();
+    // A controller has no C2.
+    if (role != Role.CONTROLLER) {
+      calls.ifPresent(ThreadScheduling::prepareStart);
+      CompilerExclusions.excludeUnusedCode(role);
+    }
+    return calls;
+  }
+
+  /**
+   * Warms up unless the cluster needs the node, or {@code opened} fails. The node's own loop may be
+   * scanning the WAL meanwhile, so the watch has another.
+   */
+  private static void waitUntilJoin(
+      Role role, NodeConfig config, NodeSecurity security, WarmUpSchedule warmUp, CompletableFuture<?> opened) {
+    try (var runtime = NettyRuntime.start("outage-watch", ServerCommand::haltOnFailure)) {
+      Network network = security.createNetwork(runtime, config.getIdleTimeout());
+      OutageWatch watch =
+          runtime.invokeAndWait(() -> new OutageWatch(role, config, runtime.getEventLoop(), network));
+      var _ = opened.whenComplete((_, failure) -> Optional.ofNullable(failure).ifPresent(watch.getOutage()::completeExceptionally));
+      warmUp.runBeforeJoining(watch.getFirstReport(), watch.getOutage());
+    } catch (CompletionException e) {
+      throw e.getCause() instanceof RuntimeException cause ? cause : e;
+    }
+  }
 
   /**
    * Opens the HTTP port first, so that the warm-up or a long recovery of the WAL does not look like

@@ -29,7 +29,7 @@ public final class StorageCommand extends ServerCommand {
         DIRECT_BYTES,
         loop -> {
           loop.execute(() -> loop.reserveMemory(RESERVED_BYTES));
-          return (network, _) -> StorageNode.start(config, loop, network, new LocalDisk());
+          return (network, _) -> StorageNode.open(config, loop, network, new LocalDisk());
         });
   }
 

@@ -24,6 +24,7 @@ import java.util.regex.Pattern;
  */
 final class ThreadScheduling {
   private static final Pattern COMPILER_NAMES = Pattern.compile("C[12] Compiler.*");
+  private static final Pattern OPTIMIZING_COMPILER_NAMES = Pattern.compile("C2 Compiler.*");
 
   /** The threads of the object transfers, and of long disk reads. */
   private static final Pattern TRANSFER_NAMES =
@@ -90,8 +91,20 @@ final class ThreadScheduling {
    */
   void prepareWarmUpThread() {
     scheduler.setPriority(scheduler.getCurrentThreadId(), COMPILER_NICE_VALUE, 0);
+    lowerPriorities(scheduler, COMPILER_NAMES);
+  }
+
+  /**
+   * Lowers the priority of C2. In the first seconds it takes a quarter of the CPU time, mostly for
+   * code that has by then done its work, and the servers of a host start together.
+   */
+  static void prepareStart(SchedulerCalls scheduler) {
+    lowerPriorities(scheduler, OPTIMIZING_COMPILER_NAMES);
+  }
+
+  private static void lowerPriorities(SchedulerCalls scheduler, Pattern compilerNames) {
     listThreadIds().stream()
-        .filter(threadId -> COMPILER_NAMES.matcher(readName(threadId)).matches())
+        .filter(threadId -> compilerNames.matcher(readName(threadId)).matches())
         .forEach(id -> scheduler.setPriority(Integer.parseInt(id), COMPILER_NICE_VALUE, 0));
   }
 
@@ -111,11 +124,12 @@ final class ThreadScheduling {
   private void updateThread(String threadId) {
     int id = Integer.parseInt(threadId);
     String name = readName(threadId);
-    boolean isCompiler = COMPILER_NAMES.matcher(name).matches();
-    boolean isBackground = isCompiler || TRANSFER_NAMES.matcher(name).matches();
-    if (isBackground) {
-      scheduler.setPriority(id, isCompiler ? COMPILER_NICE_VALUE : TRANSFER_NICE_VALUE, 0);
-    } else {
+    boolean isTransfer = TRANSFER_NAMES.matcher(name).matches();
+    boolean isBackground = isTransfer || COMPILER_NAMES.matcher(name).matches();
+    // Only a warm-up lowers C1's priority. Without one, the loop interprets what waits for C1.
+    if (isTransfer || OPTIMIZING_COMPILER_NAMES.matcher(name).matches()) {
+      scheduler.setPriority(id, isTransfer ? TRANSFER_NICE_VALUE : COMPILER_NICE_VALUE, 0);
+    } else if (!isBackground) {
       scheduler.setPriority(
           id, MIN_NICE_VALUE, name.startsWith(COLLECTOR_NAME_PREFIX) ? 0 : SHORT_SLICE_NANOS);
     }

@@ -39,7 +39,7 @@ class ThreadSchedulingTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"scrub, 5", "C2 CompilerThread0, 10"})
+  @CsvSource({"scrub, 5", "C2 CompilerThread0, 10", "C1 CompilerThread0, 0"})
   void lowersPriorityOfBackgroundThreadAndTakesOneCore(String threadName, int niceValue)
       throws Exception {
     int coreCount = readScheduling().coreCount();

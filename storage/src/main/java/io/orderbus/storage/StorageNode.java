@@ -41,6 +41,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -93,18 +94,24 @@ public final class StorageNode implements Node, AutoCloseable {
     this.rejoin = new ZoneRejoin(metadata, info.zone());
   }
 
-  /**
-   * Opens or formats the directories, and starts to serve. Call it on {@code eventLoop}, which it
-   * blocks while it creates or scans the WAL.
-   *
-   * @throws UncheckedIOException with a message for the operator, if a directory or the listen
-   *     address cannot be used
-   */
+  /** Runs both steps of {@link #open} at once. */
   public static StorageNode start(
       StorageConfig config, EventLoop eventLoop, Network network, Disk disk) {
-    SegmentStore store;
+    return open(config, eventLoop, network, disk).get();
+  }
+
+  /**
+   * Opens or formats the directories, and returns the step that starts to serve. Call both on
+   * {@code eventLoop}, which this blocks while it creates or scans the WAL.
+   *
+   * @throws UncheckedIOException with a message for the operator, if a directory cannot be used.
+   *     The step throws it for the listen address.
+   */
+  public static Supplier<StorageNode> open(
+      StorageConfig config, EventLoop eventLoop, Network network, Disk disk) {
     try {
-      store = SegmentStore.open(config, eventLoop, disk);
+      SegmentStore store = SegmentStore.open(config, eventLoop, disk);
+      return () -> serveStore(config, eventLoop, network, disk, store);
     } catch (IOException e) {
       // The message of a FileSystemException is often only a path.
       String cause = e instanceof FileSystemException ? e.toString() : e.getMessage();
@@ -115,6 +122,10 @@ public final class StorageNode implements Node, AutoCloseable {
           "cannot open data_directory=%s: %s".formatted(config.dataDirectory(), e.getMessage()),
           new IOException(e));
     }
+  }
+
+  private static StorageNode serveStore(
+      StorageConfig config, EventLoop eventLoop, Network network, Disk disk, SegmentStore store) {
     try {
       var peers =
           new IncarnationCheckingNetwork(

@@ -14,10 +14,11 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Leaves to C1, for the rest of the process, the code that is hot only in the warm-up. C2's time is
- * what limits the warm-up, and it would spend half of it on that code; see journal/warm-up.md.
+ * Leaves to C1, for the rest of the process, the code that is hot only in the start or in the
+ * warm-up. C2's time limits both the warm-up and a server that joins without one, and it would
+ * spend half of it on that code; see journal/warm-up.md.
  */
-final class CompilerExclusions {
+public final class CompilerExclusions {
   private static final Logger LOG = LoggerFactory.getLogger(CompilerExclusions.class);
 
   private static final List<String> COMMON_PREFIXES =
@@ -41,7 +42,7 @@ final class CompilerExclusions {
   private CompilerExclusions() {}
 
   /** Has no effect on a JVM without HotSpot's compiler directives. */
-  static void excludeUnusedCode(Role role) throws IOException {
+  public static void excludeUnusedCode(Role role) {
     List<String> prefixes = new ArrayList<>(COMMON_PREFIXES);
     prefixes.addAll(
         role == Role.BROKER
@@ -57,8 +58,8 @@ final class CompilerExclusions {
               "compilerDirectivesAdd",
               new Object[] {new String[] {'"' + file.toString() + '"'}},
               new String[] {String[].class.getName()});
-    } catch (JMException e) {
-      LOG.warn("cannot add compiler directives, so the warm-up will compile less", e);
+    } catch (IOException | JMException e) {
+      LOG.warn("cannot add compiler directives, so compilation will take longer", e);
     }
   }
 }

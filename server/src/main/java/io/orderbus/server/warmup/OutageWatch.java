@@ -9,7 +9,6 @@ import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Role;
-import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
 import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.IncarnationCheckingNetwork;
@@ -24,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * prolong an outage. It polls the leader for the {@link OutageDetector}. Of thousands of streams,
  * it sees a sample. Confined to the event loop.
  */
-public final class OutageWatch implements Cancellable {
+public final class OutageWatch {
   private final ClusterMetadata metadata = new ClusterMetadata();
   private final NodeConfig config;
   private final EventLoop eventLoop;
@@ -32,9 +31,8 @@ public final class OutageWatch implements Cancellable {
   private final CompletableFuture<Void> firstReport = new CompletableFuture<>();
   private final CompletableFuture<Void> outage = new CompletableFuture<>();
   private final Map<String, Link> linksById = new TreeMap<>();
-  private final Cancellable pollTimer;
 
-  /** Polls the controllers until it is cancelled. */
+  /** Polls the controllers until {@code eventLoop} stops. */
   public OutageWatch(Role role, NodeConfig config, EventLoop eventLoop, Network network) {
     this.config = config;
     this.eventLoop = eventLoop;
@@ -52,8 +50,7 @@ public final class OutageWatch implements Cancellable {
                         address,
                         new ExpectedPeer(Role.CONTROLLER, id),
                         new ConnectListener())));
-    this.pollTimer =
-        eventLoop.scheduleRepeating(config.failureTimeout().toNanos(), this::requestReports);
+    eventLoop.scheduleRepeating(config.failureTimeout().toNanos(), this::requestReports);
   }
 
   /** Completes with the leader's first report, and after {@link #getOutage} if that shows one. */
@@ -63,12 +60,6 @@ public final class OutageWatch implements Cancellable {
 
   public CompletableFuture<Void> getOutage() {
     return outage;
-  }
-
-  @Override
-  public void cancel() {
-    pollTimer.cancel();
-    linksById.values().forEach(Link::close);
   }
 
   private void requestReports() {

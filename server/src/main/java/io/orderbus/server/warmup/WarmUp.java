@@ -62,13 +62,9 @@ public final class WarmUp {
   public static void runAndLog(Options options, CompletableFuture<?> cancellation) {
     LOG.info("warming up");
     long startNanos = System.nanoTime();
-    CompletableFuture<?> failure =
-        new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
+    CompletableFuture<?> failure = createTimeout();
     var _ = cancellation.thenRun(() -> failure.cancel(false));
     try {
-      if (options.role != Role.CONTROLLER) {
-        CompilerExclusions.excludeUnusedCode(options.role);
-      }
       Summary summary = run(options, COMPILATION_TIMEOUT, failure);
       LOG.info(
           "warmed up in {} ms: record_count={}, compilation_settled={}",
@@ -80,6 +76,15 @@ public final class WarmUp {
         LOG.warn("the warm-up failed, so the first peak and the first failover may be slower", e);
       }
     }
+  }
+
+  /** Runs each step once, and does not wait for the compilers. Throws if a step fails. */
+  public static void runWithoutCompiling(Options options) throws IOException {
+    run(options, Duration.ZERO, createTimeout());
+  }
+
+  private static CompletableFuture<?> createTimeout() {
+    return new CompletableFuture<>().orTimeout(TIMEOUT.toSeconds(), TimeUnit.SECONDS);
   }
 
   /** Throws once {@code failure} has failed. An error that ends a node's loop fails it too. */

@@ -56,7 +56,7 @@ public final class WarmUpSchedule {
    *
    * @param report completes with the leader's first report
    * @param outage completes when the cluster needs the node; before {@code report}, if that shows
-   *     it
+   *     it. If it fails, so does this call.
    */
   public void runBeforeJoining(CompletableFuture<?> report, CompletableFuture<?> outage) {
     CompletableFuture.anyOf(report, outage)
@@ -68,23 +68,25 @@ public final class WarmUpSchedule {
       warmedUp = !outage.isDone();
     }
     if (!warmedUp) {
+      outage.join();
       LOG.info("joining before the warm-up, because the cluster needs this node");
     }
   }
 
   /**
-   * Runs the warm-up later, unless it has run or the node is then under load. Returns its end.
+   * Runs the warm-up later, unless it has run, and only while the node is not under load. Returns its end.
    *
    * @param loopCpuNanos gives the total CPU time of the node's event loop
+   * @param isClusterRestarting whether the servers beside this node are serving with cold code
    */
   public CompletableFuture<?> runAfterJoining(
-      BooleanSupplier isNodeReady, LongSupplier loopCpuNanos) {
+      BooleanSupplier isNodeReady, LongSupplier loopCpuNanos, BooleanSupplier isClusterRestarting) {
     return warmedUp
         ? firstAttempt
         : firstAttempt.thenRunAsync(
             () -> {
               waitUntilReady(isNodeReady);
-              runUnlessLoaded(loopCpuNanos);
+              runUnlessLoaded(loopCpuNanos, isClusterRestarting);
             },
             Thread.ofPlatform().name("warm-up-delay").daemon()::start);
   }
@@ -96,15 +98,35 @@ public final class WarmUpSchedule {
     }
   }
 
-  private void runUnlessLoaded(LongSupplier loopCpuNanos) {
-    long startCpuNanos = loopCpuNanos.getAsLong();
-    long delayNanos = timing.postponement.toNanos();
-    new CompletableFuture<>().completeOnTimeout(null, delayNanos, NANOSECONDS).join();
-    if (loopCpuNanos.getAsLong() - startCpuNanos > MAX_LOOP_SHARE * delayNanos) {
+  /** The first half of the postponement is not measured: the takeovers may not have ended. */
+  private void runUnlessLoaded(LongSupplier loopCpuNanos, BooleanSupplier isClusterRestarting) {
+    waitForHalfOfPostponement(new CompletableFuture<>());
+    if (measureIfLoaded(loopCpuNanos, new CompletableFuture<>())) {
       LOG.info(
           "omitting the warm-up, because the node's traffic needs its cores and compiles its code");
+    } else if (isClusterRestarting.getAsBoolean()) {
+      LOG.info("omitting the warm-up, because the restarted brokers and targets need the cores");
     } else {
-      warmUp.apply(new CompletableFuture<>()).join();
+      CompletableFuture<?> cancellation = new CompletableFuture<>();
+      CompletableFuture<?> end = warmUp.apply(cancellation);
+      while (!end.isDone() && !cancellation.isDone()) {
+        if (measureIfLoaded(loopCpuNanos, end)) {
+          LOG.info("ending the warm-up, because the node's traffic needs its cores");
+          cancellation.complete(null);
+        }
+      }
+      end.join();
     }
+  }
+
+  private boolean measureIfLoaded(LongSupplier loopCpuNanos, CompletableFuture<?> end) {
+    long startCpuNanos = loopCpuNanos.getAsLong();
+    waitForHalfOfPostponement(end);
+    return loopCpuNanos.getAsLong() - startCpuNanos
+        > MAX_LOOP_SHARE * timing.postponement.toNanos() / 2;
+  }
+
+  private void waitForHalfOfPostponement(CompletableFuture<?> earlierEnd) {
+    earlierEnd.copy().completeOnTimeout(null, timing.postponement.toNanos() / 2, NANOSECONDS).join();
   }
 }

@@ -1,6 +1,7 @@
 package io.orderbus.server.warmup;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.List;
@@ -24,6 +25,7 @@ class WarmUpScheduleTest {
   private final AtomicLong loopCpuNanos = new AtomicLong();
   private final List<String> events = new CopyOnWriteArrayList<>();
   private long cpuNanosPerSample;
+  private boolean isClusterRestarting;
 
   @Test
   void warmsUpOnceBeforeJoiningAHealthyCluster() {
@@ -51,6 +53,40 @@ class WarmUpScheduleTest {
     runSchedule(new WarmUpSchedule(TIMING, this::completeWarmUp));
 
     assertThat(events).containsExactly("join", "ready");
+  }
+
+  @Test
+  void cancelsThePostponedWarmUpWhenLoadArrives() {
+    outage.complete(null);
+
+    runSchedule(
+        new WarmUpSchedule(
+            TIMING,
+            cancellation -> {
+              cpuNanosPerSample = TIMING.postponement().toNanos();
+              return cancellation.thenRun(() -> events.add("cancelled warm-up"));
+            }));
+
+    assertThat(events).containsExactly("join", "ready", "cancelled warm-up");
+  }
+
+  @Test
+  void omitsThePostponedWarmUpWhileTheClusterRestarts() {
+    outage.complete(null);
+    isClusterRestarting = true;
+
+    runSchedule(new WarmUpSchedule(TIMING, this::completeWarmUp));
+
+    assertThat(events).containsExactly("join", "ready");
+  }
+
+  @Test
+  void reportsAFailedStartWithoutAWarmUp() {
+    outage.completeExceptionally(new IllegalStateException("the directory is locked"));
+    var schedule = new WarmUpSchedule(TIMING, this::completeWarmUp);
+
+    assertThatThrownBy(() -> runSchedule(schedule)).hasRootCauseMessage("the directory is locked");
+    assertThat(events).isEmpty();
   }
 
   @Test
@@ -84,7 +120,7 @@ class WarmUpScheduleTest {
     schedule
         .runAfterJoining(
             () -> readinessCheckCount.incrementAndGet() > 2 && events.add("ready"),
-            () -> loopCpuNanos.addAndGet(cpuNanosPerSample))
+            () -> loopCpuNanos.addAndGet(cpuNanosPerSample), () -> isClusterRestarting)
         .join();
   }
 
