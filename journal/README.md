@@ -124,6 +124,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [One scheduler for background work](background-scheduler.md)
 - [Recovery must not take what appends need](recovery-load.md)
 - [A broker's loss and return at the peak](return-at-peak.md)
+- [The restart of all servers](restart.md)
 - [2,000 streams](many-streams.md)
 - [Control traffic](control-traffic.md)
 

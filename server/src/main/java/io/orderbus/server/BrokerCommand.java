@@ -37,17 +37,18 @@ public final class BrokerCommand extends ServerCommand {
     var objectStore =
         CompletableFuture.supplyAsync(() -> new S3ObjectStore(config.objectStore(), loop));
     loop.execute(() -> loop.reserveMemory(config.broker().getExpectedBufferBytes()));
-    return (network, security) -> () -> {
-      Thread.ofPlatform()
-          .name("download-reserve")
-          .daemon()
-          .start(() -> DOWNLOAD_RESERVE.reserveBytes(DownloadPool.EXPECTED_BYTES));
-      BrokerNode broker =
-          BrokerNode.start(
-              config.broker(), loop, network, objectStore.join(), security.getPolicy());
-      security.setPolicyListener(policy -> loop.execute(() -> broker.setAccessPolicy(policy)));
-      return broker;
-    };
+    return (network, security) ->
+        () -> {
+          Thread.ofPlatform()
+              .name("download-reserve")
+              .daemon()
+              .start(() -> DOWNLOAD_RESERVE.reserveBytes(DownloadPool.EXPECTED_BYTES));
+          BrokerNode broker =
+              BrokerNode.start(
+                  config.broker(), loop, network, objectStore.join(), security.getPolicy());
+          security.setPolicyListener(policy -> loop.execute(() -> broker.setAccessPolicy(policy)));
+          return broker;
+        };
   }
 
   @Override

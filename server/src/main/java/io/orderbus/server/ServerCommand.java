@@ -119,7 +119,8 @@ abstract class ServerCommand implements Callable<Void> {
       throws IOException, InterruptedException {
     CompletableFuture<Optional<SchedulerCalls>> schedulerCalls =
         CompletableFuture.supplyAsync(
-            () -> prepareCompilers(role), Thread.ofPlatform().name("compiler-setup").daemon()::start);
+            () -> prepareCompilers(role),
+            Thread.ofPlatform().name("compiler-setup").daemon()::start);
     HostMemory.checkProcess(config.nodeId(), directBytes, warmUpEnabled);
     Logging.enableServerEvents();
     SoftHeapLimit.followLiveHeap();
@@ -140,7 +141,8 @@ abstract class ServerCommand implements Callable<Void> {
             List.of(configFile),
             new ControllerAddressLoader(config.controllers().keySet(), this::readNodeConfig));
     Optional<ThreadScheduling> scheduling =
-        schedulerCalls.join()
+        schedulerCalls
+            .join()
             .map(
                 calls ->
                     new ThreadScheduling(
@@ -169,7 +171,9 @@ abstract class ServerCommand implements Callable<Void> {
                 () ->
                     runtime.invokeAndWait(
                         ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime),
-                () -> node instanceof ControllerNode controller && runtime.invokeAndWait(controller::isClusterRestarting))
+                () ->
+                    node instanceof ControllerNode controller
+                        && runtime.invokeAndWait(controller::isClusterRestarting))
             : CompletableFuture.completedFuture(null);
     // A controller has no traffic to prepare for, so only its first failover needs the warm-up.
     CompletableFuture<?> prepared =
@@ -226,12 +230,20 @@ abstract class ServerCommand implements Callable<Void> {
    * scanning the WAL meanwhile, so the watch has another.
    */
   private static void waitUntilJoin(
-      Role role, NodeConfig config, NodeSecurity security, WarmUpSchedule warmUp, CompletableFuture<?> opened) {
+      Role role,
+      NodeConfig config,
+      NodeSecurity security,
+      WarmUpSchedule warmUp,
+      CompletableFuture<?> opened) {
     try (var runtime = NettyRuntime.start("outage-watch", ServerCommand::haltOnFailure)) {
       Network network = security.createNetwork(runtime, config.getIdleTimeout());
       OutageWatch watch =
-          runtime.invokeAndWait(() -> new OutageWatch(role, config, runtime.getEventLoop(), network));
-      var _ = opened.whenComplete((_, failure) -> Optional.ofNullable(failure).ifPresent(watch.getOutage()::completeExceptionally));
+          runtime.invokeAndWait(
+              () -> new OutageWatch(role, config, runtime.getEventLoop(), network));
+      var _ =
+          opened.whenComplete(
+              (_, failure) ->
+                  Optional.ofNullable(failure).ifPresent(watch.getOutage()::completeExceptionally));
       warmUp.runBeforeJoining(watch.getFirstReport(), watch.getOutage());
     } catch (CompletionException e) {
       throw e.getCause() instanceof RuntimeException cause ? cause : e;

@@ -131,7 +131,8 @@ final class Balancer {
     }
     nextReliefNanos = nowNanos + RELIEF_INTERVAL_NANOS;
     if (nowNanos < failoverEndNanos
-        || (!keepsRestoredOwners(nowNanos) && !new MovePolicy(metadata, round, stability).areAllBrokersStable())) {
+        || (!keepsRestoredOwners(nowNanos)
+            && !new MovePolicy(metadata, round, stability).areAllBrokersStable())) {
       new MoveSearch(round, new SaturationRelief(round, stability, rates), STOP_TOLERANCE)
           .addMoves(getMaxMoveCount(round), "its owner is saturated");
     }

@@ -259,7 +259,9 @@ public final class OwnershipPlanner {
 
   private void assignOwnerlessStreams(AssignmentRound round, OwnerSelector selector) {
     double startupShare = computeStartupShare();
-    boolean restoresOwners = stability.isStarting() && (balancer.keepsRestoredOwners(nowNanos) || wasEachBrokerAnOwner());
+    boolean restoresOwners =
+        stability.isStarting()
+            && (balancer.keepsRestoredOwners(nowNanos) || wasEachBrokerAnOwner());
     ownerlessCursor.visitNextPart(
         round,
         this::listOwnerlessStreamIds,
@@ -304,7 +306,9 @@ public final class OwnershipPlanner {
   /** Brokers that stop one after the other leave all streams to the last ones. */
   private boolean wasEachBrokerAnOwner() {
     Set<String> ownerIds = new HashSet<>();
-    streams.getStreamsByRun().keySet().stream().filter(run -> stability.precedesStartup(run.bootId())).forEach(run -> ownerIds.add(run.brokerId()));
+    streams.getStreamsByRun().keySet().stream()
+        .filter(run -> stability.precedesStartup(run.bootId()))
+        .forEach(run -> ownerIds.add(run.brokerId()));
     return ownerIds.containsAll(listExpectedBrokerIds());
   }
 

@@ -74,7 +74,8 @@ public final class WarmUpSchedule {
   }
 
   /**
-   * Runs the warm-up later, unless it has run, and only while the node is not under load. Returns its end.
+   * Runs the warm-up later, unless it has run, and only while the node is not under load. Returns
+   * its end.
    *
    * @param loopCpuNanos gives the total CPU time of the node's event loop
    * @param isClusterRestarting whether the servers beside this node are serving with cold code
@@ -127,6 +128,9 @@ public final class WarmUpSchedule {
   }
 
   private void waitForHalfOfPostponement(CompletableFuture<?> earlierEnd) {
-    earlierEnd.copy().completeOnTimeout(null, timing.postponement.toNanos() / 2, NANOSECONDS).join();
+    earlierEnd
+        .copy()
+        .completeOnTimeout(null, timing.postponement.toNanos() / 2, NANOSECONDS)
+        .join();
   }
 }

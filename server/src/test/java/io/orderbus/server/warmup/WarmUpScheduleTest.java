@@ -120,7 +120,8 @@ class WarmUpScheduleTest {
     schedule
         .runAfterJoining(
             () -> readinessCheckCount.incrementAndGet() > 2 && events.add("ready"),
-            () -> loopCpuNanos.addAndGet(cpuNanosPerSample), () -> isClusterRestarting)
+            () -> loopCpuNanos.addAndGet(cpuNanosPerSample),
+            () -> isClusterRestarting)
         .join();
   }
 

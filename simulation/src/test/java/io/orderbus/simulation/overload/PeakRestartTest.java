@@ -55,7 +55,10 @@ final class PeakRestartTest {
     peak.cluster.verifyHistories();
     WriteStatistics cold = WriteStatistics.of(peak.producers, servingNanos, compiledNanos);
     assertThat(cold.backpressureCount()).as("%s", cold).isBetween(1L, cold.committedCount());
-    assertThat(WriteStatistics.of(peak.producers, startNanos - ofSeconds(3).toNanos(), endNanos).unknownCount()).isZero();
+    assertThat(
+            WriteStatistics.of(peak.producers, startNanos - ofSeconds(3).toNanos(), endNanos)
+                .unknownCount())
+        .isZero();
     WriteStatistics warm = WriteStatistics.of(peak.producers, recoveredNanos, endNanos);
     assertThat(warm.backpressureCount() + warm.rejectedCount()).as("%s", warm).isZero();
   }
