@@ -50,6 +50,12 @@ Closing each new connection of a revoked certificate at once would make a client
 
 Requiring some client with `administer: ["*"]` does not prove that anybody has its key. The broker instead refuses a change after which its own caller could not repeat it. A broker's key remains the way back.
 
+## Real processes
+
+A primary and a standby ran from the archive with TLS, on a busy machine. A producer of 0.4.0 was appending when one broker and one controller were killed, and a second broker was paused.
+`rights revoke --standby` named those three, and 15 nodes confirmed it. After they returned, the stream had no further record, and the producer had exited with 8. The certificate was still refused after a promotion,
+and a renewed one worked. A broker's key could change the rights. The change to the append path, one field read for a forwarded batch, was not timed.
+
 ## Not done
 
 A node's certificate still needs a new authority. The revocations are not in the bucket, since a restored cluster has another `cluster_id`, and so accepts no old certificate.

@@ -1,5 +1,6 @@
 package io.orderbus.broker;
 
+import io.orderbus.protocol.metadata.RightsTable.Revocation;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.role.BrokerContext;
 import io.orderbus.node.access.AccessPolicy;
@@ -153,6 +154,15 @@ final class BrokerRights {
     if (sender.getPeer().role() != Role.CLIENT) {
       return Optional.empty();
     }
+    for (Revocation revocation : command.rights().revocations()) {
+      if (isOnlyANode(revocation.clientName())) {
+        return Optional.of(
+            new Failure(
+                ErrorCode.INVALID_ARGUMENT,
+                "%s is a node, whose certificate only a new authority revokes: see cluster certificate rotate-ca"
+                    .formatted(revocation.clientName())));
+      }
+    }
     // A caller that keeps its right proves that one administrator remains, and has a key.
     String name = sender.getPeer().nodeId();
     AccessPolicy changed = filePolicy.withStoredRights(stored.merge(command.rights(), 0));
@@ -165,6 +175,12 @@ final class BrokerRights {
                     ErrorCode.PRECONDITION_FAILED,
                     "the change would lock out its caller (%s): make it with the credentials of another administrator"
                         .formatted(denial)));
+  }
+
+  private boolean isOnlyANode(String name) {
+    return !policy.hasAnyRight(name)
+        && (broker.metadata().findNode(name).isPresent()
+            || broker.config().controllers().containsKey(name));
   }
 
   private void readAfterConnect(Link link, Runnable onEnd) {

@@ -130,6 +130,7 @@ class RightsCommandTest {
           """
           revoke admin --directory VENUE               | 3 | would lock out its caller
           revoke broker-a --directory VENUE            | 2 | rotate-ca
+          revoke controller-b --serial 1               | 2 | rotate-ca
           revoke nobody --directory VENUE              | 2 | has no certificate for nobody
           revoke desk --keep-current --directory VENUE | 2 | no replaced certificate
           revoke desk --serial xyz                     | 2 | must be hexadecimal
