@@ -1,5 +1,7 @@
 package io.orderbus.simulation.random;
 
+import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
@@ -58,7 +60,13 @@ enum RarePath {
   }
 
   private static boolean hasMode(MetadataChanged changed, NodeMode mode) {
-    return changed.decodeUpdate(SchemaVersions.CURRENT).nodes().stream()
-        .anyMatch(node -> node.mode() == mode);
+    MetadataUpdate update;
+    try {
+      update = changed.decodeUpdate(SchemaVersions.CURRENT);
+    } catch (MalformedDataException _) {
+      // An observer does not know the connection's version, which can be the previous one.
+      update = changed.decodeUpdate(SchemaVersions.CURRENT - 1);
+    }
+    return update.nodes().stream().anyMatch(node -> node.mode() == mode);
   }
 }
