@@ -44,6 +44,9 @@ So the operator's directory now keeps each certificate that it replaces.
 Each node already reports digests of its rights, so the report gained the table's version. The Kafka endpoints are ordinary clients, which no node can list. A registry would need its own failure detection, so they hold a lease of 2 s,
 and every change waits for that.
 
+At first any broker renewed the lease from its own copy. A tester cut the endpoint's nearest broker from the other servers: the endpoint renewed there, moved its producers to a healthy broker, and a revoked
+client kept appending until the heal. A broker now renews only after a linearizable read. Without a quorum, answers of most brokers suffice, since the endpoint would otherwise stop while the streams still commit.
+
 Closing each new connection of a revoked certificate at once would make a client redial every 10 ms, and see timeouts instead of the cause. So the broker denies its requests, which clients of all releases understand, and closes it after 2 s.
 
 ## Lockout

@@ -1,8 +1,8 @@
 package io.orderbus.broker;
 
-import io.orderbus.protocol.metadata.RightsTable.Revocation;
 import io.orderbus.broker.follower.PeerPool;
 import io.orderbus.broker.role.BrokerContext;
+import io.orderbus.node.SharedRead;
 import io.orderbus.node.access.AccessPolicy;
 import io.orderbus.node.access.Permission.Right;
 import io.orderbus.protocol.message.ErrorCode;
@@ -12,9 +12,12 @@ import io.orderbus.protocol.message.Result.RightsRead;
 import io.orderbus.protocol.message.RightsCommands.ReadRights;
 import io.orderbus.protocol.message.RightsCommands.StoreRights;
 import io.orderbus.protocol.metadata.RightsTable;
+import io.orderbus.protocol.metadata.RightsTable.Revocation;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.Link;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -36,10 +39,16 @@ final class BrokerRights {
   /** A slow answer must not be lost. The call fails when its connection does. */
   private static final long HANDSHAKE_TIMEOUT_NANOS = TimeUnit.HOURS.toNanos(1);
 
+  // Both are parts of the time in which an endpoint must renew its lease.
+  private static final long QUORUM_WAIT_NANOS = TimeUnit.MILLISECONDS.toNanos(100);
+  private static final long REFRESH_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(750);
+
   private final BrokerContext broker;
   private final PeerPool peers;
   private final Runnable onChange;
   private final long peerTimeoutNanos;
+  private final SharedRead<Boolean> refreshes =
+      new SharedRead<>(callback -> new Refresh(callback).start(), succeeded -> !succeeded);
   private AccessPolicy filePolicy;
   private AccessPolicy policy;
   private volatile RightsTable stored = RightsTable.NONE;
@@ -116,8 +125,23 @@ final class BrokerRights {
         ? new RightsRead(
             broker.metadata().getVersion(),
             broker.metadata().getFeatureLevel(),
-            stored.version() == command.knownVersion() ? RightsTable.NONE : stored)
+            stored.computeFingerprint() == command.knownFingerprint() ? RightsTable.NONE : stored)
         : createUnknownRightsFailure();
+  }
+
+  /**
+   * The same, unless this broker is cut off. An endpoint would otherwise renew its lease here, and
+   * append through another broker.
+   */
+  void readRecentRights(ReadRights command, Consumer<Result> callback) {
+    refreshes.readValue(
+        succeeded ->
+            callback.accept(
+                succeeded
+                    ? readRights(command)
+                    : Failure.createUnavailable(
+                        "broker %s reaches neither a controller quorum nor most brokers"
+                            .formatted(broker.self().nodeId()))));
   }
 
   /** Reports whether this broker enforces {@code version}, after asking the others if not. */
@@ -194,7 +218,7 @@ final class BrokerRights {
   }
 
   private ReadRights createPeerRead() {
-    return new ReadRights(stored.version(), /* allowsStale= */ true);
+    return new ReadRights(stored.computeFingerprint(), /* allowsStale= */ true);
   }
 
   private void handlePeerResult(Result result) {
@@ -218,5 +242,52 @@ final class BrokerRights {
   private void updatePolicy() {
     policy = filePolicy.withStoredRights(stored);
     onChange.run();
+  }
+
+  /** Reads the rights from a controller quorum, or if that takes long, from most brokers. */
+  private final class Refresh {
+    private final Consumer<Boolean> callback;
+    private final List<Cancellable> timers = new ArrayList<>();
+    private int brokerCount = 1;
+    private boolean ended;
+
+    Refresh(Consumer<Boolean> callback) {
+      this.callback = callback;
+    }
+
+    void start() {
+      timers.add(broker.eventLoop().schedule(QUORUM_WAIT_NANOS, this::askPeers));
+      timers.add(broker.eventLoop().schedule(REFRESH_TIMEOUT_NANOS, () -> end(false)));
+      broker
+          .controllers()
+          .refreshMetadata(
+              result -> {
+                if (result instanceof Result.ClusterDescribed) {
+                  end(true);
+                }
+              });
+    }
+
+    private void askPeers() {
+      for (Link link : peers.listConnectedLinks()) {
+        link.call(createPeerRead(), REFRESH_TIMEOUT_NANOS, this::countAnswer);
+      }
+    }
+
+    private void countAnswer(Result result) {
+      handlePeerResult(result);
+      if (result instanceof RightsRead
+          && 2 * ++brokerCount > broker.metadata().countNodes(Role.BROKER)) {
+        end(true);
+      }
+    }
+
+    private void end(boolean succeeded) {
+      if (!ended) {
+        ended = true;
+        timers.forEach(Cancellable::cancel);
+        callback.accept(succeeded);
+      }
+    }
   }
 }

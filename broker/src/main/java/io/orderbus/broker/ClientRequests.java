@@ -86,10 +86,14 @@ final class ClientRequests {
 
   private void readRights(ReadRights command, Connection sender, Consumer<Result> callback) {
     RightsTable stored = rights.getStoredRights();
-    // A follower needs the answer before any of its streams, and an endpoint within its lease.
-    if (command.allowsStale()
-        && (sender.getPeer().role() == Role.BROKER || command.knownVersion() == stored.version())) {
+    // A follower forwards nothing until it has the answer.
+    if (command.allowsStale() && sender.getPeer().role() == Role.BROKER) {
       callback.accept(rights.readRights(command));
+      return;
+    }
+    // An endpoint's lease must not wait behind a flood of commands.
+    if (command.allowsStale() && command.knownFingerprint() == stored.computeFingerprint()) {
+      rights.readRecentRights(command, callback);
       return;
     }
     adminQueue.submitCommand(
@@ -97,7 +101,7 @@ final class ClientRequests {
         (stored.grants().clients().size() + stored.revocations().size()) / RIGHTS_PER_ITEM,
         onResult -> {
           if (command.allowsStale()) {
-            onResult.accept(rights.readRights(command));
+            rights.readRecentRights(command, onResult);
           } else {
             clusterReads.readLinearizably(() -> rights.readRights(command), onResult);
           }

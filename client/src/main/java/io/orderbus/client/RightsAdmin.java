@@ -56,8 +56,9 @@ public interface RightsAdmin {
   CompletableFuture<Rights> getRightsAsync();
 
   /**
-   * Returns the newest rights that this client has seen, after asking one broker for a change. It
-   * needs no controller quorum, and returns the same instance while nothing changes.
+   * Returns the newest rights that this client has seen, after asking one broker for a change. That
+   * broker must reach a controller quorum or most brokers. It returns the same instance while
+   * nothing changes.
    */
   CompletableFuture<Rights> pollRightsAsync();
 

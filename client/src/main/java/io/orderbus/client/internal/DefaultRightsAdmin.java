@@ -24,6 +24,7 @@ final class DefaultRightsAdmin implements RightsAdmin {
 
   // All that the polls have returned, merged. Only the event loop uses these.
   private RightsTable polledTable = RightsTable.NONE;
+  private long polledFingerprint;
   private Rights polledRights = toRights(RightsTable.NONE);
 
   DefaultRightsAdmin(ClientContext context) {
@@ -48,7 +49,7 @@ final class DefaultRightsAdmin implements RightsAdmin {
         operation ->
             operation.call(
                 context.getBrokers()::getBrokers,
-                new ReadRights(polledTable.version(), /* allowsStale= */ true),
+                new ReadRights(polledFingerprint, /* allowsStale= */ true),
                 result -> completePoll(operation, result)));
   }
 
@@ -91,6 +92,7 @@ final class DefaultRightsAdmin implements RightsAdmin {
   private void completePoll(Operation<Rights> operation, Result result) {
     if (result instanceof RightsRead read) {
       if (read.rights().version() > 0) {
+        polledFingerprint = read.rights().computeFingerprint();
         polledTable = polledTable.merge(read.rights(), read.rights().version());
         polledRights = toRights(polledTable);
       }
@@ -142,7 +144,7 @@ final class DefaultRightsAdmin implements RightsAdmin {
   private void readRights(Operation<?> operation, Consumer<RightsRead> callback) {
     operation.call(
         context.getBrokers()::getBrokers,
-        new ReadRights(/* knownVersion= */ 0, /* allowsStale= */ false),
+        new ReadRights(/* knownFingerprint= */ 0, /* allowsStale= */ false),
         RightsRead.class,
         callback);
   }

@@ -21,13 +21,14 @@ public final class RightsCommands {
   /**
    * Result: {@link Result.RightsRead}.
    *
-   * @param knownVersion the result omits a table of this version
-   * @param allowsStale whether the broker answers at once with the table that it enforces.
-   *     Otherwise it is a linearizable read.
+   * @param knownFingerprint the result omits a table with this fingerprint, which is its version
+   *     plus 31 times the sum of its nonce and 2^32 times its number of revocations
+   * @param allowsStale if false, it is a linearizable read. Otherwise a broker answers another at
+   *     once, and a client after it has asked a controller quorum or most brokers.
    */
   @Since(5)
   @TypeId(122)
-  public record ReadRights(long knownVersion, boolean allowsStale) implements ClientCommand {}
+  public record ReadRights(long knownFingerprint, boolean allowsStale) implements ClientCommand {}
 
   /**
    * Makes {@code brokerId}, to which any other broker forwards it, fetch the rights from the other

@@ -77,6 +77,11 @@ public record RightsTable(Grants grants, List<Revocation> revocations, long vers
     }
   }
 
+  /** Returns 0 for {@link #NONE}. Unlike the version, it also tells two clusters' tables apart. */
+  public long computeFingerprint() {
+    return version + 31 * (grants.nonce + ((long) revocations.size() << 32));
+  }
+
   /** Returns whether merging {@code other} would change nothing. */
   public boolean includes(RightsTable other) {
     return !other.grants.isAfter(grants)

@@ -128,6 +128,35 @@ final class StoredRightsTest {
   }
 
   @Test
+  void pollsNoRightsFromAZoneThatIsCutOff() {
+    RightsAdmin endpoint = rights.startAdmin().getRightsAdmin();
+    rights.waitForResult(endpoint.pollRightsAsync());
+    cluster
+        .getNetworkFaults()
+        .cutBothWays(
+            host -> host.getRole() != Role.CLIENT && host.getZone().equals("a"),
+            host -> host.getRole() != Role.CLIENT && !host.getZone().equals("a"));
+    cluster.runFor(Duration.ofSeconds(2));
+
+    rights.applyRights(ADMIN);
+
+    assertThat(rights.waitForResult(endpoint.pollRightsAsync()).clients()).containsExactly(ADMIN);
+  }
+
+  @Test
+  void pollsTheRightsWithinALeaseWithoutAQuorumAndOneBroker() {
+    rights.applyRights(ADMIN);
+    cluster.getServers(Role.CONTROLLER).forEach(Host::powerOff);
+    findFollower().powerOff();
+
+    CompletableFuture<RightsAdmin.Rights> poll =
+        rights.startAdmin().getRightsAdmin().pollRightsAsync();
+
+    assertThat(cluster.waitForResult("a poll", RightsAdmin.LEASE.dividedBy(2), poll).clients())
+        .containsExactly(ADMIN);
+  }
+
+  @Test
   void restartedBrokerDoesNotServeWithTheMetadataOfALaggingController() {
     ServerHost broker = findFollower();
     ServerHost controller = cluster.getServer("controller-" + broker.getZone());

@@ -1,6 +1,5 @@
 package io.orderbus.simulation.random;
 
-import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.SchemaVersions;
 import io.orderbus.protocol.log.EntryType;
@@ -15,6 +14,7 @@ import io.orderbus.protocol.message.Result.SegmentStatus;
 import io.orderbus.protocol.message.StreamChange;
 import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.protocol.message.TargetMessage;
+import io.orderbus.protocol.metadata.MetadataUpdate;
 import io.orderbus.protocol.metadata.NodeMode;
 import java.util.Optional;
 
