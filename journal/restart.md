@@ -57,6 +57,7 @@ The rig's set-up did not get shorter. Fifteen warm-ups fill the servers' cores, 
 | C1 got 0.3 s in each 5 s, and waited for 4.4. The controllers lost their leader. | It had nice 10, below the uploads. So the loops interpreted code for 25 s. | Only a warm-up lowers its priority. |
 | An election 4 s after the controllers began their warm-up | It ran on the saturated cores. | They omit it after a restart of all brokers. |
 | On a contended host, the targets warmed up for 30 s under the peak. | The takeovers came late, so the 5 s that decided this were mostly idle. | Only the second half counts, and later load ends the warm-up. |
+| With 4,096 streams they did so on a quiet host too, with 60% of their CPU time. | Their loops ran for a third of the time, and waited for a core for another. | The wait counts as load. Not timed since. |
 | The hottest stream shared its broker with eight others, and 45 streams moved again. | Restarted controllers know no rates, so they placed and balanced by count. | Each stream returns to its broker, and nothing moves for 30 s. |
 | 136,000 orders that were sent during the outage became unknown after it. | Each producer transmitted up to 1.5 s of backlog, which left the cold servers 0.5 s. | After an outage, a backlog older than 250 ms is rejected. |
 
@@ -65,7 +66,22 @@ and a cold broker that failed a test of its path enabled the relief of saturated
 
 My first rule restored the owners whenever each broker had a stream. After brokers had stopped one by one, the first streams of the emptied broker made that true, and the rest went back to the last one. The rule now counts only the runs from before the restart.
 
+## 4,096 streams
+
+`streams-power-loss.yaml` **misses the 5 s**. These are single runs, each with under 0.3 cores of steal time, on two machines. Both had the targets' warm-ups of the table above.
+
+| Seconds after the start | C1 at nice 10, on the slower machine | C1 at nice 0, with shorter traffic |
+|---|---|---|
+| The assignments | | 6.4 to 8.4 |
+| The takeovers | About 7 to 22 | 7.2 to 13.8 |
+| Orders commit at the full rate | Not within 22 | 14 |
+| Streams that moved again | Over 600 | None |
+
+Before the assignments, the controllers lost 0.8 s to repeated elections, and the brokers took 1.8 s from their start to being candidates. The brokers' loops then ran for 80% of the time, and C2 got 4% of a core each.
+A quiet stream writes a checkpoint only with its object, so every 17 s here, and its takeover reads each later entry by itself. Checkpoints between objects would shorten that, and were not built.
+
 ## Idle clients
 
 `idle-clients.yaml` had never run on a quiet host since [its last changes](idle-clients.md#5000-clients-with-tls). Release 0.4.0 meets all its limits there, at 0.02 cores of steal time. Writes resumed 3.7 s after the brokers' start.
 The handshakes then kept the ack p99 at 26 to 52 ms for 4 s, no order was rejected, and no broker missed a heartbeat. So I changed nothing in them: a slower admission would lower that latency, and miss the 10 s.
+What the idle clients add to a broker with TLS was not measured: the run has a busy stream throughout.

@@ -168,9 +168,7 @@ abstract class ServerCommand implements Callable<Void> {
         warmUpEnabled
             ? warmUp.runAfterJoining(
                 () -> runtime.invokeAndWait(node::findReadinessProblem).isEmpty(),
-                () ->
-                    runtime.invokeAndWait(
-                        ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime),
+                () -> readLoopBusyNanos(role, runtime, scheduling),
                 () ->
                     node instanceof ControllerNode controller
                         && runtime.invokeAndWait(controller::isClusterRestarting))
@@ -264,6 +262,20 @@ abstract class ServerCommand implements Callable<Void> {
       var _ = starter.get();
       throw e;
     }
+  }
+
+  /**
+   * A starved loop has little CPU time, so its wait for a core counts too. A controller's does not:
+   * at a first start, it waits behind the other servers' warm-ups.
+   */
+  private static long readLoopBusyNanos(
+      Role role, NettyRuntime runtime, Optional<ThreadScheduling> scheduling) {
+    long waitNanos =
+        role == Role.CONTROLLER
+            ? 0
+            : scheduling.map(ThreadScheduling::readLoopWaitNanos).orElse(0L);
+    return waitNanos
+        + runtime.invokeAndWait(ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime);
   }
 
   private static CompletableFuture<?> startWarmUp(

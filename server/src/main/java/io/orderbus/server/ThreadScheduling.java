@@ -108,6 +108,11 @@ final class ThreadScheduling {
         .forEach(id -> scheduler.setPriority(Integer.parseInt(id), COMPILER_NICE_VALUE, 0));
   }
 
+  /** Returns the total time for which the event loop was runnable and had no core. */
+  long readLoopWaitNanos() {
+    return sampleThread(ioThreadIds.getFirst()).map(PinningPolicy.Sample::waitNanos).orElse(0L);
+  }
+
   /** {@code pinnedNumbers} are indexes in the list of I/O threads. */
   void updateThreads(BitSet pinnedNumbers) {
     var next = new CoreLayout(scheduler.getCores(PROCESS_ID), role == Role.STORAGE, pinnedNumbers);

@@ -1,6 +1,7 @@
 package io.orderbus.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.orderbus.protocol.metadata.Role;
 import java.io.IOException;
@@ -82,6 +83,19 @@ class ThreadSchedulingTest {
         .isEqualTo(
             new Scheduling(
                 Math.max(10, readScheduling().niceValue()), readScheduling().coreCount()));
+  }
+
+  @Test
+  void readsTheLoopsWaitForACore() throws Exception {
+    var scheduling = createScheduling(SchedulerCalls.find().orElseThrow());
+    Path file = Path.of("/proc/thread-self/schedstat");
+    assumeThat(file).exists();
+    long earlierWaitNanos = Long.parseLong(Files.readString(file).split(" ", -1)[1]);
+
+    long waitNanos = scheduling.readLoopWaitNanos();
+
+    assertThat(waitNanos)
+        .isBetween(earlierWaitNanos, Long.parseLong(Files.readString(file).split(" ", -1)[1]));
   }
 
   @Test

@@ -77,17 +77,19 @@ public final class WarmUpSchedule {
    * Runs the warm-up later, unless it has run, and only while the node is not under load. Returns
    * its end.
    *
-   * @param loopCpuNanos gives the total CPU time of the node's event loop
+   * @param loopBusyNanos gives the total time for which the node's event loop had work
    * @param isClusterRestarting whether the servers beside this node are serving with cold code
    */
   public CompletableFuture<?> runAfterJoining(
-      BooleanSupplier isNodeReady, LongSupplier loopCpuNanos, BooleanSupplier isClusterRestarting) {
+      BooleanSupplier isNodeReady,
+      LongSupplier loopBusyNanos,
+      BooleanSupplier isClusterRestarting) {
     return warmedUp
         ? firstAttempt
         : firstAttempt.thenRunAsync(
             () -> {
               waitUntilReady(isNodeReady);
-              runUnlessLoaded(loopCpuNanos, isClusterRestarting);
+              runUnlessLoaded(loopBusyNanos, isClusterRestarting);
             },
             Thread.ofPlatform().name("warm-up-delay").daemon()::start);
   }
@@ -100,9 +102,9 @@ public final class WarmUpSchedule {
   }
 
   /** The first half of the postponement is not measured: the takeovers may not have ended. */
-  private void runUnlessLoaded(LongSupplier loopCpuNanos, BooleanSupplier isClusterRestarting) {
+  private void runUnlessLoaded(LongSupplier loopBusyNanos, BooleanSupplier isClusterRestarting) {
     waitForHalfOfPostponement(new CompletableFuture<>());
-    if (measureIfLoaded(loopCpuNanos, new CompletableFuture<>())) {
+    if (measureIfLoaded(loopBusyNanos, new CompletableFuture<>())) {
       LOG.info(
           "omitting the warm-up, because the node's traffic needs its cores and compiles its code");
     } else if (isClusterRestarting.getAsBoolean()) {
@@ -111,7 +113,7 @@ public final class WarmUpSchedule {
       CompletableFuture<?> cancellation = new CompletableFuture<>();
       CompletableFuture<?> end = warmUp.apply(cancellation);
       while (!end.isDone() && !cancellation.isDone()) {
-        if (measureIfLoaded(loopCpuNanos, end)) {
+        if (measureIfLoaded(loopBusyNanos, end)) {
           LOG.info("ending the warm-up, because the node's traffic needs its cores");
           cancellation.complete(null);
         }
@@ -120,10 +122,10 @@ public final class WarmUpSchedule {
     }
   }
 
-  private boolean measureIfLoaded(LongSupplier loopCpuNanos, CompletableFuture<?> end) {
-    long startCpuNanos = loopCpuNanos.getAsLong();
+  private boolean measureIfLoaded(LongSupplier loopBusyNanos, CompletableFuture<?> end) {
+    long startBusyNanos = loopBusyNanos.getAsLong();
     waitForHalfOfPostponement(end);
-    return loopCpuNanos.getAsLong() - startCpuNanos
+    return loopBusyNanos.getAsLong() - startBusyNanos
         > MAX_LOOP_SHARE * timing.postponement.toNanos() / 2;
   }
 
