@@ -106,6 +106,16 @@ The patch remains for `scripts/test-upgrade` without `--from`, since CI has no b
 Reading every use of the level found one bug: the controllers recorded when level 4 began only for a rise to exactly 4. After a step from 3 to 5, a creation that was refused at the old stream limit
 could have applied later, and no tombstone was dropped. `OperatorCommandTest` and `UpgradeTest` now cover both steps.
 
+`scripts/test-upgrade --from` a build of 0.4.0 ran twice with `upgrade-small.yaml`, TLS and a rights file, to the commit "Store the clients' rights and revocations in the cluster".
+
+| Machine | Result |
+|---|---|
+| Starved by other jobs: 23.6 cores of run-queue wait | Failed. The restarts did not fit in the 180 s, the controllers reached term 54, and 22,941 orders were rejected, the first before any restart. The history had no violation. |
+| 1.0 core of run-queue wait | Passed the upgrade, the rollback, the second upgrade and the finalization: 179,296 orders, none rejected, and a longest stall of 94 ms. |
+
+The first real difference between the versions broke every mixed seed, because the simulation's own observer decoded all metadata as the current version. With that fixed, seeds 1 to 24 passed.
+The step from 0.3.0 straight to 0.5.0 ran only in the simulation, on that release's data.
+
 ## Not done
 
 No declaration can be removed from a released version. That needs an `Until` annotation, or a rise of the oldest version.
