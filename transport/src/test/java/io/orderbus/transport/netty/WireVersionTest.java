@@ -44,14 +44,14 @@ class WireVersionTest extends LoopbackTestBase {
     connect(new WireVersions(1, 2), new WireVersions(3, 4));
 
     assertThat(clientHandler.takeClosed().reason())
-        .isEqualTo("wire version mismatch: local=1-2, peer=3-5");
+        .isEqualTo("wire version mismatch: local=1-2, peer=3-4");
     assertThat(serverHandler.events).isEmpty();
     await()
         .untilAsserted(
             () ->
                 assertThat(server.runtime.invokeAndWait(serverNetwork::listVersionMismatches))
                     .containsExactly(
-                        "a peer on 127.0.0.1: wire version mismatch: local=3-5, peer=1-2"));
+                        "a peer on 127.0.0.1: wire version mismatch: local=3-4, peer=1-2"));
   }
 
   @Test
