@@ -66,6 +66,12 @@ and a cold broker that failed a test of its path enabled the relief of saturated
 
 My first rule restored the owners whenever each broker had a stream. After brokers had stopped one by one, the first streams of the emptied broker made that true, and the rest went back to the last one. The rule now counts only the runs from before the restart.
 
+## Result
+
+One run on the benchmark machine, at 0.02 cores of steal time, had all changes but the loop's wait. **It still misses the 5 s.** Orders committed from about 5 s after the start, at half the rate in the next second, and the slowest producer resumed at 7 s.
+The last rejection came at 16 s, and 218,000 orders were unknown, with those in flight at the loss. The controllers changed their leader once, 10 s after the assignments, and 13 streams left saturated owners. I suspect that the one
+caused the other: a new leader takes its predecessor's assignments for a failover. The final read was cut short in this run and in the table's, so their histories are not fully checked. A run on a contended host was, and had no violation.
+
 ## 4,096 streams
 
 `streams-power-loss.yaml` **misses the 5 s**. These are single runs, each with under 0.3 cores of steal time, on two machines. Both had the targets' warm-ups of the table above.
