@@ -54,7 +54,6 @@ import io.orderbus.protocol.message.Result.ClusterDescribed;
 import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.message.UploadState;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.MetadataUpdate;
@@ -442,10 +441,10 @@ public final class BrokerNode implements Node {
     }
 
     @Override
-    public void handleSynced(Target target, Synced synced) {
-      StreamRole role = streams.findRole(synced.streamId());
+    public void handleSynced(Target target, int streamId, long segmentId, long syncedIndex) {
+      StreamRole role = streams.findRole(streamId);
       if (role != null) {
-        role.handleSynced(target, synced);
+        role.handleSynced(target, segmentId, syncedIndex);
       }
     }
 

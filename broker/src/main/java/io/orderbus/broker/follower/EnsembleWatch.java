@@ -3,7 +3,6 @@ package io.orderbus.broker.follower;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.message.TargetMessage.WatchLevel;
 import io.orderbus.protocol.message.TargetMessage.WatchStream;
 import io.orderbus.protocol.metadata.Member;
@@ -126,10 +125,10 @@ final class EnsembleWatch {
   }
 
   /** Handles a notice that names the watched segment. */
-  void handleSynced(Target target, Synced synced) {
+  void handleSynced(Target target, long syncedIndex) {
     for (int index = 0; index < memberStates.length; index += 2) {
       if (target.isReachableAs(memberStates[index])) {
-        memberStates[index + 1] = synced.syncedIndex();
+        memberStates[index + 1] = syncedIndex;
       }
     }
     quorumIndex =

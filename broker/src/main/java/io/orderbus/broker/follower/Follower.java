@@ -22,7 +22,6 @@ import io.orderbus.protocol.message.ReplicationMessage.Unfollow;
 import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.concurrent.TimeUnit;
@@ -172,13 +171,13 @@ public final class Follower implements StreamRole {
   }
 
   @Override
-  public void handleSynced(Target target, Synced synced) {
-    if (Segment.getEpoch(synced.segmentId()) == epoch) {
-      syncedIndex = Math.max(syncedIndex, synced.syncedIndex());
+  public void handleSynced(Target target, long segmentId, long syncedIndex) {
+    if (Segment.getEpoch(segmentId) == epoch) {
+      this.syncedIndex = Math.max(this.syncedIndex, syncedIndex);
     }
-    if (watch != null && synced.segmentId() == watch.getSegmentId()) {
-      watch.handleSynced(target, synced);
-      relayPolicy.expectIndex(synced.syncedIndex());
+    if (watch != null && segmentId == watch.getSegmentId()) {
+      watch.handleSynced(target, syncedIndex);
+      relayPolicy.expectIndex(syncedIndex);
       relayPolicy.handleQuorumIndex(watch.getQuorumIndex());
       commit(watch.getCommitIndex());
     }

@@ -32,7 +32,6 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Connection;
 import java.util.LinkedHashMap;
@@ -265,15 +264,15 @@ public final class Owner implements StreamRole {
   }
 
   @Override
-  public void handleSynced(Target target, Synced synced) {
+  public void handleSynced(Target target, long segmentId, long syncedIndex) {
     long commitIndex = stream.log().getCommitIndex();
-    chain.handleSynced(target, synced);
+    chain.handleSynced(target, segmentId, syncedIndex);
     if (stream.log().getCommitIndex() > commitIndex) {
       publishCommit();
     } else if (state instanceof Serving serving) {
-      serving.repair.handleSynced(target, synced);
+      serving.repair.handleSynced(target, segmentId, syncedIndex);
     } else if (state instanceof Mirroring mirroring) {
-      mirroring.repair.handleSynced(target, synced);
+      mirroring.repair.handleSynced(target, segmentId, syncedIndex);
     }
   }
 

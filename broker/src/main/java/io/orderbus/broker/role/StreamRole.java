@@ -5,7 +5,6 @@ import io.orderbus.protocol.log.BatchReader;
 import io.orderbus.protocol.message.Command.ListBatches;
 import io.orderbus.protocol.message.Command.StreamCommand;
 import io.orderbus.protocol.message.Result;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import java.util.function.Consumer;
 
 /** A broker's part in one epoch of one stream. A new epoch gets a new instance. */
@@ -41,7 +40,7 @@ public interface StreamRole {
   }
 
   /** Handles a target's notice about any segment of the stream. */
-  void handleSynced(Target target, Synced synced);
+  void handleSynced(Target target, long segmentId, long syncedIndex);
 
   /** Repeats what {@code target} has forgotten or missed with its previous connection. */
   void handleTargetConnect(Target target);

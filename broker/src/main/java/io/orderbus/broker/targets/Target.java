@@ -394,7 +394,7 @@ public final class Target {
     }
   }
 
-  private final class LinkListener implements Link.Listener {
+  private final class LinkListener implements Link.Listener, SyncedList.Handler {
     @Override
     public void handleConnect() {
       connectionCount++;
@@ -405,15 +405,20 @@ public final class Target {
     }
 
     @Override
+    public void handleNotice(int streamId, long segmentId, long syncedIndex) {
+      listener.handleSynced(Target.this, streamId, segmentId, syncedIndex);
+    }
+
+    @Override
     public void handleMessage(Message message) {
       switch (message) {
-        case Synced synced -> {
+        case Synced(int streamId, long segmentId, long syncedIndex) -> {
           health.recordProgress();
-          listener.handleSynced(Target.this, synced);
+          handleNotice(streamId, segmentId, syncedIndex);
         }
         case SyncedList notices -> {
           health.recordProgress();
-          notices.forEachNotice(synced -> listener.handleSynced(Target.this, synced));
+          notices.forEachNotice(this);
         }
         case StoreEntry relayed -> listener.handleRelayedEntry(relayed);
         case StoreRejected rejected -> listener.handleStoreRejected(Target.this, rejected);

@@ -7,7 +7,6 @@ import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.ClusterMetadata;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.NodeMetadata;
@@ -31,7 +30,7 @@ import java.util.stream.Stream;
 public final class TargetPool {
   /** Receives the targets' messages and state changes. */
   public interface Listener {
-    void handleSynced(Target target, Synced synced);
+    void handleSynced(Target target, int streamId, long segmentId, long syncedIndex);
 
     void handleRelayedEntry(StoreEntry relayed);
 

@@ -4,18 +4,13 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Iterates over concatenated batches in {@link BatchFormat}, and over the records of the current
  * batch. Reusable; allocates nothing per batch or record, and never moves the buffer's indexes.
  */
 public final class BatchReader {
-  private final CRC32C checksum = new CRC32C();
   private ByteBuf buffer = Unpooled.EMPTY_BUFFER;
-  private @Nullable ByteBuffer checksumView;
   private int start;
   private int end;
   private int recordsEnd;
@@ -36,7 +31,6 @@ public final class BatchReader {
   /** Positions this reader before the first batch in the readable bytes of {@code batches}. */
   public BatchReader reset(ByteBuf batches) {
     buffer = batches;
-    checksumView = null;
     lacksRecords = false;
     end = batches.readerIndex();
     return this;
@@ -88,12 +82,8 @@ public final class BatchReader {
    * @throws MalformedDataException if one is invalid
    */
   public void verifyBatch() {
-    if (checksumView == null) {
-      checksumView = buffer.nioBuffer(0, buffer.writerIndex()).slice();
-    }
-    checksum.reset();
-    checksum.update(checksumView.limit(end).position(start + BatchFormat.VERSION));
-    if ((int) checksum.getValue() != expectedChecksum) {
+    int checkedIndex = start + BatchFormat.VERSION;
+    if (Checksums.computeChecksum(buffer, checkedIndex, end - checkedIndex) != expectedChecksum) {
       throw createError("checksum mismatch");
     }
     if ((version != BatchFormat.UNTAGGED_VERSION && !hasTags())

@@ -5,7 +5,6 @@ import io.netty.buffer.ByteBufAllocator;
 import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.UnsupportedFormatException;
-import java.util.zip.CRC32C;
 
 /**
  * A view of one log entry: the readable bytes of {@code bytes}, whose indexes it never moves.
@@ -181,9 +180,7 @@ public record Entry(ByteBuf bytes) {
   }
 
   private int computeChecksum() {
-    CRC32C checksum = new CRC32C();
-    checksum.update(bytes.nioBuffer(bytes.readerIndex() + VERSION, getLength() - VERSION));
-    return (int) checksum.getValue();
+    return Checksums.computeChecksum(bytes, bytes.readerIndex() + VERSION, getLength() - VERSION);
   }
 
   private int getByte(int field) {

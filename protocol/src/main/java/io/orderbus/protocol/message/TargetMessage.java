@@ -6,7 +6,6 @@ import io.orderbus.protocol.codec.TypeId;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.metadata.Member;
 import java.util.List;
-import java.util.function.Consumer;
 
 /** The append path between a stream's owner and a storage target. */
 public sealed interface TargetMessage extends Message {
@@ -74,6 +73,11 @@ public sealed interface TargetMessage extends Message {
   @Since(4)
   @TypeId(201)
   record SyncedList(ByteBuf notices) implements TargetMessage {
+    /** Receives the fields of one {@link Synced}. */
+    public interface Handler {
+      void handleNotice(int streamId, long segmentId, long syncedIndex);
+    }
+
     private static final int NOTICE_BYTES = 20;
 
     public SyncedList {
@@ -91,23 +95,20 @@ public sealed interface TargetMessage extends Message {
 
     /** Returns the shorter message for {@code notices}, which is a {@link Synced} for only one. */
     public static TargetMessage createMessage(ByteBuf notices) {
+      int index = notices.readerIndex();
       return notices.readableBytes() == NOTICE_BYTES
-          ? getNotice(notices, notices.readerIndex())
+          ? new Synced(notices.getInt(index), notices.getLong(index + 4), notices.getLong(index + 12))
           : new SyncedList(notices);
     }
 
     /** Passes the notices to {@code handler} in order. Does not move the buffer's indexes. */
-    public void forEachNotice(Consumer<Synced> handler) {
+    public void forEachNotice(Handler handler) {
       for (int index = notices.readerIndex();
           index < notices.writerIndex();
           index += NOTICE_BYTES) {
-        handler.accept(getNotice(notices, index));
+        handler.handleNotice(
+            notices.getInt(index), notices.getLong(index + 4), notices.getLong(index + 12));
       }
-    }
-
-    private static Synced getNotice(ByteBuf notices, int index) {
-      return new Synced(
-          notices.getInt(index), notices.getLong(index + 4), notices.getLong(index + 12));
     }
   }
 

@@ -16,7 +16,10 @@ import org.jspecify.annotations.Nullable;
 final class FrameReader {
   /** Receives frames. */
   interface Handler {
-    /** Returns whether to continue with the next frame. {@code body} is valid during the call. */
+    /**
+     * Returns whether to continue with the next frame. The body is the readable bytes of {@code
+     * body}, which is valid during the call.
+     */
     boolean handleFrame(int type, ByteBuf body);
   }
 
@@ -111,9 +114,13 @@ final class FrameReader {
       return true;
     }
     helloRead = true;
-    int bodyLength = source.readInt() - WireFormat.FRAME_HEADER_BYTES;
+    int frameEndIndex = source.readerIndex() + source.readInt();
+    int inputEndIndex = source.writerIndex();
     int referenceCount = source.refCnt();
-    boolean reading = handler.handleFrame(source.readUnsignedByte(), source.readSlice(bodyLength));
+    // A slice would be an allocation for each frame.
+    boolean reading =
+        handler.handleFrame(source.readUnsignedByte(), source.writerIndex(frameEndIndex));
+    source.setIndex(frameEndIndex, inputEndIndex);
     if (source.refCnt() != referenceCount) {
       throw new InvariantViolationError(
           "a handler retained or released a received buffer, which the next read overwrites");

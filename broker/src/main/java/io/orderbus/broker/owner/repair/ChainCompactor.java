@@ -6,7 +6,6 @@ import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.protocol.message.StreamChange.MergeSegments;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
@@ -68,9 +67,9 @@ final class ChainCompactor {
     }
   }
 
-  void handleSynced(Target target, Synced synced) {
-    if (merge != null && merge.copy.getSegment().segmentId() == synced.segmentId()) {
-      merge.copy.handleSynced(target, synced.syncedIndex());
+  void handleSynced(Target target, long segmentId, long syncedIndex) {
+    if (merge != null && merge.copy.getSegment().segmentId() == segmentId) {
+      merge.copy.handleSynced(target, syncedIndex);
     }
   }
 

@@ -9,7 +9,6 @@ import io.orderbus.node.TickClock;
 import io.orderbus.protocol.health.Problem;
 import io.orderbus.protocol.health.ReportedProblem;
 import io.orderbus.protocol.message.StreamChange.ReplaceSegmentIfCovered;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamAttribute.Gap;
@@ -131,10 +130,10 @@ public final class ChainRepair {
     }
   }
 
-  public void handleSynced(Target target, Synced synced) {
-    compactor.handleSynced(target, synced);
-    if (copy != null && copy.getSegment().segmentId() == synced.segmentId()) {
-      copy.handleSynced(target, synced.syncedIndex());
+  public void handleSynced(Target target, long segmentId, long syncedIndex) {
+    compactor.handleSynced(target, segmentId, syncedIndex);
+    if (copy != null && copy.getSegment().segmentId() == segmentId) {
+      copy.handleSynced(target, syncedIndex);
     }
   }
 

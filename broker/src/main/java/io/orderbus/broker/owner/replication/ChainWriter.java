@@ -17,7 +17,6 @@ import io.orderbus.protocol.message.StreamChange.PrepareRoll;
 import io.orderbus.protocol.message.TargetMessage.ForwardingStatus;
 import io.orderbus.protocol.message.TargetMessage.RejectReason;
 import io.orderbus.protocol.message.TargetMessage.StoreRejected;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Backoff;
@@ -186,11 +185,11 @@ public final class ChainWriter {
     }
   }
 
-  public void handleSynced(Target target, Synced synced) {
-    SegmentWriter writer = findWriter(synced.segmentId());
+  public void handleSynced(Target target, long segmentId, long syncedIndex) {
+    SegmentWriter writer = findWriter(segmentId);
     MemberWriter member = writer == null ? null : writer.findMember(target);
     if (writer != null && member != null) {
-      writer.handleSynced(member, synced.syncedIndex());
+      writer.handleSynced(member, syncedIndex);
       advanceCommitIndex();
       if (next != null && phase == Phase.COPYING) {
         next.sendEntries(/* soleSegment= */ false);

@@ -29,7 +29,6 @@ import io.orderbus.protocol.message.Result;
 import io.orderbus.protocol.message.Result.EntriesRead;
 import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.StreamChange.AssessLoss;
-import io.orderbus.protocol.message.TargetMessage.Synced;
 import io.orderbus.protocol.metadata.Origin;
 import io.orderbus.protocol.metadata.StreamAttribute.MetadataLoss;
 import io.orderbus.protocol.metadata.StreamMetadata;
@@ -215,7 +214,7 @@ public final class LossAssessment implements StreamRole {
   public void handleProducerHeartbeat(long producerEpoch) {}
 
   @Override
-  public void handleSynced(Target target, Synced synced) {}
+  public void handleSynced(Target target, long segmentId, long syncedIndex) {}
 
   @Override
   public void handleTargetConnect(Target target) {}
