@@ -3,8 +3,6 @@ package io.orderbus.archive;
 import io.orderbus.protocol.log.LogPosition;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
 /**
  * Identifies the object that holds a stream's entries from {@code start} to {@code end}, exclusive.
@@ -13,8 +11,8 @@ import java.util.regex.Pattern;
  */
 public record ObjectKey(String clusterId, int streamId, LogPosition start, LogPosition end) {
   private static final int NUMBER_DIGITS = 19;
-  private static final Pattern SYNTAX =
-      Pattern.compile("([^/]+)/([0-9]{10})/([0-9]{19})-([0-9]{19})-([0-9]{19})-([0-9]{19})");
+  private static final int STREAM_ID_DIGITS = 10;
+  private static final int NUMBER_COUNT = 4;
 
   public ObjectKey {
     if (start.index() < 0
@@ -26,20 +24,29 @@ public record ObjectKey(String clusterId, int streamId, LogPosition start, LogPo
     }
   }
 
-  /** Returns empty if {@code text} is not a key of this layout. */
+  /**
+   * Returns empty if {@code text} is not a key of this layout. An event loop calls this for each
+   * key of a listing, for which a regular expression would take milliseconds.
+   */
   public static Optional<ObjectKey> parse(String text) {
-    Matcher fields = SYNTAX.matcher(text);
-    if (!fields.matches()) {
+    int clusterIdLength = text.indexOf('/');
+    int index = clusterIdLength + 1 + STREAM_ID_DIGITS;
+    if (clusterIdLength < 1 || text.length() != index + NUMBER_COUNT * (1 + NUMBER_DIGITS)) {
       return Optional.empty();
     }
     try {
+      int streamId = Math.toIntExact(parseField(text, clusterIdLength, '/', STREAM_ID_DIGITS));
+      long[] numbers = new long[NUMBER_COUNT];
+      for (int field = 0; field < NUMBER_COUNT; field++, index += 1 + NUMBER_DIGITS) {
+        numbers[field] = parseField(text, index, field == 0 ? '/' : '-', NUMBER_DIGITS);
+      }
       return Optional.of(
           new ObjectKey(
-              fields.group(1),
-              Integer.parseInt(fields.group(2)),
-              new LogPosition(Long.parseLong(fields.group(6)), Long.parseLong(fields.group(5))),
-              new LogPosition(Long.parseLong(fields.group(4)), Long.parseLong(fields.group(3)))));
-    } catch (IllegalArgumentException _) {
+              text.substring(0, clusterIdLength),
+              streamId,
+              new LogPosition(numbers[3], numbers[2]),
+              new LogPosition(numbers[1], numbers[0])));
+    } catch (IllegalArgumentException | ArithmeticException _) {
       return Optional.empty();
     }
   }
@@ -70,6 +77,22 @@ public record ObjectKey(String clusterId, int streamId, LogPosition start, LogPo
   @Override
   public String toString() {
     return formatPrefix(clusterId, streamId) + formatPosition(end) + "-" + formatPosition(start);
+  }
+
+  /** Parses the {@code separator} at {@code index} and the following decimal digits, or throws. */
+  private static long parseField(String text, int index, char separator, int digitCount) {
+    boolean isValid = text.charAt(index) == separator;
+    long value = 0;
+    for (int position = index + 1; position <= index + digitCount; position++) {
+      int digit = text.charAt(position) - '0';
+      isValid &= digit >= 0 && digit <= 9;
+      value = 10 * value + digit;
+    }
+    // 19 digits fit in an unsigned long, so an overflow gives a negative value.
+    if (!isValid || value < 0) {
+      throw new NumberFormatException("key=%s has no number at index=%d".formatted(text, index));
+    }
+    return value;
   }
 
   private static String formatPosition(LogPosition position) {
