@@ -27,7 +27,16 @@ class PinningPolicyTest {
   void forgetsContentionAfterUncontendedPeriod() {
     for (int count = 0; count < 5; count++) {
       assertThat(IntStream.range(0, 100).filter(_ -> !runInterval(50, 0)).count()).isLessThan(10);
-      assertThat(runInterval(50, 50)).isFalse();
+      assertThat(IntStream.range(0, 10).filter(_ -> !runInterval(50, 50))).containsExactly(9);
+    }
+  }
+
+  @Test
+  void keepsUncontendedCoreThroughShortContention() {
+    runInterval(50, 0);
+    for (int count = 0; count < 5; count++) {
+      assertThat(runInterval(50, 0)).isTrue();
+      assertThat(IntStream.range(0, 9).filter(_ -> !runInterval(50, 50))).isEmpty();
     }
   }
 
