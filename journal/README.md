@@ -103,6 +103,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Pacing the event loops](loop-pacing.md)
 - [The cost of a record in the event loops](loop-cost.md)
 - [An iteration in two passes](two-passes.md)
+- [What the slowest orders wait for between bursts](collector-cycles.md)
 - [Frames, notices and cache misses](cache-misses.md)
 - [Fan-out through the local target](fan-out.md)
 - [What a follower needs from the targets](header-relay.md)

@@ -67,6 +67,25 @@ Two socket threads without forwarding were as good with TLS, and the best withou
   With all 27 cores shared, it was 12 ms at step 4, and 18 at step 8 without TLS.
 - **The collector.** Each start of a marking or relocation costs a broker's loop one iteration of 1 to 3 ms. That happened once in 4 s at step 1.5, which is too rare for the p99.
 
+## Pinning that backs off
+
+A later trace found no thread pinned in a run at step 4, whose ack p50 was then 8.1 ms with socket threads and 6.5 without. One sample of 0.1 s in which a thread waited released it, for an interval that doubled.
+An upload or a compilation suffices for that, because a server does not know the cores of its neighbor's socket threads. A released socket thread then also runs on the loops' cores. That run changed variants every second, and had other processes beside it.
+
+One run on a slower, idle machine compared the rules, for 3 s at a time, at 0.5 cores of steal time. The prototype is that of [the collector's cycles](collector-cycles.md#method). Cells are ack p50 and p99 in ms.
+
+| With TLS | Step 3, one phase | Step 4, three phases |
+|---|---|---|
+| Unchanged | 4.1, 7.7 | 6.1, 14.4 |
+| A released socket thread stays off the loop's core, and the loop stays pinned | 4.2, 14.0 | 5.6, 14.9 |
+| **No thread is released** | 4.0, 7.1 | 5.3, 11.5 |
+| That, and the background threads avoid the neighbor's socket thread | 3.9, 6.9 | 5.5, 11.8 |
+| Only the loops are pinned | 4.3, 9.6 | 6.7, 26.6 |
+| No socket threads | 5.6, 10.9 | 7.2, 47.9 |
+
+Two servers with the same cores need the release. Their collision shows in the first sample, so that one still releases a thread, and later it takes ten in a row. That rule itself was not in this run.
+Step 4 still misses 10 ms on that machine: near p99, an entry takes 3.7 ms to the second target, and 2.8 ms from its notice to the acknowledgement, while the zone's 5 cores run four pinned threads and the uploads.
+
 ## What is left
 
 Step 8 without TLS needs about 3 cores in the owner's zone, of which the uploads take 0.85, and three times that in a burst. On 5 cores, the slowest orders wait 9 ms for the owner's saturated loop.

@@ -24,7 +24,9 @@ class ObjectKeyTest {
     for (int index = KEY.clusterId().length(); index < text.length(); index++) {
       for (char replacement : "/-+:x\u0663".toCharArray()) {
         String changed = text.substring(0, index) + replacement + text.substring(index + 1);
-        assertThat(ObjectKey.parse(changed).isPresent()).as(changed).isEqualTo(changed.equals(text));
+        assertThat(ObjectKey.parse(changed).isPresent())
+            .as(changed)
+            .isEqualTo(changed.equals(text));
       }
       assertThat(ObjectKey.parse(text.substring(0, index))).isEmpty();
     }

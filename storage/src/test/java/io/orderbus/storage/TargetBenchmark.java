@@ -128,7 +128,8 @@ public final class TargetBenchmark {
 
   private void handleNotice(Message notice) {
     if (notice instanceof SyncedList notices) {
-      notices.forEachNotice((streamId, segmentId, index) -> handleNotice(new Synced(streamId, segmentId, index)));
+      notices.forEachNotice(
+          (streamId, segmentId, index) -> handleNotice(new Synced(streamId, segmentId, index)));
       return;
     }
     if (!(notice instanceof Synced(int streamId, long _, long syncedIndex))) {

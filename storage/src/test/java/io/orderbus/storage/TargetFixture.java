@@ -411,7 +411,8 @@ final class TargetFixture {
     @Override
     public void handleMessage(Message message) {
       if (message instanceof SyncedList list) {
-        list.forEachNotice((streamId, segmentId, index) -> handleMessage(new Synced(streamId, segmentId, index)));
+        list.forEachNotice(
+            (streamId, segmentId, index) -> handleMessage(new Synced(streamId, segmentId, index)));
         return;
       }
       if (message instanceof GrantWriteCredit(long byteCount)) {

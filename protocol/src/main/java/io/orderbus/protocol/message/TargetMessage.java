@@ -97,7 +97,8 @@ public sealed interface TargetMessage extends Message {
     public static TargetMessage createMessage(ByteBuf notices) {
       int index = notices.readerIndex();
       return notices.readableBytes() == NOTICE_BYTES
-          ? new Synced(notices.getInt(index), notices.getLong(index + 4), notices.getLong(index + 12))
+          ? new Synced(
+              notices.getInt(index), notices.getLong(index + 4), notices.getLong(index + 12))
           : new SyncedList(notices);
     }
 

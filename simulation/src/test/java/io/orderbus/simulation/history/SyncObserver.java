@@ -62,7 +62,9 @@ public final class SyncObserver implements SimulatedNetwork.MessageObserver {
           .apply(store.streamId())
           .recordOpenEntry(state.getNewestEpoch().producerEpoch(), store.entry().getIndex());
     } else if (message instanceof SyncedList notices) {
-      notices.forEachNotice((streamId, segmentId, index) -> handleSend(sourceHost, destinationHost, new Synced(streamId, segmentId, index)));
+      notices.forEachNotice(
+          (streamId, segmentId, index) ->
+              handleSend(sourceHost, destinationHost, new Synced(streamId, segmentId, index)));
     } else if (message instanceof Synced synced) {
       recordSync(
           new Replica(sourceHost, synced.streamId(), synced.segmentId()), synced.syncedIndex());
