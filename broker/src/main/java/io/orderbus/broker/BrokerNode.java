@@ -371,7 +371,7 @@ public final class BrokerNode implements Node {
   private void checkDrained() {
     Runnable callback = onDrained;
     if (callback != null
-        && streams.getOwners().isEmpty()
+        && streams.getOwners().stream().noneMatch(this::isStillAssigned)
         && context
             .metadata()
             .findNode(context.self().nodeId())
@@ -382,6 +382,15 @@ public final class BrokerNode implements Node {
       connections.disconnectClients("the broker is stopping");
       callback.run();
     }
+  }
+
+  /** The streams get an update over several iterations, and the clients must not wait for that. */
+  private boolean isStillAssigned(Owner owner) {
+    return context
+        .metadata()
+        .findStream(owner.getStreamId())
+        .filter(stream -> stream.isOwnedBy(context.self()))
+        .isPresent();
   }
 
   private final class Events implements ControllerClient.Listener, TargetPool.Listener {
