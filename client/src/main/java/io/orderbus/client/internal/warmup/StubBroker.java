@@ -10,18 +10,22 @@ import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.Result;
+import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
- * Plays a broker for one client that never reconnects: commits each batch in memory after a delay,
- * acknowledges it, and delivers it. Runs on its event loop.
+ * Plays a broker for one client: commits each batch in memory after a delay, acknowledges it, and
+ * delivers it. It also plays graceful stops, since the client's first one would otherwise link and
+ * recompile code for about 20 ms. Runs on its event loop.
  */
 final class StubBroker implements ConnectionHandler {
   /** Long enough for an entry to collect several batches, and for a send window to fill. */
@@ -31,14 +35,21 @@ final class StubBroker implements ConnectionHandler {
   private static final long STALL_NANOS = 60_000_000;
 
   private static final int STALL_INTERVAL_COMMITS = 500;
+
+  /** Early enough that the branches of a failover are in the profile that is compiled. */
+  private static final Set<Long> STOP_COMMITS = Set.of(20L, 60L);
+
   private static final long INCARNATION = 1;
+
+  private record Ack(long baseSequence, int recordCount, long baseOffset) {}
 
   private final EventLoop eventLoop;
   private final NodeInfo self;
   private final List<String> streamNames;
   private final List<Log> logs = new ArrayList<>();
   private final Map<Integer, Subscription> subscriptionsById = new HashMap<>();
-  private final Map<Long, Long> lastSequencesByEpoch = new HashMap<>();
+  private final Map<Long, Session> sessionsByEpoch = new HashMap<>();
+  private final Set<Connection> connections = new HashSet<>();
   private final BatchReader batchReader = new BatchReader();
   private final ByteBuf pendingAcks;
   private long lastEpoch;
@@ -62,10 +73,14 @@ final class StubBroker implements ConnectionHandler {
   }
 
   @Override
-  public void handleOpen(Connection connection) {}
+  public void handleOpen(Connection connection) {
+    connections.add(connection);
+  }
 
   @Override
-  public void handleClose(Connection connection, String reason, boolean timedOut) {}
+  public void handleClose(Connection connection, String reason, boolean timedOut) {
+    connections.remove(connection);
+  }
 
   @Override
   public void handleMessage(Connection connection, Message message) {
@@ -83,15 +98,10 @@ final class StubBroker implements ConnectionHandler {
       Log log = getLog(request.streamId());
       Subscription subscription = new Subscription(connection, request, log);
       subscriptionsById.put(request.subscriptionId(), subscription);
-      connection.send(
-          new ClientMessage.SubscriptionStatus(
-              request.subscriptionId(),
-              SubscriptionState.AVAILABLE,
-              log.committedOffset,
-              log.entries.size() + 1L));
+      subscription.sendStatus(SubscriptionState.AVAILABLE);
       subscription.deliverEntries();
     } else if (message instanceof ClientMessage.AttachProducer attach) {
-      connection.send(new ClientMessage.ProducerReady(attach.streamId(), attach.producerEpoch()));
+      attachProducer(connection, attach);
     } else if (message instanceof Message.AnnounceIncarnation) {
       connection.send(new Message.AnnounceIncarnation(INCARNATION));
     } else if (message instanceof Message.Request request) {
@@ -104,14 +114,17 @@ final class StubBroker implements ConnectionHandler {
     if (command instanceof Command.LookupStream lookup) {
       return new Result.StreamRoute(
           streamNames.indexOf(lookup.name()) + 1, 0, List.of(self), 0, List.of());
-    } else if (command instanceof Command.DescribeProducer) {
+    }
+    if (command instanceof Command.DescribeProducer) {
       return new Result.ProducerInfo(0, false, 0, false, 0);
-    } else if (command instanceof Command.OpenProducer) {
+    }
+    if (command instanceof Command.OpenProducer) {
       return new Result.ProducerInfo(++lastEpoch, true, 0, false, 0);
-    } else if (command instanceof Command.CloseProducer close) {
+    }
+    if (command instanceof Command.CloseProducer close) {
       commitBatches(connection);
       long epoch = close.producerEpoch();
-      long lastSequence = lastSequencesByEpoch.getOrDefault(epoch, 0L);
+      long lastSequence = getSession(close.streamId(), epoch).lastSequence;
       connection.send(
           new ClientMessage.ProducerEnded(close.streamId(), epoch, lastSequence, false));
       return new Result.ProducerInfo(epoch, false, lastSequence, false, 0);
@@ -119,25 +132,42 @@ final class StubBroker implements ConnectionHandler {
     return Result.Failure.createUnavailable("the warm-up does not support " + command);
   }
 
+  /** A close can discard acknowledgements that the client has not read. */
+  private void attachProducer(Connection connection, ClientMessage.AttachProducer attach) {
+    commitBatches(connection);
+    for (Ack ack : getSession(attach.streamId(), attach.producerEpoch()).acks) {
+      if (ack.baseSequence > attach.ackedSequence()) {
+        writeAck(attach.streamId(), attach.producerEpoch(), ack);
+      }
+    }
+    commitBatches(connection);
+    connection.send(new ClientMessage.ProducerReady(attach.streamId(), attach.producerEpoch()));
+  }
+
   private void appendBatches(Connection connection, ByteBuf batches) {
     if (!pendingAcks.isReadable()) {
       long delayNanos =
           ++commitCount % STALL_INTERVAL_COMMITS == 0 ? STALL_NANOS : COMMIT_DELAY_NANOS;
-      eventLoop.schedule(delayNanos, () -> commitBatches(connection));
+      boolean isStop = STOP_COMMITS.contains(commitCount);
+      eventLoop.schedule(
+          delayNanos,
+          () -> {
+            commitBatches(connection);
+            if (isStop) {
+              disconnectClient(connection);
+            }
+          });
     }
     BatchReader batch = batchReader.reset(batches);
     while (batch.nextBatch()) {
-      long epoch = batch.getProducerEpoch();
-      if (batch.getBaseSequence() == lastSequencesByEpoch.getOrDefault(epoch, 0L) + 1) {
-        lastSequencesByEpoch.put(epoch, batch.getLastSequence());
+      Session session = getSession(batch.getStreamId(), batch.getProducerEpoch());
+      if (batch.getBaseSequence() == session.lastSequence + 1) {
+        session.lastSequence = batch.getLastSequence();
         Log log = getLog(batch.getStreamId());
-        Acks.writeAck(
-            pendingAcks,
-            batch.getStreamId(),
-            epoch,
-            batch.getBaseSequence(),
-            batch.getRecordCount(),
-            log.committedOffset + log.pendingRecordCount);
+        long baseOffset = log.committedOffset + log.pendingRecordCount;
+        Ack ack = new Ack(batch.getBaseSequence(), batch.getRecordCount(), baseOffset);
+        session.acks.add(ack);
+        writeAck(batch.getStreamId(), batch.getProducerEpoch(), ack);
         batch.copyBatchTo(log.pendingBatches);
         log.pendingRecordCount += batch.getRecordCount();
       }
@@ -153,8 +183,42 @@ final class StubBroker implements ConnectionHandler {
     }
   }
 
+  private void writeAck(int streamId, long producerEpoch, Ack ack) {
+    Acks.writeAck(
+        pendingAcks, streamId, producerEpoch, ack.baseSequence, ack.recordCount, ack.baseOffset);
+  }
+
+  /** Sends what a stopping owner does, and closes the connections. The client dials again. */
+  private void disconnectClient(Connection writeConnection) {
+    sessionsByEpoch.forEach(
+        (epoch, session) -> {
+          writeConnection.send(
+              new ClientMessage.ProducerSuspended(
+                  session.streamId, epoch, SuspendReason.UNAVAILABLE));
+          writeConnection.send(new ClientMessage.RouteChanged(session.streamId, commitCount));
+        });
+    writeConnection.send(new ClientMessage.BrokersChanged(commitCount));
+    subscriptionsById.values().forEach(each -> each.sendStatus(SubscriptionState.UNAVAILABLE));
+    subscriptionsById.clear();
+    List.copyOf(connections).forEach(each -> each.close("the broker is stopping"));
+  }
+
+  private Session getSession(int streamId, long producerEpoch) {
+    return sessionsByEpoch.computeIfAbsent(producerEpoch, epoch -> new Session(streamId));
+  }
+
   private Log getLog(int streamId) {
     return logs.get(streamId - 1);
+  }
+
+  private static final class Session {
+    final int streamId;
+    final List<Ack> acks = new ArrayList<>();
+    long lastSequence;
+
+    Session(int streamId) {
+      this.streamId = streamId;
+    }
   }
 
   private final class Log {
@@ -198,6 +262,12 @@ final class StubBroker implements ConnectionHandler {
               log.entries.stream()
                   .filter(entry -> entry.getEndOffset() <= request.fromOffset())
                   .count();
+    }
+
+    void sendStatus(SubscriptionState state) {
+      connection.send(
+          new ClientMessage.SubscriptionStatus(
+              id, state, log.committedOffset, log.entries.size() + 1L));
     }
 
     void deliverEntries() {
