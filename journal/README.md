@@ -60,6 +60,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 - [Peer health](peer-health.md)
 - [A broker that is slow but alive](slow-broker.md)
 - [One measurement of each link](link-measurement.md)
+- [A broker whose packets are late](late-routes.md)
 - [The cluster's zones](zones.md)
 - [Two clusters with one `cluster_id`](cluster-incarnation.md)
 - [Operators' commands that race](deletion-fence.md)

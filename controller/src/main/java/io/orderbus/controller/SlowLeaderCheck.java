@@ -37,9 +37,11 @@ final class SlowLeaderCheck {
         .values()
         .removeIf(received -> tickCount - received.tickCount > failureTimeoutTicks);
     peers.getConnectedIds().forEach(this::sendEcho);
+    // A sample has up to two ticks of waiting, so equal links are never both late and timely.
+    long lateTicks = failureTimeoutTicks / 2 + 2;
     if (consensus.isLeader()
         && echoesByPeerId.values().stream()
-            .allMatch(received -> getRoundTripTicks(received) > failureTimeoutTicks)) {
+            .allMatch(received -> getRoundTripTicks(received) > lateTicks)) {
       echoesByPeerId.entrySet().stream()
           .filter(peer -> peer.getValue().echo.hasTimelyPeer())
           .findFirst()

@@ -36,6 +36,7 @@ public final class LinkMeter {
   private long deliveredBytes;
   private long receivedBytes;
   private long roundTripNanos;
+  private long previousRoundTripNanos;
 
   /** The last report's arrival time minus its {@code sendNanos}, so with the clocks' offset. */
   private long transitNanos;
@@ -71,6 +72,14 @@ public final class LinkMeter {
    */
   public long getRoundTripNanos() {
     return Math.max(roundTripNanos, computeOverdueNanos(sentReportCount - settledReportCount));
+  }
+
+  /**
+   * Returns the shorter of the last two round-trip times. A delay of each packet raises it, but
+   * neither a cut nor one pause of either end does.
+   */
+  public long getSteadyRoundTripNanos() {
+    return Math.min(roundTripNanos, previousRoundTripNanos);
   }
 
   /** Returns for how long the input has waited in queues. A queue of the output does not count. */
@@ -120,6 +129,7 @@ public final class LinkMeter {
     transitNanos = nowNanos - report.sendNanos();
     baseTransitNanos = Math.min(baseTransitNanos, transitNanos);
     if (report.receivedReportCount() > 0) {
+      previousRoundTripNanos = roundTripNanos;
       roundTripNanos = Math.max(0, nowNanos - report.echoNanos());
       // No queue exceeds the round trip, so the base follows a drift of the clocks.
       baseTransitNanos = Math.max(baseTransitNanos, transitNanos - roundTripNanos);

@@ -45,7 +45,7 @@ public final class PathMonitor {
     this.getRemoteLinks = getRemoteLinks;
     createProbe = link -> (rate, callback) -> new LinkProbe(broker, network, link, rate, callback);
     timeouts = SyncTimeouts.of(broker.config());
-    sendPath = new SendPath(broker, network, createProbe);
+    sendPath = new SendPath(broker, network, getRemoteLinks, createProbe);
     receivePath = new ReceivePath(broker, getRemoteLinks);
     sending = createComparison("send", sendPath, /* includesReceiving= */ false);
     receiving = createComparison("receive", receivePath, /* includesReceiving= */ true);
@@ -60,7 +60,8 @@ public final class PathMonitor {
         sending.hasFailed(),
         sending.isOutperformed() || sendPath.isDegraded(),
         receiving.isOutperformed(),
-        sendPath.getTotalBytesPerSecond());
+        sendPath.getTotalBytesPerSecond(),
+        sendPath.findLateRoutes());
   }
 
   public void addFollower(Connection follower) {

@@ -5,23 +5,26 @@ import io.orderbus.broker.targets.SyncTimeouts;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.TargetPool;
 import io.orderbus.node.TickClock;
+import io.orderbus.protocol.message.PathStatus.LateRoutes;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.LinkMeter;
 import io.orderbus.transport.Network;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** The links to the members of this broker's ensemble, with the event loops at both ends. */
 final class SendPath implements Path {
   private static final double MEMBERS_PER_REMOTE_MEMBER =
       Segment.MAX_ENSEMBLE_SIZE / (Segment.MAX_ENSEMBLE_SIZE - 1.0);
 
-  /** An overload does not lower the rate that the broker orders to this fraction. */
+  /** An overload does not lower the rate that the broker commits to this fraction. */
   private static final double DEGRADED_RATE_FRACTION = 0.75;
 
   private final BrokerContext broker;
   private final Network network;
+  private final Supplier<List<Link>> getRemoteLinks;
   private final Function<Link, Probe> createProbe;
   private final TickClock clock;
   private final TargetPool targets;
@@ -35,10 +38,10 @@ final class SendPath implements Path {
   /** What has arrived in the other zones, scaled to a whole ensemble. */
   private double deliveredBytesPerSecond;
 
-  private long sampleOrderedBytes;
-  private double orderedBytesPerSecond;
+  private long sampleCommittedBytes;
+  private double committedBytesPerSecond;
 
-  /** The value of {@code orderedBytesPerSecond} before the congestion. */
+  /** The value of {@code committedBytesPerSecond} before the congestion. */
   private double timelyBytesPerSecond;
 
   private boolean degraded;
@@ -52,7 +55,8 @@ final class SendPath implements Path {
    */
   private long writableNanos;
 
-  SendPath(BrokerContext broker, Network network, Function<Link, Probe> createProbe) {
+  SendPath(BrokerContext broker, Network network, Supplier<List<Link>> getRemoteLinks, Function<Link, Probe> createProbe) {
+    this.getRemoteLinks = getRemoteLinks;
     this.broker = broker;
     this.network = network;
     this.createProbe = createProbe;
@@ -83,9 +87,9 @@ final class SendPath implements Path {
     long durationNanos = isBacklogged ? timeouts.failedNanos() / 2 : timeouts.slowNanos();
     congested &= !clock.hasElapsed(durationNanos, congestionNanos);
     if (!congested) {
-      timelyBytesPerSecond = orderedBytesPerSecond;
+      timelyBytesPerSecond = committedBytesPerSecond;
     }
-    degraded = congested && (degraded || isLateWithoutLoad());
+    degraded = congested && (degraded || (hasCommitRateFallen() && findLateRoutes() != LateRoutes.NONE));
   }
 
   /**
@@ -97,14 +101,36 @@ final class SendPath implements Path {
   }
 
   /**
-   * The connections for reads carry no entries, and the event loop explains little of the delay.
+   * Returns the routes on which the connections for reads are late, although they carry no entries
+   * and the event loop explains little of the delay.
    */
-  private boolean isLateWithoutLoad() {
-    return orderedBytesPerSecond < DEGRADED_RATE_FRACTION * timelyBytesPerSecond
-        && broker.loopMonitor().getDelayNanos() < timeouts.congestedNanos() / 10
-        && targets.getQuorumDelayNanos(
-                target -> target.getBackgroundLink().getMeter().getRoundTripNanos())
-            >= timeouts.congestedNanos();
+  LateRoutes findLateRoutes() {
+    // The window of a connection limits a hot owner from about half the delay of a congestion.
+    long minRoundTripNanos = timeouts.congestedNanos() / 2;
+    if (!congested
+        || broker.loopMonitor().getDelayNanos() >= timeouts.congestedNanos() / 10
+        || targets.getQuorumDelayNanos(SendPath::getIdleRoundTripNanos) < minRoundTripNanos) {
+      return LateRoutes.NONE;
+    }
+    boolean isLateWithinZone =
+        targets.getMembers().stream()
+            .filter(member -> member.getZone().equals(broker.self().zone()))
+            .anyMatch(member -> getIdleRoundTripNanos(member) >= minRoundTripNanos);
+    List<Link> brokerLinks = getRemoteLinks.get();
+    boolean isLateToBrokers =
+        brokerLinks.stream()
+                .filter(link -> link.getMeter().getSteadyRoundTripNanos() >= minRoundTripNanos)
+                .count()
+            >= Math.clamp(brokerLinks.size(), 1, 2);
+    return isLateWithinZone && isLateToBrokers ? LateRoutes.ALL : LateRoutes.TO_QUORUM;
+  }
+
+  private boolean hasCommitRateFallen() {
+    return committedBytesPerSecond < DEGRADED_RATE_FRACTION * timelyBytesPerSecond;
+  }
+
+  private static long getIdleRoundTripNanos(Target target) {
+    return target.getBackgroundLink().getMeter().getSteadyRoundTripNanos();
   }
 
   /** Returns the rate by which the controllers compare the brokers. */
@@ -168,9 +194,9 @@ final class SendPath implements Path {
     sampleNanos += elapsedNanos;
     sampleSentBytes += sentBytes;
     sentBytesPerSecond = LinkMeter.smoothRate(sentBytesPerSecond, sentBytes, elapsedNanos);
-    long orderedBytes = broker.cache().getOrderedBytes() - sampleOrderedBytes;
-    sampleOrderedBytes += orderedBytes;
-    orderedBytesPerSecond = LinkMeter.smoothRate(orderedBytesPerSecond, orderedBytes, elapsedNanos);
+    long committedBytes = broker.cache().getOrderedBytes() - broker.cache().getUncommittedBytes() - sampleCommittedBytes;
+    sampleCommittedBytes += committedBytes;
+    committedBytesPerSecond = LinkMeter.smoothRate(committedBytesPerSecond, committedBytes, elapsedNanos);
     double remoteBytesPerSecond = brokerBytesPerSecond;
     double forwardedBytesPerSecond = 0;
     for (Target member : targets.getMembers()) {

@@ -1,5 +1,7 @@
 package io.orderbus.controller.ownership;
 
+import static java.util.stream.Collectors.toMap;
+
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -15,8 +17,12 @@ final class BrokerComparison {
 
   private final BrokerDuty duty;
   private final long gracePeriodNanos;
+  private final long failureTimeoutNanos;
   private final long maxInterruptionNanos;
   private Map<String, FailurePeriod> failuresById = Map.of();
+
+  /** Since when each broker has reported late routes without interruption. */
+  private Map<String, Long> lateRouteStartsById = Map.of();
 
   private boolean allFailing;
   private long nowNanos;
@@ -24,6 +30,7 @@ final class BrokerComparison {
   BrokerComparison(BrokerDuty duty, Duration failureTimeout) {
     this.duty = duty;
     this.gracePeriodNanos = duty.getGracePeriod(failureTimeout).toNanos();
+    this.failureTimeoutNanos = failureTimeout.toNanos();
     this.maxInterruptionNanos = duty.getMaxInterruption(failureTimeout).toNanos();
   }
 
@@ -35,6 +42,7 @@ final class BrokerComparison {
     List<NodeHealth> peers = health.getHealthyBrokers();
     nowNanos = timeNanos;
     allFailing = peers.stream().allMatch(duty::isFailing);
+    updateLateRoutes(health);
     Map<String, FailurePeriod> newFailuresById = new HashMap<>();
     // The grace period continues while a broker reconnects to its targets.
     for (NodeHealth broker : health.getUpBrokers()) {
@@ -65,11 +73,24 @@ final class BrokerComparison {
 
   /**
    * Returns whether {@code broker} still fails, after others outperformed it for the grace period.
+   * Late routes show no overload, so they need only the time in which others report a common fault.
    */
   boolean isFaulty(NodeHealth broker) {
     FailurePeriod failure = failuresById.get(broker.getNodeId());
+    long lateRouteNanos = nowNanos - lateRouteStartsById.getOrDefault(broker.getNodeId(), nowNanos);
     return failure != null
         && !failure.interrupted()
-        && nowNanos - failure.startNanos() > gracePeriodNanos;
+        && (nowNanos - failure.startNanos() > gracePeriodNanos
+            || lateRouteNanos > failureTimeoutNanos);
+  }
+
+  private void updateLateRoutes(ClusterHealth health) {
+    if (duty == BrokerDuty.SEND) {
+      lateRouteStartsById =
+          health.getUpBrokers().stream()
+              .filter(broker -> broker.getPathStatus().hasLateRoutes())
+              .map(NodeHealth::getNodeId)
+              .collect(toMap(id -> id, id -> lateRouteStartsById.getOrDefault(id, nowNanos)));
+    }
   }
 }

@@ -77,12 +77,15 @@ enum BrokerDuty {
   /** Returns whether {@code peer} has shown that it can do what {@code broker} fails at. */
   boolean outperforms(NodeHealth peer, NodeHealth broker) {
     return isWorking(peer)
-        && (this != SEND || broker.getPathStatus().outperformed() || sendsFarMore(peer, broker));
+        && (this != SEND || broker.getPathStatus().outperformed() || sendsMore(peer, broker));
   }
 
-  private static boolean sendsFarMore(NodeHealth peer, NodeHealth broker) {
-    return Math.max(
-            peer.getPathStatus().sentBytesPerSecond(), PathStatus.REFERENCE_BYTES_PER_SECOND)
-        >= MIN_RATE_RATIO * broker.getPathStatus().sentBytesPerSecond();
+  /** A surge can fill a queue that all connections pass, but that broker then sends the most. */
+  private static boolean sendsMore(NodeHealth peer, NodeHealth broker) {
+    long peerBytesPerSecond = peer.getPathStatus().sentBytesPerSecond();
+    long bytesPerSecond = broker.getPathStatus().sentBytesPerSecond();
+    return (broker.getPathStatus().hasLateRoutes() && peerBytesPerSecond >= bytesPerSecond)
+        || Math.max(peerBytesPerSecond, PathStatus.REFERENCE_BYTES_PER_SECOND)
+            >= MIN_RATE_RATIO * bytesPerSecond;
   }
 }

@@ -72,7 +72,8 @@ public record HealthDelta(
                   path.failedTest(),
                   path.outperformed(),
                   path.slowToReceive(),
-                  sentBytesPerSecond)),
+                  sentBytesPerSecond,
+                  path.lateRoutes())),
           ageTicks);
     }
   }

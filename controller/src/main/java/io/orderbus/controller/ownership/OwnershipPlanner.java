@@ -154,7 +154,7 @@ public final class OwnershipPlanner {
     List<Change> changes = new ArrayList<>(planNodeUpdates());
     if (!isWaitingForBrokers()) {
       var round = new AssignmentRound(health, streams, this::getLoadModel);
-      slowBrokers.planDrain(health, round::getLoads);
+      slowBrokers.planDrain(health, stability, round::getLoads);
       planAssignments(round, new OwnerSelector(metadata, round, stability, uploads));
       changes.addAll(round.getAssignments());
       stepCount += round.getStepCount();

@@ -17,8 +17,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Drains one broker for a while, if it cannot carry a load that another broker carries with ease.
- * Its streams and clients then move as in a graceful stop. See journal/slow-broker.md.
+ * Drains one broker for a while, if it cannot carry a load that another broker carries with ease,
+ * or if all its packets are late. Its streams and clients then move as in a graceful stop. See journal/slow-broker.md.
  */
 final class SlowBrokerDrain {
   private static final Logger LOG = LoggerFactory.getLogger(SlowBrokerDrain.class);
@@ -99,33 +99,41 @@ final class SlowBrokerDrain {
   }
 
   /** The leader calls it in each plan. It can start a drain. */
-  void planDrain(ClusterHealth health, Supplier<LoadModel> loadSource) {
-    if (nowNanos - statusChangeNanos < SETTLING_NANOS) {
-      return;
-    }
+  void planDrain(ClusterHealth health, BrokerStability stability, Supplier<LoadModel> loadSource) {
     for (NodeHealth broker : health.getUpBrokers()) {
       History history = historiesByRun.get(broker.info());
-      if (drain != null
-          || history == null
-          || !isBackloggedFor(broker, GRACE_PERIOD_NANOS)
-          || history.holdDown.isHeldDown(nowNanos)) {
+      if (drain != null || history == null || history.holdDown.isHeldDown(nowNanos)) {
         continue;
       }
-      LoadModel loads = loadSource.get();
-      List<String> peerIds = loads.getFollowerIds(broker);
-      if (peerIds.size() > 1
-          && areAllUp(health, peerIds, this::hasSpareCapacity)
-          && health.getHealthyBrokers().stream()
-              .anyMatch(other -> outperforms(other, broker, loads))) {
-        history.holdDown.startHoldDown(nowNanos);
-        lastDrainedId = broker.getNodeId();
-        drain = new Drain(broker.info(), peerIds, history.holdDown);
-        LOG.warn(
-            "Draining broker {} for {} s: it cannot keep up with less load than another broker carries",
-            broker.getNodeId(),
-            Duration.ofNanos(history.holdDown.getDelayNanos()).toSeconds());
+      if (broker.getPathStatus().lateRoutes() == PathStatus.LateRoutes.ALL
+          && stability.findFailedDuty(broker, BrokerDuty.SEND::equals).isPresent()) {
+        List<String> peerIds = loadSource.get().getFollowerIds(broker);
+        if (!peerIds.isEmpty() && areAllUp(health, peerIds, BrokerDuty.SEND::isWorking)) {
+          startDrain(broker, history, peerIds, "its packets are late on all routes");
+        }
+      } else if (nowNanos - statusChangeNanos >= SETTLING_NANOS
+          && isBackloggedFor(broker, GRACE_PERIOD_NANOS)) {
+        LoadModel loads = loadSource.get();
+        List<String> peerIds = loads.getFollowerIds(broker);
+        if (peerIds.size() > 1
+            && areAllUp(health, peerIds, this::hasSpareCapacity)
+            && health.getHealthyBrokers().stream()
+                .anyMatch(other -> outperforms(other, broker, loads))) {
+          startDrain(broker, history, peerIds, "it cannot keep up with less load than another broker carries");
+        }
       }
     }
+  }
+
+  private void startDrain(NodeHealth broker, History history, List<String> peerIds, String cause) {
+    history.holdDown.startHoldDown(nowNanos);
+    lastDrainedId = broker.getNodeId();
+    drain = new Drain(broker.info(), peerIds, history.holdDown);
+    LOG.warn(
+        "Draining broker {} for {} s: {}",
+        broker.getNodeId(),
+        Duration.ofNanos(history.holdDown.getDelayNanos()).toSeconds(),
+        cause);
   }
 
   private void recordStatus(NodeMetadata node) {

@@ -1,5 +1,7 @@
 package io.orderbus.protocol.message;
 
+import io.orderbus.protocol.codec.Since;
+
 /**
  * The state of a broker's paths: its event loop and its network, without the targets' disks.
  *
@@ -12,6 +14,7 @@ package io.orderbus.protocol.message;
  * @param slowToReceive whether its links from the other zones have failed a test that another
  *     broker has passed
  * @param sentBytesPerSecond what it sends to all nodes and clients
+ * @param lateRoutes where even its connections without entries are late, during a congestion
  */
 public record PathStatus(
     boolean loopSaturated,
@@ -20,15 +23,41 @@ public record PathStatus(
     boolean failedTest,
     boolean outperformed,
     boolean slowToReceive,
-    long sentBytesPerSecond) {
+    long sentBytesPerSecond,
+    @Since(value = 5, fallback = "NONE") LateRoutes lateRoutes) {
+  /** The routes of a broker that delay every packet. */
+  public enum LateRoutes {
+    NONE,
+    /** Those to two members of its ensemble. */
+    TO_QUORUM,
+    /** Also those to its zone's member and to two brokers, and so probably to its clients. */
+    ALL
+  }
+
   /** Every broker is expected to carry this rate. */
   public static final long REFERENCE_BYTES_PER_SECOND = 3_000_000;
 
   public static final PathStatus IDLE = new PathStatus(false, false, false, false, false, false, 0);
 
+  /** Creates a status without a late route. */
+  public PathStatus(
+      boolean loopSaturated,
+      boolean backlogged,
+      boolean congested,
+      boolean failedTest,
+      boolean outperformed,
+      boolean slowToReceive,
+      long sentBytesPerSecond) {
+    this(loopSaturated, backlogged, congested, failedTest, outperformed, slowToReceive, sentBytesPerSecond, LateRoutes.NONE);
+  }
+
   /** Returns whether traffic saturates the broker. Without it, the machine is only slow. */
   public boolean isOverloaded() {
     return loopSaturated && sentBytesPerSecond >= REFERENCE_BYTES_PER_SECOND;
+  }
+
+  public boolean hasLateRoutes() {
+    return lateRoutes != LateRoutes.NONE;
   }
 
   public boolean isWorking() {

@@ -26,6 +26,7 @@ public final class AdmissionControl {
   private static final int MAX_SHARE_RATIO = 4;
 
   private static final double MIN_SURGE_RATIO = 1.5;
+  private static final double MAX_STALLED_RATE_RATIO = 0.4;
 
   private final long writeTimeoutNanos;
   private final long lateLatencyNanos;
@@ -43,11 +44,18 @@ public final class AdmissionControl {
   private long ageNanos;
   private long latencyNanos;
 
-  /** The part of the oldest write's age that the longest wait for an acknowledgement explains. */
+  /** The part of the oldest write's age that waits for an acknowledgement explain. */
   private long stallNanos;
 
   private long queueDelayNanos;
   private boolean droppedSinceTick;
+
+  /** Whether the present delay began with a dropped batch, as it does under a quota. */
+  private boolean throttled;
+
+  /** The last drop while the oldest write was prompt. */
+  private long promptDropNanos;
+
   private boolean overloaded;
 
   /**
@@ -67,6 +75,7 @@ public final class AdmissionControl {
     this.writeTimeoutNanos = writeTimeoutNanos;
     this.lateLatencyNanos = writeTimeoutNanos / 30;
     this.lastAckNanos = nowNanos;
+    this.promptDropNanos = nowNanos - writeTimeoutNanos;
   }
 
   /** Returns the backlog at which no write is accepted, or {@link #NO_LIMIT}. */
@@ -78,7 +87,12 @@ public final class AdmissionControl {
     if (!isQueueing && (ageNanos < lateLatencyNanos || failingOver)) {
       return NO_LIMIT;
     }
-    return Math.max(MIN_LIMIT_BYTES, countDrainableBytes(isQueueing || surging ? 0.9 : 2));
+    long limitBytes = countDrainableBytes(isQueueing || surging ? 0.9 : 2);
+    if (!isQueueing && !surging && !throttled) {
+      // Repeated stalls lower the commit rate.
+      limitBytes = Math.max(limitBytes, (long) (promptRate * writeTimeoutNanos));
+    }
+    return Math.max(MIN_LIMIT_BYTES, limitBytes);
   }
 
   /** Returns the recent commit rate, in bytes per nanosecond. */
@@ -115,11 +129,15 @@ public final class AdmissionControl {
     if (newAckedBytes > ackedBytes) {
       long intervalNanos = nowNanos - lastAckNanos;
       updateCommitRate(newAckedBytes - ackedBytes, intervalNanos);
-      updateQueueDelay(Math.min(intervalNanos, ageNanos), newAgeNanos);
+      updateQueueDelay(Math.min(intervalNanos, ageNanos), newAckedBytes - ackedBytes, newAgeNanos);
       ackedBytes = newAckedBytes;
       lastAckNanos = nowNanos;
     }
+    if (droppedSinceTick && ageNanos < lateLatencyNanos) {
+      promptDropNanos = nowNanos;
+    }
     ageNanos = newAgeNanos;
+    throttled = nowNanos - promptDropNanos < ageNanos + lateLatencyNanos;
     queueDelayNanos = Math.min(queueDelayNanos, ageNanos);
     surging = backlogBytes > MIN_SURGE_RATIO * promptRate * ageNanos;
     if (overloaded ? backlogBytes >= getOverloadLimit() / 2 : isOverload(backlogBytes)) {
@@ -143,14 +161,29 @@ public final class AdmissionControl {
     }
   }
 
-  private void updateQueueDelay(long waitNanos, long newAgeNanos) {
+  private void updateQueueDelay(long waitNanos, long byteCount, long newAgeNanos) {
     latencyNanos = ageNanos < lateLatencyNanos ? 0 : ageNanos;
+    if (isRepeatedStall(waitNanos, byteCount)) {
+      stallNanos = Math.max(stallNanos, Math.min(stallNanos + waitNanos, writeTimeoutNanos / 2));
+    }
     if (waitNanos > 2 * lateLatencyNanos) {
       stallNanos = Math.max(stallNanos, waitNanos);
     }
     stallNanos = Math.min(stallNanos, newAgeNanos);
     // The first commits after a stall are small, so the age still grows a little.
     queueDelayNanos = newAgeNanos - stallNanos * 9 / 8;
+  }
+
+  /**
+   * A late route delivers one window in each round trip, from one moment to the next. No limit
+   * could save the accepted writes at such a rate, but the controllers soon move the stream.
+   */
+  private boolean isRepeatedStall(long waitNanos, long byteCount) {
+    return waitNanos > lateLatencyNanos
+        && byteCount < MAX_STALLED_RATE_RATIO * promptRate * waitNanos
+        && queueDelayNanos < lateLatencyNanos / 2
+        && !surging
+        && !throttled;
   }
 
   private boolean isOverload(long backlogBytes) {
