@@ -55,7 +55,11 @@ final class SendPath implements Path {
    */
   private long writableNanos;
 
-  SendPath(BrokerContext broker, Network network, Supplier<List<Link>> getRemoteLinks, Function<Link, Probe> createProbe) {
+  SendPath(
+      BrokerContext broker,
+      Network network,
+      Supplier<List<Link>> getRemoteLinks,
+      Function<Link, Probe> createProbe) {
     this.getRemoteLinks = getRemoteLinks;
     this.broker = broker;
     this.network = network;
@@ -89,7 +93,8 @@ final class SendPath implements Path {
     if (!congested) {
       timelyBytesPerSecond = committedBytesPerSecond;
     }
-    degraded = congested && (degraded || (hasCommitRateFallen() && findLateRoutes() != LateRoutes.NONE));
+    degraded =
+        congested && (degraded || (hasCommitRateFallen() && findLateRoutes() != LateRoutes.NONE));
   }
 
   /**
@@ -194,9 +199,13 @@ final class SendPath implements Path {
     sampleNanos += elapsedNanos;
     sampleSentBytes += sentBytes;
     sentBytesPerSecond = LinkMeter.smoothRate(sentBytesPerSecond, sentBytes, elapsedNanos);
-    long committedBytes = broker.cache().getOrderedBytes() - broker.cache().getUncommittedBytes() - sampleCommittedBytes;
+    long committedBytes =
+        broker.cache().getOrderedBytes()
+            - broker.cache().getUncommittedBytes()
+            - sampleCommittedBytes;
     sampleCommittedBytes += committedBytes;
-    committedBytesPerSecond = LinkMeter.smoothRate(committedBytesPerSecond, committedBytes, elapsedNanos);
+    committedBytesPerSecond =
+        LinkMeter.smoothRate(committedBytesPerSecond, committedBytes, elapsedNanos);
     double remoteBytesPerSecond = brokerBytesPerSecond;
     double forwardedBytesPerSecond = 0;
     for (Target member : targets.getMembers()) {

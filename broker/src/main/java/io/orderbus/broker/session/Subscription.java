@@ -41,7 +41,6 @@ final class Subscription implements LogCursor.Visitor {
   private final DeliveryFilter filter;
   private final LogPosition start;
   private final LogCursor cursor;
-  private final boolean startsCold;
   private final Runnable quotaWaiter = this::resumeAfterQuotaWait;
   private final boolean crowded;
   private long creditBytes;
@@ -82,7 +81,6 @@ final class Subscription implements LogCursor.Visitor {
             subscribe, stream.getContext().broker().eventLoop().getAllocator(), this::sendEntry);
     this.reader = stream.getContext().reader();
     this.start = filter.getStartPosition(reader.getRetainedStart());
-    this.startsCold = reader.isCold(start.offset());
     this.cursor =
         reader.openCursor(
             WorkClass.CATCH_UP, start, this, this::handleExpiry, this::handleUnreadable);
@@ -197,7 +195,10 @@ final class Subscription implements LogCursor.Visitor {
     }
     // A reader must not return to this broker before it has read something.
     if (!hasRead) {
-      return startsCold ? SubscriptionState.FETCHING : SubscriptionState.UNAVAILABLE;
+      // A subscription that has waited through a partition was not cold at its start.
+      return reader.isCold(start.offset())
+          ? SubscriptionState.FETCHING
+          : SubscriptionState.UNAVAILABLE;
     }
     return clock.getTimeNanos() < fetchDeadlineNanos
         ? SubscriptionState.AVAILABLE

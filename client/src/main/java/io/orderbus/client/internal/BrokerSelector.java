@@ -53,6 +53,11 @@ final class BrokerSelector {
       return false;
     }
 
+    /** Returns whether writes wait while a broker reads the object store for a session. */
+    default boolean delaysWrites() {
+      return false;
+    }
+
     /** Returns whether the status of a new session would show that {@code broker} works. */
     default boolean canTestBroker(BrokerLink broker) {
       return true;
@@ -84,6 +89,12 @@ final class BrokerSelector {
 
   /** Covers a listing and a few downloads from the object store. */
   private static final long READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
+
+  /**
+   * The same behind the downloads for other sessions. After a heal, all sessions of a zone need
+   * objects, and the other zones' brokers would repeat those downloads while they own all streams.
+   */
+  private static final long QUEUED_READ_TIMEOUT_NANOS = 3 * READ_TIMEOUT_NANOS;
 
   private static final long DEMOTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -382,9 +393,7 @@ final class BrokerSelector {
     for (int rank = 0; rank < ranked.size(); rank++) {
       BrokerLink broker = ranked.get(rank);
       Session session = sessions.get(broker);
-      if (session != null
-          && session.reading
-          && nowNanos - session.readStartNanos < READ_TIMEOUT_NANOS) {
+      if (isReadingInTime(session, nowNanos)) {
         detachBelow(ranked, rank);
         // After the timeout, brokers are again added one at a time.
         unavailableSinceNanos = nowNanos - delayFactor * SECOND_BROKER_DELAY_NANOS;
@@ -438,11 +447,14 @@ final class BrokerSelector {
     for (int rank = 0; rank < selectedRank; rank++) {
       BrokerLink broker = ranked.get(rank);
       Session session = sessions.get(broker);
-      if (rank >= PREFERRED_BROKER_COUNT && !broker.hasSameBroker(selected)) {
+      if (isReadingInTime(session, nowNanos)) {
+        break;
+      } else if (rank >= PREFERRED_BROKER_COUNT && !broker.hasSameBroker(selected)) {
         detachSession(broker);
       } else if (!broker.isConnected()) {
         broker.activate();
       } else if (owner.canTestBroker(broker)
+          && (rank == 0 || !broker.hasJustReconnected(nowNanos))
           && (session == null || nowNanos - session.attachNanos > WAITING_SESSION_LIFETIME_NANOS)
           && broker.tryReserveSpareSession()) {
         attachSession(broker, nowNanos);
@@ -451,6 +463,11 @@ final class BrokerSelector {
     if (sessions.size() > 1) {
       detachBelow(ranked, selectedRank);
     }
+  }
+
+  private boolean isReadingInTime(@Nullable Session session, long nowNanos) {
+    long timeoutNanos = owner.delaysWrites() ? READ_TIMEOUT_NANOS : QUEUED_READ_TIMEOUT_NANOS;
+    return session != null && session.reading && nowNanos - session.readStartNanos < timeoutNanos;
   }
 
   private void detachUnranked(List<BrokerLink> ranked) {

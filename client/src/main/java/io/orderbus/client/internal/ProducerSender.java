@@ -304,6 +304,11 @@ final class ProducerSender implements BrokerSelector.Sessions {
   }
 
   @Override
+  public boolean delaysWrites() {
+    return true;
+  }
+
+  @Override
   public void attach(BrokerLink broker) {
     searchingBrokers.remove(broker);
     sendSessionMessage(

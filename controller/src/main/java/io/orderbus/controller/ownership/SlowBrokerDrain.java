@@ -18,7 +18,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Drains one broker for a while, if it cannot carry a load that another broker carries with ease,
- * or if all its packets are late. Its streams and clients then move as in a graceful stop. See journal/slow-broker.md.
+ * or if all its packets are late. Its streams and clients then move as in a graceful stop. See
+ * journal/slow-broker.md.
  */
 final class SlowBrokerDrain {
   private static final Logger LOG = LoggerFactory.getLogger(SlowBrokerDrain.class);
@@ -119,7 +120,11 @@ final class SlowBrokerDrain {
             && areAllUp(health, peerIds, this::hasSpareCapacity)
             && health.getHealthyBrokers().stream()
                 .anyMatch(other -> outperforms(other, broker, loads))) {
-          startDrain(broker, history, peerIds, "it cannot keep up with less load than another broker carries");
+          startDrain(
+              broker,
+              history,
+              peerIds,
+              "it cannot keep up with less load than another broker carries");
         }
       }
     }

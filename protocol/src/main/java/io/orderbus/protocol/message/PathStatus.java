@@ -48,7 +48,15 @@ public record PathStatus(
       boolean outperformed,
       boolean slowToReceive,
       long sentBytesPerSecond) {
-    this(loopSaturated, backlogged, congested, failedTest, outperformed, slowToReceive, sentBytesPerSecond, LateRoutes.NONE);
+    this(
+        loopSaturated,
+        backlogged,
+        congested,
+        failedTest,
+        outperformed,
+        slowToReceive,
+        sentBytesPerSecond,
+        LateRoutes.NONE);
   }
 
   /** Returns whether traffic saturates the broker. Without it, the machine is only slow. */

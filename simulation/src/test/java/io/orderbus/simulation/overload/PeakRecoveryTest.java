@@ -5,13 +5,20 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.orderbus.archive.InMemoryObjectStore.Fault;
+import io.orderbus.protocol.message.ClientMessage.ProducerSuspended;
+import io.orderbus.protocol.message.ClientMessage.SubscriptionState;
+import io.orderbus.protocol.message.ClientMessage.SubscriptionStatus;
+import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.message.ReplicationMessage.Replicate;
+import io.orderbus.protocol.message.SuspendReason;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.RecordingProducer;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.history.StreamHistory;
 import io.orderbus.transport.Cancellable;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** The backlogs of a fault at the peak end, and no write is refused meanwhile. */
@@ -71,6 +78,30 @@ final class PeakRecoveryTest {
         .isLessThan(peak.traffic.getTraffic(Role.CLIENT, Role.BROKER).byteCount() / 100);
   }
 
+  /** Its sessions all need objects at once, and the other zones' brokers own all streams. */
+  @Test
+  void onlyHealedZonesBrokersReadObjectsForItsClients() {
+    peak.setRateFactor(1);
+    peak.runFor(ofSeconds(1));
+    String zone = cluster.getOwner(hotStream).getZone();
+    Cancellable cut = cluster.getNetworkFaults().isolateZone(zone);
+    peak.runFor(ofSeconds(5));
+    Set<String> readingZones = new TreeSet<>();
+    cluster
+        .getNetwork()
+        .addObserver(
+            (source, _, message) -> {
+              if (isWaitingForObjects(message)) {
+                readingZones.add(cluster.getHost(source).getZone());
+              }
+            });
+
+    cut.cancel();
+    peak.runFor(ofSeconds(2));
+
+    assertThat(readingZones).containsExactly(zone);
+  }
+
   @Test
   void offloadDrainsAfterObjectStoreOutage() {
     peak.setRateFactor(RATE_FACTOR);
@@ -88,6 +119,14 @@ final class PeakRecoveryTest {
             hotStream.getKnownEndOffset() - cluster.getMetadata(hotStream).offloadedOffset()
                 < maxLagRecords);
     verifyWrites(peak.producers, returnNanos, returnNanos);
+  }
+
+  private static boolean isWaitingForObjects(Message message) {
+    return switch (message) {
+      case SubscriptionStatus status -> status.state() == SubscriptionState.FETCHING;
+      case ProducerSuspended suspended -> suspended.reason() == SuspendReason.SEARCHING;
+      default -> false;
+    };
   }
 
   private void verifyWrites(
