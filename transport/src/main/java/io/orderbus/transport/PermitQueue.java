@@ -18,6 +18,11 @@ public final class PermitQueue {
     return lastPermitNanos + intervalNanos - nowNanos <= 0 && reservePermit(nowNanos) == 0;
   }
 
+  /** Undoes a {@link #tryAcquirePermit}. */
+  public void returnPermit() {
+    lastPermitNanos -= intervalNanos;
+  }
+
   /** Reserves the next permit, and returns the delay until it is valid, which can be 0. */
   public long reservePermit(long nowNanos) {
     long delayNanos = Math.max(lastPermitNanos - nowNanos, -burstNanos) + intervalNanos;

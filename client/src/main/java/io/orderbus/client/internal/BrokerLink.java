@@ -50,9 +50,19 @@ final class BrokerLink {
    */
   private static final long THROTTLED_RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
+  /**
+   * A broker outside a stream's group copies the stream for a session. In an isolated zone, all
+   * those sessions fail, and the broker would start its copies at the heal.
+   */
+  private static final long FAILED_FOREIGN_SESSION_INTERVAL_NANOS =
+      TimeUnit.MILLISECONDS.toNanos(100);
+
+  private static final int MAX_WAITING_FOREIGN_SESSION_COUNT = 64;
+
   private final EventLoop eventLoop;
   private final PermitQueue retries;
   private final PermitQueue spareSessions;
+  private final PermitQueue foreignSessions;
   private final CallWindow calls;
   private final Network network;
   private final SessionTable sessions;
@@ -104,6 +114,11 @@ final class BrokerLink {
         new PermitQueue(RETRY_INTERVAL_NANOS, RETRY_BURST_COUNT, eventLoop.getTimeNanos());
     this.spareSessions =
         new PermitQueue(RETRY_INTERVAL_NANOS, RETRY_BURST_COUNT, eventLoop.getTimeNanos());
+    this.foreignSessions =
+        new PermitQueue(
+            FAILED_FOREIGN_SESSION_INTERVAL_NANOS,
+            MAX_WAITING_FOREIGN_SESSION_COUNT,
+            eventLoop.getTimeNanos());
     this.reconnectNanos = eventLoop.getTimeNanos() - FLAPPING_WINDOW_NANOS;
     var listener = new LinkListener();
     this.link =
@@ -127,6 +142,16 @@ final class BrokerLink {
   /** Returns whether a session that is not urgent may start now. They have the retries' rate. */
   boolean tryReserveSpareSession() {
     return spareSessions.tryAcquirePermit(eventLoop.getTimeNanos());
+  }
+
+  /** Returns whether a session may start now for a stream of another group. */
+  boolean tryReserveForeignSession() {
+    return foreignSessions.tryAcquirePermit(eventLoop.getTimeNanos());
+  }
+
+  /** Admits another such session, after one has become available. */
+  void releaseForeignSession() {
+    foreignSessions.returnPermit();
   }
 
   /** Returns a random number that never changes for this link. */

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -73,6 +74,9 @@ final class BrokerSelector {
     long readStartNanos;
     boolean available;
     boolean reading;
+
+    /** See {@link BrokerLink#tryReserveForeignSession}. */
+    boolean holdsForeignPermit;
 
     Session(long attachNanos) {
       this.attachNanos = attachNanos;
@@ -169,11 +173,14 @@ final class BrokerSelector {
 
   /** Adds a session on the best connected broker that has none, for a dormant owner's heartbeat. */
   void attachNextBroker() {
-    owner.getLinks(route).stream()
-        .limit(PREFERRED_BROKER_COUNT)
-        .filter(broker -> broker.isConnected() && !sessions.containsKey(broker))
-        .findFirst()
-        .ifPresent(broker -> attachIfConnected(broker, eventLoop.getTimeNanos()));
+    List<BrokerLink> ranked = owner.getLinks(route);
+    for (int rank = 0; rank < Math.min(PREFERRED_BROKER_COUNT, ranked.size()); rank++) {
+      BrokerLink broker = ranked.get(rank);
+      if (broker.isConnected() && !sessions.containsKey(broker)) {
+        attachFurtherSession(broker, rank, eventLoop.getTimeNanos());
+        return;
+      }
+    }
   }
 
   boolean hasSessions() {
@@ -214,6 +221,10 @@ final class BrokerSelector {
   void setAvailable(BrokerLink broker, boolean available) {
     Session session = sessions.get(broker);
     if (session != null) {
+      if (available && session.holdsForeignPermit) {
+        session.holdsForeignPermit = false;
+        broker.releaseForeignSession();
+      }
       session.available = available;
       session.reading = false;
       updateSessions();
@@ -319,8 +330,10 @@ final class BrokerSelector {
       owner.handleSelectionChange();
     }
     // Only a broker with a session reports the stream's end, and a lookup without one would dial.
-    if (!sessions.isEmpty()) {
-      route.refreshIfDue(nowNanos, selected);
+    if (selected != null) {
+      route.refreshIfStreamChanged(nowNanos, selected);
+    } else if (!sessions.isEmpty()) {
+      route.refreshIfDue(nowNanos, null);
     }
   }
 
@@ -404,12 +417,12 @@ final class BrokerSelector {
         detachSession(broker);
         continue;
       }
-      if (remainingCount > 0
-          && broker.isConnected()
-          && session == null
-          && (sessions.isEmpty()
-              || (!broker.hasJustReconnected(nowNanos) && canAddSession(broker, rank)))) {
-        attachSession(broker, nowNanos);
+      if (remainingCount > 0 && broker.isConnected() && session == null) {
+        if (sessions.isEmpty()) {
+          attachSession(broker, nowNanos);
+        } else if (!broker.hasJustReconnected(nowNanos)) {
+          attachFurtherSession(broker, rank, nowNanos);
+        }
       }
       if (broker.isConnected() || broker.isStarting(nowNanos)) {
         remainingCount--;
@@ -418,8 +431,16 @@ final class BrokerSelector {
   }
 
   /** The first brokers have the stream already. Thousands of sessions would overload the others. */
-  private boolean canAddSession(BrokerLink broker, int rank) {
-    return (rank < ZONE_COUNT && !owner.allowsStandby()) || broker.tryReserveSpareSession();
+  private void attachFurtherSession(BrokerLink broker, int rank, long nowNanos) {
+    if (rank < ZONE_COUNT) {
+      if (!owner.allowsStandby() || broker.tryReserveSpareSession()) {
+        attachSession(broker, nowNanos);
+      }
+    } else if (broker.tryReserveForeignSession()) {
+      attachSession(broker, nowNanos);
+      Optional.ofNullable(sessions.get(broker))
+          .ifPresent(session -> session.holdsForeignPermit = true);
+    }
   }
 
   /** Returns the broker beyond the preferred ones that may have a waiting session now, if any. */

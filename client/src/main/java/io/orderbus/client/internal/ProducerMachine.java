@@ -252,7 +252,9 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     if (idleTimer.hasElapsed(DORMANCY_DELAY_NANOS) && !isDormant() && pipeline.isEmpty()) {
       pipeline.clear();
       if (phase == Phase.ACTIVE) {
-        sender.beginDormancy();
+        // Thousands of searches would delay the ticks of the producers that have writes.
+        boolean getsEveryTick = sessions.getTickRoundNanos() == ClientContext.TICK_NANOS;
+        sender.beginDormancy(/* mayKeepSearching= */ getsEveryTick);
       }
     }
     endedEpochs.removeIf(EndedEpoch::isStopped);
@@ -365,10 +367,7 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
 
   private void expireWrites(RejectReason reason) {
     gate.invalidateWrites();
-    if (reason == RejectReason.NO_SPACE
-        && pipeline.getTransmittedWrites().isEmpty()
-        && !gate.isResumeOfferPending()) {
-      // No write needs an outcome, and each new epoch would use some of the targets' reserve.
+    if (canKeepEpoch(reason)) {
       pipeline.rejectQueuedWrites(reason);
       return;
     }
@@ -377,6 +376,17 @@ final class ProducerMachine implements SessionTable.Participant, SessionTable.Ep
     }
     endEpoch(/* writeTimedOut= */ true);
     pipeline.expireWrites(reason);
+  }
+
+  /**
+   * An epoch must end if a write needs an outcome, the application needs a position, or readers
+   * expect the event of a session. Otherwise an outage would leave a close and an open for each
+   * producer. After {@code NO_SPACE}, they would also use the targets' reserve.
+   */
+  private boolean canKeepEpoch(RejectReason reason) {
+    return pipeline.getTransmittedWrites().isEmpty()
+        && !gate.isResumeOfferPending()
+        && (reason == RejectReason.NO_SPACE || sessionTimeoutMillis == 0);
   }
 
   private void endEpoch(boolean writeTimedOut) {

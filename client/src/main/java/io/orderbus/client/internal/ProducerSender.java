@@ -140,11 +140,13 @@ final class ProducerSender implements BrokerSelector.Sessions {
   }
 
   /**
-   * Lets a producer without a write or a session timeout {@link BrokerSelector#beginDormancy},
-   * unless it is still trying the brokers that it can reach.
+   * Lets a producer without a write or a session timeout {@link BrokerSelector#beginDormancy}.
+   *
+   * @param mayKeepSearching whether it stays active while it is trying the brokers that it reaches
    */
-  void beginDormancy() {
-    if (allowsStandby() && !hasSessionTimeout && (hasReadyBroker() || !selector.hasSessions())) {
+  void beginDormancy(boolean mayKeepSearching) {
+    boolean isSearching = !hasReadyBroker() && selector.hasSessions();
+    if (allowsStandby() && !hasSessionTimeout && !(isSearching && mayKeepSearching)) {
       selector.beginDormancy();
     }
   }

@@ -173,6 +173,7 @@ final class Route {
         readerBrokers = pool.listReaderBrokers(route);
         linksByClass.clear();
         metadataVersion = route.metadataVersion();
+        changes.recordLookup(metadataVersion);
         lastLookupNanos = eventLoop.getTimeNanos();
       }
     } else if (result instanceof Result.Failure failure
@@ -216,6 +217,18 @@ final class Route {
 
   boolean isStale() {
     return stale || refresh != null;
+  }
+
+  /**
+   * Like {@link #refreshIfDue}, for a user that needs no newer ranking while {@code servingBroker}
+   * serves it. After a change of a broker, one route of the client suffices to learn its address.
+   */
+  void refreshIfStreamChanged(long nowNanos, BrokerLink servingBroker) {
+    if (!stale && hasCurrentStream() && changes.knowsAllBrokers()) {
+      lastUseNanos = nowNanos;
+    } else {
+      refreshIfDue(nowNanos, servingBroker);
+    }
   }
 
   /** Makes the next refresh due soon. */
@@ -272,11 +285,14 @@ final class Route {
   }
 
   private boolean isKeptCurrentBy(@Nullable BrokerLink servingBroker) {
-    return servingBroker != null
-        && !needsLookup
+    return servingBroker != null && hasCurrentStream() && changes.hasCurrentBrokers(metadataVersion);
+  }
+
+  private boolean hasCurrentStream() {
+    return !needsLookup
         && metadataVersion > 0 // A broker that names no version reports no changes.
         && metadataVersion >= changedVersion
-        && changes.isCurrent(this, metadataVersion);
+        && changes.containsRoute(this);
   }
 
   private void handleRefresh(Result result) {

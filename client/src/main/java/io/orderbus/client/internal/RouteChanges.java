@@ -12,6 +12,9 @@ final class RouteChanges {
   /** The metadata version of the latest reported change of a broker. */
   private long brokersVersion;
 
+  /** The metadata version of the latest lookup of any route. */
+  private long lookupVersion;
+
   void addRoute(Route route) {
     routesByStreamId.put(route.getStreamId(), route);
   }
@@ -20,15 +23,29 @@ final class RouteChanges {
     routesByStreamId.remove(route.getStreamId(), route);
   }
 
-  /** Returns whether {@code route} gets its stream's reports, and reflects those about brokers. */
-  boolean isCurrent(Route route, long metadataVersion) {
-    return metadataVersion >= brokersVersion
-        && route.equals(routesByStreamId.get(route.getStreamId()));
+  /** Returns whether {@code route} gets its stream's reports. */
+  boolean containsRoute(Route route) {
+    return route.equals(routesByStreamId.get(route.getStreamId()));
+  }
+
+  /** Returns whether a route of {@code metadataVersion} reflects all reports about brokers. */
+  boolean hasCurrentBrokers(long metadataVersion) {
+    return metadataVersion >= brokersVersion;
+  }
+
+  /** Returns whether a lookup has named the brokers after their latest reported change. */
+  boolean knowsAllBrokers() {
+    return hasCurrentBrokers(lookupVersion);
+  }
+
+  void recordLookup(long metadataVersion) {
+    lookupVersion = Math.max(lookupVersion, metadataVersion);
   }
 
   /** Each cluster has metadata versions of its own. */
   void forgetVersions() {
     brokersVersion = 0;
+    lookupVersion = 0;
   }
 
   void handleRouteChange(RouteChanged change) {
