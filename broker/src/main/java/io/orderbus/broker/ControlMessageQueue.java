@@ -1,5 +1,6 @@
 package io.orderbus.broker;
 
+import io.orderbus.broker.role.SliceBudget;
 import io.orderbus.protocol.MalformedDataException;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
 import io.orderbus.protocol.message.ClientMessage.DetachProducer;
@@ -23,6 +24,7 @@ import java.util.function.BiConsumer;
  * would miss its heartbeats. The excess waits in order, and the connections take turns.
  */
 final class ControlMessageQueue {
+  /** The minimum of the {@link SliceBudget}. */
   static final int MESSAGES_PER_ITERATION = 128;
 
   /** A connection with more makes the broker handle its oldest message at once. */
@@ -32,11 +34,12 @@ final class ControlMessageQueue {
   private final BiConsumer<Connection, Message> handler;
   private final DeferredTask iterationEndTask;
   private final SequencedMap<Connection, Queue<Message>> queues = new LinkedHashMap<>();
-  private int handledCount;
+  private final SliceBudget budget;
 
   ControlMessageQueue(EventLoop eventLoop, BiConsumer<Connection, Message> handler) {
     this.eventLoop = eventLoop;
     this.handler = handler;
+    this.budget = new SliceBudget(eventLoop, MESSAGES_PER_ITERATION);
     this.iterationEndTask = new DeferredTask(eventLoop, this::finishIteration);
   }
 
@@ -47,8 +50,7 @@ final class ControlMessageQueue {
       return;
     }
     iterationEndTask.request();
-    if (queues.isEmpty() && handledCount < MESSAGES_PER_ITERATION) {
-      handledCount++;
+    if (queues.isEmpty() && budget.tryTakeItem()) {
       handler.accept(connection, message);
       return;
     }
@@ -76,10 +78,10 @@ final class ControlMessageQueue {
   }
 
   private void finishIteration() {
-    for (; handledCount < MESSAGES_PER_ITERATION && !queues.isEmpty(); handledCount++) {
+    while (!queues.isEmpty() && budget.tryTakeItem()) {
       handleNextMessage();
     }
-    handledCount = 0;
+    budget.endSlice();
     if (!queues.isEmpty()) {
       eventLoop.execute(iterationEndTask::request);
     }

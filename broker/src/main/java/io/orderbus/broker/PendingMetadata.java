@@ -1,5 +1,6 @@
 package io.orderbus.broker;
 
+import io.orderbus.broker.role.SliceBudget;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.EventLoop;
 import java.util.ArrayList;
@@ -16,18 +17,18 @@ import java.util.function.Predicate;
  * and lose its streams in turn. For a stream, the wait is like a delay of the update.
  */
 final class PendingMetadata {
-  private static final int STREAMS_PER_ITERATION = 32;
+  private static final int MIN_STREAMS_PER_SLICE = 32;
 
   private final EventLoop eventLoop;
   private final Consumer<StreamMetadata> onStream;
   private final SequencedMap<Integer, StreamMetadata> streamsById = new LinkedHashMap<>();
-
-  /** The streams of this iteration. */
-  private int passedCount;
+  private final SliceBudget budget;
+  private boolean nextSliceScheduled;
 
   PendingMetadata(EventLoop eventLoop, Consumer<StreamMetadata> onStream) {
     this.eventLoop = eventLoop;
     this.onStream = onStream;
+    this.budget = new SliceBudget(eventLoop, MIN_STREAMS_PER_SLICE);
   }
 
   /**
@@ -49,17 +50,21 @@ final class PendingMetadata {
   }
 
   private void passStreams() {
-    boolean startsIteration = passedCount == 0;
-    while (passedCount < STREAMS_PER_ITERATION && !streamsById.isEmpty()) {
-      passedCount++;
+    if (streamsById.isEmpty()) {
+      return;
+    }
+    while (!streamsById.isEmpty() && budget.tryTakeItem()) {
       onStream.accept(streamsById.pollFirstEntry().getValue());
     }
-    if (startsIteration && passedCount > 0) {
-      eventLoop.execute(
-          () -> {
-            passedCount = 0;
-            passStreams();
-          });
+    if (!nextSliceScheduled) {
+      nextSliceScheduled = true;
+      eventLoop.execute(this::startNextSlice);
     }
+  }
+
+  private void startNextSlice() {
+    nextSliceScheduled = false;
+    budget.endSlice();
+    passStreams();
   }
 }

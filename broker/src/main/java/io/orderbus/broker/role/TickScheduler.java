@@ -17,7 +17,7 @@ import java.util.function.Consumer;
  */
 public final class TickScheduler<S> {
   /** An event that concerns thousands of streams must not delay the appends of the others. */
-  private static final int TICKS_PER_ITERATION = 64;
+  private static final int MIN_TICKS_PER_SLICE = 64;
 
   /**
    * With more active streams, each gets its tick later. Otherwise thousands of streams that wait
@@ -29,6 +29,7 @@ public final class TickScheduler<S> {
   private final TickClock clock;
   private final long tickNanos;
   private final Consumer<S> onTick;
+  private final SliceBudget budget;
 
   /** The timers of the active streams, in the order of their requests. */
   private final Deque<Timer> queue = new ArrayDeque<>();
@@ -52,6 +53,7 @@ public final class TickScheduler<S> {
     this.clock = clock;
     this.tickNanos = tickNanos;
     this.onTick = onTick;
+    this.budget = new SliceBudget(eventLoop, MIN_TICKS_PER_SLICE);
     this.startNanos = eventLoop.getTimeNanos();
   }
 
@@ -80,7 +82,7 @@ public final class TickScheduler<S> {
   }
 
   private void runDueTicks() {
-    for (int count = 0; count < TICKS_PER_ITERATION && dueCount > 0; count++) {
+    while (dueCount > 0 && budget.tryTakeItem()) {
       dueCount--;
       Timer timer = queue.removeFirst();
       timer.queued = false;
@@ -88,6 +90,7 @@ public final class TickScheduler<S> {
         onTick.accept(timer.stream);
       }
     }
+    budget.endSlice();
     if (dueCount > 0) {
       eventLoop.execute(this::runDueTicks);
     }
