@@ -68,6 +68,7 @@ of its time, and [the manual](../README.md#documentation) that of today. Every a
 ## Client and commands
 
 - [Idle clients, producers and routes](idle-clients.md)
+- [A zone's cut under 240,000 producers](many-producers.md)
 - [1,000 readers of one stream](many-readers.md)
 - [Named readers, producer names and watermarks](named-readers.md)
 - [The Kafka endpoint](kafka-endpoint.md)

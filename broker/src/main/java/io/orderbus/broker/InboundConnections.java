@@ -258,8 +258,7 @@ final class InboundConnections implements ConnectionHandler {
     switch (message) {
       case Append append -> appendBatches(connection, append.batches());
       case ProducerHeartbeat heartbeat ->
-          Optional.ofNullable(streams.findOwner(heartbeat.streamId()))
-              .ifPresent(owner -> owner.handleProducerHeartbeat(heartbeat.producerEpoch()));
+          streams.handleProducerHeartbeat(heartbeat.streamId(), heartbeat.producerEpoch());
       case Follow follow -> {
         pathMonitor.addFollower(connection);
         Optional.ofNullable(streams.findOwner(follow.streamId()))

@@ -146,6 +146,14 @@ final class StreamRegistry {
     return findRole(streamId) instanceof Owner owner ? owner : null;
   }
 
+  /** Requests no tick: each of 100,000 idle producers sends a heartbeat every 20 s. */
+  void handleProducerHeartbeat(int streamId, long producerEpoch) {
+    BrokerStream stream = streamsById.get(streamId);
+    if (stream != null && stream.getRole() instanceof Owner owner) {
+      owner.handleProducerHeartbeat(producerEpoch);
+    }
+  }
+
   /** The index has an active stream's members only from its next tick on. */
   void handleTargetConnect(Target target) {
     Set<BrokerStream> streams = new LinkedHashSet<>(targetUsage.getStreams(target.getId()));

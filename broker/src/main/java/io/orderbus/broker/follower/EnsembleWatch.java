@@ -8,6 +8,7 @@ import io.orderbus.protocol.message.TargetMessage.WatchStream;
 import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.Segment;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Zone-local commit: a follower's subscription to the members of the open segment. All of them send
@@ -35,7 +36,8 @@ final class EnsembleWatch {
   /** The last entry that the owner sent with {@link StoreEntry#soleSegment}. */
   private long soleSegmentIndex;
 
-  EnsembleWatch(StreamContext stream, Segment segment) {
+  /** Takes over the subscriptions of {@code previous}, which the caller must not close. */
+  EnsembleWatch(StreamContext stream, Segment segment, @Nullable EnsembleWatch previous) {
     this.stream = stream;
     this.segment = segment;
     this.segmentId = segment.segmentId();
@@ -52,7 +54,11 @@ final class EnsembleWatch {
         segment.ensemble().stream()
             .flatMapToLong(member -> LongStream.of(member.bootId(), 0))
             .toArray();
-    segment.ensemble().forEach(this::subscribe);
+    if (previous == null) {
+      segment.ensemble().forEach(this::subscribe);
+    } else {
+      replaceSubscriptions(previous);
+    }
   }
 
   long getSegmentId() {
@@ -157,8 +163,30 @@ final class EnsembleWatch {
     }
   }
 
+  /** A subscription names no segment, so a roll changes only those of the replaced members. */
+  private void replaceSubscriptions(EnsembleWatch previous) {
+    // The cancellations go first: a restarted target is another member.
+    for (Member member : previous.segment.ensemble()) {
+      if (getLevel(member) == WatchLevel.NONE) {
+        setLevel(member, WatchLevel.NONE);
+      }
+    }
+    for (Member member : segment.ensemble()) {
+      if (getLevel(member) != previous.getLevel(member)) {
+        subscribe(member);
+      }
+    }
+  }
+
   private void subscribe(Member member) {
-    setLevel(member, isRelay(member) ? relayLevel : WatchLevel.NOTICES);
+    setLevel(member, getLevel(member));
+  }
+
+  private WatchLevel getLevel(Member member) {
+    if (!segment.ensemble().contains(member)) {
+      return WatchLevel.NONE;
+    }
+    return isRelay(member) ? relayLevel : WatchLevel.NOTICES;
   }
 
   private void setLevel(Member member, WatchLevel level) {

@@ -24,6 +24,7 @@ import io.orderbus.protocol.message.Result.Failure;
 import io.orderbus.protocol.message.TargetMessage.StoreEntry;
 import io.orderbus.protocol.metadata.Segment;
 import io.orderbus.protocol.metadata.StreamMetadata;
+import java.util.Objects;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -135,7 +136,7 @@ public final class Follower implements StreamRole {
       }
     }
     if (owner != null && (watch == null || watch.getSegmentId() != metadata.getOpenSegmentId())) {
-      watchSegment(metadata.findOpenSegment().orElseThrow());
+      watch = new EnsembleWatch(stream, metadata.findOpenSegment().orElseThrow(), watch);
     }
     if (watch != null) {
       long nowNanos = stream.broker().eventLoop().getTimeNanos();
@@ -219,7 +220,8 @@ public final class Follower implements StreamRole {
     if (owner != null) {
       owner.removeFollower(log.getStreamId());
       owner = null;
-      watchSegment(null);
+      Objects.requireNonNull(watch).close();
+      watch = null;
     }
     handleDisconnect();
   }
@@ -246,6 +248,10 @@ public final class Follower implements StreamRole {
   }
 
   void handleMessage(ReplicationMessage message) {
+    // The owner repeats each commit that the targets' notices have shown.
+    if (!(message instanceof Commit repeated && repeated.commitIndex() <= log.getCommitIndex())) {
+      requestTick();
+    }
     switch (message) {
       case Replicate replicate when replicate.epoch() == epoch -> appendEntry(replicate.entry());
       case Commit commit when commit.epoch() == epoch -> {
@@ -274,13 +280,6 @@ public final class Follower implements StreamRole {
     return relayPolicy.isRelayed() && watch != null && watch.isEveryMemberReachable()
         ? watch.getSegmentId()
         : Segment.NO_SEGMENT_ID;
-  }
-
-  private void watchSegment(@Nullable Segment segment) {
-    if (watch != null) {
-      watch.close();
-    }
-    watch = segment == null ? null : new EnsembleWatch(stream, segment);
   }
 
   /**

@@ -129,7 +129,6 @@ final class Peer implements Link.Listener {
     }
     Follower follower = followersByStreamId.get(replication.streamId());
     if (follower != null) {
-      follower.requestTick();
       follower.handleMessage(replication);
     }
   }

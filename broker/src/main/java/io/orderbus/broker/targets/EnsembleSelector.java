@@ -72,7 +72,11 @@ final class EnsembleSelector {
             .map(Candidate::target)
             .sorted(Comparator.comparing(Target::getZone))
             .toList();
-    ensemble = members.stream().map(Target::toMember).toList();
+    List<Member> newEnsemble = members.stream().map(Target::toMember).toList();
+    // Each tick of an owner compares the ensemble, which is fast for the same instance.
+    if (!newEnsemble.equals(ensemble)) {
+      ensemble = newEnsemble;
+    }
   }
 
   /** Returns the healthiest of one zone's targets, and among equals the first. */

@@ -66,6 +66,7 @@ public final class TargetPool {
 
   private long fullTargetCount;
   private long healthChangeCount;
+  private long nodeUpdateCount;
 
   public TargetPool(
       NodeConfig config,
@@ -149,6 +150,11 @@ public final class TargetPool {
     return healthChangeCount;
   }
 
+  /** Returns a number that changes with the health or the registration of any target. */
+  public long getStateVersion() {
+    return healthChangeCount + nodeUpdateCount;
+  }
+
   /** Returns the ensemble for new segments; empty if fewer than two zones are reachable. */
   public List<Member> getPreferredEnsemble() {
     return ensembleSelector.getEnsemble();
@@ -207,6 +213,7 @@ public final class TargetPool {
 
   /** Connects to the targets that the metadata has gained, or that have moved. */
   public void updateNodes() {
+    nodeUpdateCount++;
     // A removed target keeps a closed link, since a delayed proposal can still add it to a chain.
     Stream.concat(metadata.getRemovedNodes().stream(), metadata.getNodes().stream())
         .filter(node -> node.info().role() == Role.STORAGE)

@@ -9,6 +9,9 @@ public final class BucketRecorder {
   private final StreamContext stream;
   private final ChangeProposer proposer;
 
+  /** The last version of the stream's metadata that was found to record the bucket. */
+  private long recordedVersion = -1;
+
   public BucketRecorder(StreamContext stream, ChangeProposer proposer) {
     this.stream = stream;
     this.proposer = proposer;
@@ -23,7 +26,10 @@ public final class BucketRecorder {
   }
 
   public void update() {
-    if (!isBucketRecorded(stream)) {
+    long version = stream.getMetadata().version();
+    if (version == recordedVersion || isBucketRecorded(stream)) {
+      recordedVersion = version;
+    } else {
       stream.timer().requestTick();
       stream
           .broker()

@@ -1,5 +1,6 @@
 package io.orderbus.broker.owner.offload;
 
+import io.orderbus.protocol.metadata.Member;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.identity.OffloadConfirmation;
 import io.orderbus.archive.stream.ArchiveUpload;
@@ -188,11 +189,15 @@ final class Offloader {
   /** A takeover that is still incomplete at an upload's end may be waiting for space. */
   private boolean needsSpace() {
     StreamMetadata metadata = stream.getMetadata();
-    return !metadata.isTakeoverComplete()
-        || metadata.findOpenSegment().stream()
-            .flatMap(segment -> segment.ensemble().stream())
-            .anyMatch(
-                member -> stream.broker().targets().getTarget(member.targetId()).isWalNearlyFull());
+    if (!metadata.isTakeoverComplete()) {
+      return true;
+    }
+    for (Member member : metadata.chain().getLast().ensemble()) {
+      if (stream.broker().targets().getTarget(member.targetId()).isWalNearlyFull()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private void handleConfirmation(LogPosition expectedEnd, LogPosition listedEnd) {

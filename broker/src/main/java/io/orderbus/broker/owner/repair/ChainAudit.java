@@ -1,5 +1,6 @@
 package io.orderbus.broker.owner.repair;
 
+import org.jspecify.annotations.Nullable;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.Target.CopyVersion;
@@ -39,6 +40,10 @@ final class ChainAudit {
   private final Map<Long, List<CopyVersion>> holderVersionsBySegmentId = new HashMap<>();
   private int pendingCallCount;
 
+  // The inputs for which isKnownIntact was last true, since each tick asks.
+  private @Nullable List<Segment> intactChain;
+  private long intactTargetsVersion;
+
   ChainAudit(StreamContext stream, Listener listener) {
     this.stream = stream;
     this.listener = listener;
@@ -51,6 +56,7 @@ final class ChainAudit {
    */
   void start(boolean isUrgent) {
     cancel();
+    intactChain = null;
     List<Segment> chain = stream.getMetadata().chain();
     holderVersionsBySegmentId
         .keySet()
@@ -66,18 +72,30 @@ final class ChainAudit {
   }
 
   /**
-   * Returns whether an audit could find nothing: the chain has no closed segment, and no member has
-   * found damage in any stream. A probe reports such damage as a change of health.
+   * Returns whether an audit could find nothing: the chain {@link #isChainConfirmed}, and no member
+   * has restarted or found damage in any stream. A probe reports both as a change of health.
    */
   boolean isKnownIntact() {
     List<Segment> chain = stream.getMetadata().chain();
-    return chain.size() == 1 && chain.getFirst().ensemble().stream().allMatch(this::hasNoDamage);
+    long targetsVersion = stream.broker().targets().getStateVersion();
+    boolean isIntact =
+        (targetsVersion == intactTargetsVersion && chain.equals(intactChain))
+            || (streamMembers(chain).allMatch(this::hasNoDamage) && isChainConfirmed());
+    intactChain = isIntact ? chain : null;
+    intactTargetsVersion = targetsVersion;
+    return isIntact;
   }
 
+  private static Stream<Member> streamMembers(List<Segment> chain) {
+    return chain.stream().flatMap(segment -> segment.ensemble().stream());
+  }
+
+  /** An audit learns nothing from an unreachable member, unless its disk is lost. */
   private boolean hasNoDamage(Member member) {
-    return getTarget(member)
-        .findCopyVersion()
-        .equals(Optional.of(new CopyVersion(member.bootId(), 0)));
+    Target target = getTarget(member);
+    return !stream.broker().metadata().hasLostDisk(member)
+        && (!target.isReachable()
+            || target.findCopyVersion().equals(Optional.of(new CopyVersion(member.bootId(), 0))));
   }
 
   boolean isRunning() {

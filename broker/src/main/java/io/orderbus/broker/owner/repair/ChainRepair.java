@@ -193,10 +193,11 @@ public final class ChainRepair {
   }
 
   private void planUrgentAudit(List<Segment> chain) {
-    if (chain.equals(plannedChain) && targets.getHealthChangeCount() == plannedHealthChangeCount) {
+    boolean isSameChain = chain.equals(plannedChain);
+    plannedChain = chain; // The next comparison is fast for the same instance.
+    if (isSameChain && targets.getHealthChangeCount() == plannedHealthChangeCount) {
       return;
     }
-    plannedChain = chain;
     plannedHealthChangeCount = targets.getHealthChangeCount();
     deficientSegmentIds.removeIf(segmentId -> !isInChain(segmentId));
     copyInterrupted &= !deficientSegmentIds.isEmpty();
@@ -234,7 +235,7 @@ public final class ChainRepair {
     if (auditsSuspended) {
       auditNanos = clock.getIntervalStartNanos(intervalNanos, auditNanos);
     }
-    auditsSuspended = audit.isKnownIntact();
+    auditsSuspended = deficientSegmentIds.isEmpty() && audit.isKnownIntact();
     if (auditsSuspended) {
       auditOverdue = false;
       return false;

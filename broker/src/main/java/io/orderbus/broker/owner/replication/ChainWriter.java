@@ -221,8 +221,11 @@ public final class ChainWriter {
 
   /** Completes, repeats, abandons or starts a roll, as the metadata and target health require. */
   public void update() {
-    Stream.of(current, next).filter(Objects::nonNull).forEach(SegmentWriter::checkProgress);
+    if (current != null) {
+      current.checkProgress();
+    }
     if (next != null) {
+      next.checkProgress();
       stream.timer().requestTick();
     }
     if (next != null && phase == Phase.PROPOSED) {

@@ -42,7 +42,9 @@ public final class ReplacedDisks {
             .skip(1)
             .toList();
     List<Member> permitted =
-        preferred.stream().filter(member -> !excluded.contains(member)).toList();
+        excluded.isEmpty()
+            ? preferred
+            : preferred.stream().filter(member -> !excluded.contains(member)).toList();
     return permitted.size() < Segment.QUORUM ? List.of() : permitted;
   }
 

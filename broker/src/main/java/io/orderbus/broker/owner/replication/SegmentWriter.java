@@ -161,7 +161,9 @@ final class SegmentWriter {
   }
 
   void checkProgress() {
-    Arrays.stream(members).forEach(MemberWriter::checkProgress);
+    for (MemberWriter member : members) {
+      member.checkProgress();
+    }
   }
 
   void close() {
@@ -172,6 +174,10 @@ final class SegmentWriter {
   }
 
   private long countMembers(Predicate<MemberWriter> predicate) {
-    return Arrays.stream(members).filter(predicate).count();
+    int count = 0;
+    for (MemberWriter member : members) {
+      count += predicate.test(member) ? 1 : 0;
+    }
+    return count;
   }
 }
