@@ -13,6 +13,10 @@ import java.util.function.Supplier;
 final class StreamCursor {
   static final int MAX_VISITS_PER_PLAN = 256;
 
+  // The first plan of a zone's loss also sorts its streams, and builds the load model.
+  private static final int LONG_LIST_SIZE = 8 * MAX_VISITS_PER_PLAN;
+  private static final int VISITS_AFTER_LONG_LIST = MAX_VISITS_PER_PLAN / 8;
+
   private static final int STEPS_PER_LISTED_STREAM = 5;
   private static final int STEPS_PER_VISIT = 200;
 
@@ -25,12 +29,16 @@ final class StreamCursor {
    */
   void visitNextPart(
       AssignmentRound round, Supplier<Collection<Integer>> listStreamIds, IntConsumer visitor) {
+    int visitCount = MAX_VISITS_PER_PLAN;
     if (isAtEnd()) {
       Collection<Integer> streamIds = listStreamIds.get();
       round.addSteps(STEPS_PER_LISTED_STREAM * streamIds.size());
       remainingIds = streamIds.iterator();
+      if (streamIds.size() > LONG_LIST_SIZE) {
+        visitCount = VISITS_AFTER_LONG_LIST;
+      }
     }
-    for (int count = 0; count < MAX_VISITS_PER_PLAN && !isAtEnd(); count++) {
+    for (int count = 0; count < visitCount && !isAtEnd(); count++) {
       round.addSteps(STEPS_PER_VISIT);
       visitor.accept(remainingIds.next());
     }

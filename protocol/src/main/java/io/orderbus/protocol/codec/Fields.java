@@ -1,5 +1,6 @@
 package io.orderbus.protocol.codec;
 
+import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.orderbus.protocol.MalformedDataException;
@@ -40,18 +41,25 @@ final class Fields {
     return input.readLong();
   }
 
+  // Strings pass through arrays, because a controller's C1 compiler does not inline the calls that
+  // a buffer needs for each byte.
+
   static void writeString(ByteBuf output, String value) {
-    output.writeInt(ByteBufUtil.utf8Bytes(value));
-    ByteBufUtil.writeUtf8(output, value);
+    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
+    output.writeInt(bytes.length).writeBytes(bytes);
   }
 
   static String readString(ByteBuf input) {
-    ByteBuf bytes = readBytes(input);
-    if (!ByteBufUtil.isText(bytes, StandardCharsets.UTF_8)) {
+    byte[] bytes = new byte[readLength(input)];
+    input.readBytes(bytes);
+    String value = new String(bytes, StandardCharsets.UTF_8);
+    // The decoder replaces each invalid sequence with this character.
+    if (value.indexOf('\uFFFD') >= 0
+        && !ByteBufUtil.isText(Unpooled.wrappedBuffer(bytes), StandardCharsets.UTF_8)) {
       throw new MalformedDataException(
-          "string of %d bytes is not valid UTF-8".formatted(bytes.readableBytes()));
+          "string of %d bytes is not valid UTF-8".formatted(bytes.length));
     }
-    return bytes.toString(StandardCharsets.UTF_8);
+    return value;
   }
 
   static void writeBytes(ByteBuf output, ByteBuf value) {
