@@ -102,7 +102,6 @@ public final class ControllerNode implements Node {
   private final Map<Connection, HealthDecoder> healthDecoders = new HashMap<>();
   private final Map<Connection, NodeInfo> runsByConnection = new HashMap<>();
   private BiConsumer<String, ControllerMessage> reportListener = (_, _) -> {};
-  private List<HealthReport> reports = List.of();
   private boolean healthUpdateDue;
 
   private ControllerNode(
@@ -326,10 +325,8 @@ public final class ControllerNode implements Node {
   private void reconcileState() {
     network.getWireVersions().checkFeatureLevel(state.getMetadata().getFeatureLevel());
     publisher.requestPublication();
-    // In a failover, each entry causes several calls, and most of them need no newer heartbeats.
-    if (healthUpdateDue || proposer.isAboutToPlan() || adminRequests.isWaitingForTargets()) {
-      reports = duplicates.removeDuplicates(detector.getReports(), detector.getRunningTimeNanos());
-    }
+    List<HealthReport> reports =
+        duplicates.removeDuplicates(detector.getReports(), detector.getRunningTimeNanos());
     recordedVersions.updateReports(reports);
     adminRequests.completeDecidedRequests();
     if (healthUpdateDue || proposer.isAboutToPlan()) {

@@ -1,6 +1,5 @@
 package io.orderbus.controller;
 
-import java.util.ArrayList;
 import io.orderbus.controller.ownership.HealthReport;
 import io.orderbus.controller.ownership.HealthReport.Observation;
 import io.orderbus.controller.state.ClusterState;
@@ -12,6 +11,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /**
  * Finds nodes that have seen a metadata version which this controller has not applied. A current
@@ -35,19 +35,17 @@ final class RollbackDetector {
   }
 
   void updateReports(Collection<HealthReport> reports) {
-    newerHeartbeats = new ArrayList<>();
-    targetZones = new HashSet<>();
-    for (HealthReport report : reports) {
-      for (Observation observation : report.observations()) {
-        Heartbeat heartbeat = observation.heartbeat();
-        if (hasUnknownVersion(heartbeat)) {
-          newerHeartbeats.add(heartbeat);
-        }
-        if (heartbeat.node().role() == Role.STORAGE) {
-          targetZones.add(heartbeat.node().zone());
-        }
-      }
-    }
+    List<Heartbeat> heartbeats =
+        reports.stream()
+            .flatMap(report -> report.observations().stream())
+            .map(Observation::heartbeat)
+            .toList();
+    newerHeartbeats = heartbeats.stream().filter(this::hasUnknownVersion).toList();
+    targetZones =
+        heartbeats.stream()
+            .filter(heartbeat -> heartbeat.node().role() == Role.STORAGE)
+            .map(heartbeat -> heartbeat.node().zone())
+            .collect(Collectors.toSet());
     if (isBehindNodes()) {
       confirmingZones.clear();
     } else {

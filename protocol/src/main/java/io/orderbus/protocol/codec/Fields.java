@@ -41,14 +41,12 @@ final class Fields {
     return input.readLong();
   }
 
-  // Strings pass through arrays, because a controller's C1 compiler does not inline the calls that
-  // a buffer needs for each byte.
-
   static void writeString(ByteBuf output, String value) {
-    byte[] bytes = value.getBytes(StandardCharsets.UTF_8);
-    output.writeInt(bytes.length).writeBytes(bytes);
+    output.writeInt(ByteBufUtil.utf8Bytes(value));
+    ByteBufUtil.writeUtf8(output, value);
   }
 
+  /** Decodes an array: a controller's C1 compiler does not inline a buffer's calls for each byte. */
   static String readString(ByteBuf input) {
     byte[] bytes = new byte[readLength(input)];
     input.readBytes(bytes);
