@@ -19,7 +19,7 @@ With each task's real CPU time as simulated time, the same setup advanced by a s
 | `FenceSegment`, 5 to 10 s after the heal | 66,000 | 0 | Each stream with a closed segment audited its chain every 10 s, and a quiet stream keeps one for over a minute. A confirmed copy now stays confirmed while its target reports the same run and no damage. |
 | `LookupStream`, in the 10 s after the heal | 31,400 | 17,400 | Each route was looked up after each change of a broker. A dormant producer now waits. |
 
-Two more changes remove ticks, which the simulation does not count. An owner requested one every 25 ms while its commit delay decayed, which is 35 ticks after a commit of 100 ms. And each producer's heartbeat caused one, which is 12,000 a second.
+Each producer's heartbeat also caused a tick on the owner, which is 12,000 a second, and each repeated `Commit` one on the follower. Neither does now.
 
 I first made every producer without a write dormant in an outage. `ManyBrokersTest` then failed: an idle producer no longer found the one working broker of twelve. Now 128 of them keep searching.
 

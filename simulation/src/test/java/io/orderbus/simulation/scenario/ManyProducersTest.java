@@ -4,7 +4,6 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.broker.BrokerNode;
 import io.orderbus.client.ProducerOptions;
 import io.orderbus.protocol.message.ClientMessage.AttachProducer;
 import io.orderbus.protocol.message.Command.CloseProducer;
@@ -15,15 +14,12 @@ import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.ClusterConfig;
 import io.orderbus.simulation.cluster.RecordingProducer;
-import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.cluster.TrafficCounter;
 import io.orderbus.simulation.history.Write;
 import io.orderbus.transport.Cancellable;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -109,34 +105,6 @@ final class ManyProducersTest {
     cluster.runFor(ofSeconds(10));
 
     assertThat(countMessages(LookupStream.class)).isBetween(1L, STREAM_COUNT / 4L);
-  }
-
-  @Test
-  void needsNoTicksAfterASlowCommit() {
-    for (ServerHost target : cluster.getServers(Role.STORAGE)) {
-      target.getDisk().setLatency(30_000_000, 30_000_001);
-    }
-    cluster.runFor(ofSeconds(8));
-    appendToAll();
-    cluster.runFor(ofMillis(200));
-
-    assertThat(listIdleOwnedStreams()).hasSizeGreaterThan(STREAM_COUNT * 3 / 4);
-  }
-
-  private Set<Integer> listIdleOwnedStreams() {
-    Set<Integer> streamIds = new HashSet<>();
-    for (ServerHost broker : cluster.getServers(Role.BROKER)) {
-      ((BrokerNode) broker.getNode())
-          .scanIdleStreams(
-              (_, streamId) -> {
-                String ownerId = cluster.getMetadata().findStream(streamId).orElseThrow().ownerId();
-                if (ownerId.equals(broker.getName())) {
-                  streamIds.add(streamId);
-                }
-              });
-    }
-    cluster.runFor(ofMillis(25));
-    return streamIds;
   }
 
   private List<Write> appendToAll() {

@@ -5,7 +5,6 @@ import io.orderbus.broker.role.Availability;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.role.StreamTimer;
 import io.orderbus.node.ClusterClock;
-import io.orderbus.node.TickClock;
 import io.orderbus.node.background.BackgroundScheduler;
 import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.message.ReplicationMessage.Commit;
@@ -20,11 +19,13 @@ public final class FollowerFeed {
   /** A new follower with a larger lag gets the entries only if the scheduler permits it. */
   private static final int MAX_UNPACED_ENTRIES = 64;
 
+  /** A shorter commit delay does not affect the follower's timeouts, so it need not decay. */
+  private static final int NEGLIGIBLE_DELAY_MICROS = 1000;
+
   private final Connection connection;
   private final StreamTimer timer;
   private final StreamLog log;
   private final ClusterClock clusterClock;
-  private final TickClock clock;
   private final int epoch;
   private final int maxLagEntries;
 
@@ -33,11 +34,7 @@ public final class FollowerFeed {
   private boolean checkpointDue;
   private long nextIndex;
   private long sentCommitIndex;
-
-  /** The commit delay as of the broker's tick {@link #delayTickCount}. */
   private int commitDelayMicros;
-
-  private long delayTickCount;
 
   /** {@code isNewFollower} is false if {@code follow} only changes the source of the entries. */
   public FollowerFeed(
@@ -46,7 +43,6 @@ public final class FollowerFeed {
     this.timer = stream.timer();
     this.log = stream.log();
     this.clusterClock = stream.broker().controllers().getClock();
-    this.clock = stream.broker().clock();
     this.maxLagEntries = stream.broker().tuning().maxLagEntries();
     this.epoch = follow.epoch();
     this.relayed = follow.relayed();
@@ -70,7 +66,8 @@ public final class FollowerFeed {
   public void sendAvailability(Availability availability) {
     if (availability != Availability.UNAVAILABLE && sentCommitIndex < log.getCommitIndex()) {
       // The follower serves readers only once it has these entries, which may not be sent yet.
-      sendCommit(log.getCommitIndex());
+      connection.send(
+          new Commit(log.getStreamId(), epoch, log.getCommitIndex(), commitDelayMicros));
     }
     connection.send(
         new OwnerStatus(
@@ -103,10 +100,10 @@ public final class FollowerFeed {
     Entry oldest = log.findEntry(log.getCommitIndex() + 1);
     long ageMicros =
         oldest == null ? 0 : clusterClock.getTimeMicros() - oldest.getTimestampMicros();
-    decayCommitDelay();
-    commitDelayMicros = Math.clamp(ageMicros, commitDelayMicros, Integer.MAX_VALUE);
+    commitDelayMicros = Math.clamp(ageMicros, commitDelayMicros / 8 * 7, Integer.MAX_VALUE);
     sendCommitIndex();
-    if (!relayed && nextIndex <= log.getLastIndex()) {
+    if (commitDelayMicros >= NEGLIGIBLE_DELAY_MICROS
+        || (!relayed && nextIndex <= log.getLastIndex())) {
       timer.requestTick();
     }
   }
@@ -115,21 +112,8 @@ public final class FollowerFeed {
     long commitIndex = Math.min(log.getCommitIndex(), relayed ? Long.MAX_VALUE : nextIndex - 1);
     if (commitIndex > sentCommitIndex) {
       sentCommitIndex = commitIndex;
-      sendCommit(commitIndex);
+      connection.send(new Commit(log.getStreamId(), epoch, commitIndex, commitDelayMicros));
     }
-  }
-
-  private void sendCommit(long commitIndex) {
-    decayCommitDelay();
-    connection.send(new Commit(log.getStreamId(), epoch, commitIndex, commitDelayMicros));
-  }
-
-  /** Removes an eighth for each tick of the broker, so that the stream needs no ticks for it. */
-  private void decayCommitDelay() {
-    for (; delayTickCount < clock.getTickCount() && commitDelayMicros > 0; delayTickCount++) {
-      commitDelayMicros = commitDelayMicros / 8 * 7;
-    }
-    delayTickCount = clock.getTickCount();
   }
 
   private void sendCheckpoint() {
