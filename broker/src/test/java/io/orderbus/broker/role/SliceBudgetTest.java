@@ -2,8 +2,8 @@ package io.orderbus.broker.role;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.orderbus.transport.simulated.Simulator;
 import io.orderbus.transport.simulated.SimulatedEventLoop;
+import io.orderbus.transport.simulated.Simulator;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -285,7 +285,9 @@ final class Route {
   }
 
   private boolean isKeptCurrentBy(@Nullable BrokerLink servingBroker) {
-    return servingBroker != null && hasCurrentStream() && changes.hasCurrentBrokers(metadataVersion);
+    return servingBroker != null
+        && hasCurrentStream()
+        && changes.hasCurrentBrokers(metadataVersion);
   }
 
   private boolean hasCurrentStream() {

@@ -1,8 +1,8 @@
 package io.orderbus.protocol.codec;
 
-import io.netty.buffer.Unpooled;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import io.orderbus.protocol.MalformedDataException;
 import java.lang.reflect.RecordComponent;
 import java.nio.charset.StandardCharsets;
@@ -46,7 +46,9 @@ final class Fields {
     ByteBufUtil.writeUtf8(output, value);
   }
 
-  /** Decodes an array: a controller's C1 compiler does not inline a buffer's calls for each byte. */
+  /**
+   * Decodes an array: a controller's C1 compiler does not inline a buffer's calls for each byte.
+   */
   static String readString(ByteBuf input) {
     byte[] bytes = new byte[readLength(input)];
     input.readBytes(bytes);

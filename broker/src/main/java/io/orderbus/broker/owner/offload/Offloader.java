@@ -1,6 +1,5 @@
 package io.orderbus.broker.owner.offload;
 
-import io.orderbus.protocol.metadata.Member;
 import io.netty.buffer.ByteBuf;
 import io.orderbus.archive.identity.OffloadConfirmation;
 import io.orderbus.archive.stream.ArchiveUpload;
@@ -14,6 +13,7 @@ import io.orderbus.protocol.log.Entry;
 import io.orderbus.protocol.log.EntryType;
 import io.orderbus.protocol.log.LogPosition;
 import io.orderbus.protocol.message.StreamChange.AdvanceWatermark;
+import io.orderbus.protocol.metadata.Member;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -1,6 +1,5 @@
 package io.orderbus.broker.owner.repair;
 
-import org.jspecify.annotations.Nullable;
 import io.orderbus.broker.role.StreamContext;
 import io.orderbus.broker.targets.Target;
 import io.orderbus.broker.targets.Target.CopyVersion;
@@ -20,6 +19,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Asks the members of a chain's segments whether their copy is complete and intact, and remembers
