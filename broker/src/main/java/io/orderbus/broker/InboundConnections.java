@@ -65,6 +65,7 @@ final class InboundConnections implements ConnectionHandler {
   private final Map<Connection, ClientConnection> clients = new LinkedHashMap<>();
   private final BatchReader batchReader = new BatchReader();
   private ClusterTerm announcedTerm = ClusterTerm.NONE;
+  private boolean announcesEmptyStandby;
   private boolean servesSessions;
 
   InboundConnections(
@@ -133,14 +134,22 @@ final class InboundConnections implements ConnectionHandler {
 
   /** Tells the clients if the term has changed. Call it before the streams apply an update. */
   void announceNewTerm() {
-    if (metadata.getTerm().version() != announcedTerm.version()) {
+    boolean isEmptyStandby = peer.isConfigured() && metadata.isUnused();
+    if (metadata.getTerm().version() != announcedTerm.version()
+        || isEmptyStandby != announcesEmptyStandby) {
       announcedTerm = metadata.getTerm();
+      announcesEmptyStandby = isEmptyStandby;
       clients.keySet().forEach(this::announceTerm);
     }
   }
 
   private void announceTerm(Connection connection) {
-    if (announcedTerm.version() > 0 && connection.supports(AnnounceTerm.class)) {
+    if (!connection.supports(AnnounceTerm.class)) {
+      return;
+    }
+    if (announcesEmptyStandby) {
+      connection.send(AnnounceTerm.ofEmptyStandby(peer.listAddresses(), listBrokerAddresses()));
+    } else if (announcedTerm.version() > 0) {
       connection.send(
           AnnounceTerm.of(
               announcedTerm,

@@ -8,6 +8,7 @@ import io.orderbus.protocol.message.ClientMessage.AnnounceTerm;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.Role;
+import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.Connection;
 import io.orderbus.transport.ConnectionHandler;
@@ -27,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A client's network, which opens connections to one cluster at a time. The first cluster that
- * answers decides the lineage, and a connection to any other lineage is closed.
+ * announces a lineage decides it, and a connection to any other lineage is closed.
  *
  * <p>A client that lists both a primary and its standby uses only the primary of the latest term
  * that either has announced. Its connections to the other are deferred: they stay idle, and open
@@ -230,19 +231,6 @@ final class ClusterSelectingNetwork implements Network {
     }
 
     private void handleIncarnation(long peerIncarnation) {
-      if (!termsByIncarnation.isEmpty()
-          && !termsByIncarnation.containsKey(peerIncarnation)
-          && termsByIncarnation.firstEntry().getValue().lineage()
-              != getAnnouncedTerm(peerIncarnation).lineage()) {
-        String reason =
-            IncarnationCheckingNetwork.describeConflict(
-                getConnection().getPeer(),
-                peerIncarnation,
-                Role.CLIENT,
-                termsByIncarnation.firstKey());
-        log.logWarning(reason);
-        throw new MalformedDataException(reason);
-      }
       recordTerm(peerIncarnation);
       if (state != State.CONNECTING) {
         handshake.setIncarnation(peerIncarnation);
@@ -251,12 +239,32 @@ final class ClusterSelectingNetwork implements Network {
     }
 
     private void recordTerm(long peerIncarnation) {
+      AnnounceTerm announced = getAnnouncedTerm(peerIncarnation);
+      AnnounceTerm known = termsByIncarnation.get(peerIncarnation);
+      // A broker without metadata announces nothing, which counts as a primary with version 0.
+      if (known == null
+          || announced.version() > known.version()
+          || (known.version() == 0 && !announced.isPrimary())) {
+        checkLineage(peerIncarnation, announced.lineage());
+        termsByIncarnation.put(peerIncarnation, announced);
+      }
       bootstrap.markIdentified(List.of(address));
-      bootstrap.markIdentified(getAnnouncedTerm(peerIncarnation).brokerAddresses());
-      termsByIncarnation.merge(
-          peerIncarnation,
-          getAnnouncedTerm(peerIncarnation),
-          (known, announced) -> announced.version() > known.version() ? announced : known);
+      bootstrap.markIdentified(announced.brokerAddresses());
+    }
+
+    /** A standby that has not reached its primary has no lineage yet, and conflicts with none. */
+    private void checkLineage(long peerIncarnation, long lineage) {
+      termsByIncarnation.forEach(
+          (otherIncarnation, other) -> {
+            if (otherIncarnation != peerIncarnation
+                && Incarnation.conflict(other.lineage(), lineage)) {
+              String reason =
+                  IncarnationCheckingNetwork.describeConflict(
+                      getConnection().getPeer(), peerIncarnation, Role.CLIENT, otherIncarnation);
+              log.logWarning(reason);
+              throw new MalformedDataException(reason);
+            }
+          });
     }
 
     private AnnounceTerm getAnnouncedTerm(long peerIncarnation) {

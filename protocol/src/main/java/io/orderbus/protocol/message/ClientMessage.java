@@ -343,7 +343,8 @@ public sealed interface ClientMessage extends Message {
   /**
    * Broker to client, in a cluster that has changed its role: first on each connection, and after
    * each change, before any message that depends on it. Without it, the cluster is a primary in
-   * term 0, and both ids are its incarnation.
+   * term 0, and both ids are its incarnation. A new standby that has not reached its primary
+   * announces version 0, and -1 for both ids.
    *
    * @param version orders the announcements of one cluster
    * @param lineage equal in a primary and its standby
@@ -371,6 +372,15 @@ public sealed interface ClientMessage extends Message {
           term.isPrimary(),
           term.lineage(),
           term.historyId(),
+          peerAddresses,
+          brokerAddresses);
+    }
+
+    /** Returns the announcement of a new standby that has not reached its primary. */
+    public static AnnounceTerm ofEmptyStandby(
+        List<Address> peerAddresses, List<Address> brokerAddresses) {
+      return of(
+          ClusterTerm.NONE.withRole(0, ClusterTerm.ClusterRole.STANDBY, 0),
           peerAddresses,
           brokerAddresses);
     }
