@@ -288,3 +288,4 @@ Each entry records one bug: its symptom, cause, fix and test. [Known issues](../
 - [The Kafka endpoint fences no earlier epoch](kafka-epoch-not-fenced.md)
 - [`verify` called a bucket with a corrupt bundle intact](corrupt-bundle-called-intact.md)
 - [An empty standby poses as a primary](empty-standby-poses-as-primary.md)
+- [A standby's feed stays at the wrong broker](feed-at-reused-address.md)

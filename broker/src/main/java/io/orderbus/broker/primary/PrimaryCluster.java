@@ -15,12 +15,14 @@ import io.orderbus.protocol.metadata.ClusterTerm;
 import io.orderbus.protocol.metadata.ClusterTerm.ClusterRole;
 import io.orderbus.protocol.metadata.Incarnation;
 import io.orderbus.protocol.metadata.MetadataUpdate;
+import io.orderbus.protocol.metadata.NodeInfo;
 import io.orderbus.protocol.metadata.NodeMetadata;
 import io.orderbus.protocol.metadata.NodeMode;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.Cancellable;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.IncarnationCheckingNetwork;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Link.Dialing;
@@ -169,7 +171,7 @@ public final class PrimaryCluster {
         .map(
             owner ->
                 linksByBrokerId.computeIfAbsent(
-                    stream.ownerId(), _ -> createLink(owner.info().address())))
+                    stream.ownerId(), _ -> createFeedLink(owner.info())))
         .map(link -> link.startFeed(stream, start, listener));
   }
 
@@ -297,7 +299,13 @@ public final class PrimaryCluster {
   }
 
   private PrimaryLink createLink(Address address) {
-    return new PrimaryLink(eventLoop, network, address, windowBytes);
+    return new PrimaryLink(eventLoop, network, address, /* expectedPeer= */ null, windowBytes);
+  }
+
+  /** Another broker at the owner's address would keep the connection, and refuse every feed. */
+  private PrimaryLink createFeedLink(NodeInfo owner) {
+    var expectedPeer = new ExpectedPeer(Role.BROKER, owner.nodeId());
+    return new PrimaryLink(eventLoop, network, owner.address(), expectedPeer, windowBytes);
   }
 
   private void startPolls() {

@@ -14,6 +14,7 @@ import io.orderbus.protocol.message.FeedMessage.StopFeed;
 import io.orderbus.protocol.message.Message;
 import io.orderbus.protocol.metadata.StreamMetadata;
 import io.orderbus.transport.EventLoop;
+import io.orderbus.transport.ExpectedPeer;
 import io.orderbus.transport.Link;
 import io.orderbus.transport.Network;
 import java.util.Collection;
@@ -21,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /** A link to one broker of the primary, with its feeds and their shared credit. */
 final class PrimaryLink implements Link.Listener {
@@ -34,9 +36,18 @@ final class PrimaryLink implements Link.Listener {
   private int releasedBytes;
   private long clockMicros;
 
-  /** {@code windowBytes} bounds the entries that are in flight or not committed in this cluster. */
-  PrimaryLink(EventLoop eventLoop, Network network, Address address, int windowBytes) {
-    this.link = new Link(eventLoop, network, address, this);
+  /**
+   * Starts to connect to {@code expectedPeer}, or to any broker if that is null.
+   *
+   * @param windowBytes bounds the entries that are in flight or not committed in this cluster
+   */
+  PrimaryLink(
+      EventLoop eventLoop,
+      Network network,
+      Address address,
+      @Nullable ExpectedPeer expectedPeer,
+      int windowBytes) {
+    this.link = new Link(eventLoop, network, address, expectedPeer, this);
     this.windowBytes = windowBytes;
   }
 

@@ -64,6 +64,30 @@ final class ReplicationTest {
   }
 
   @Test
+  void followsOwnerWhoseAddressHasLedToAnotherBroker() {
+    Regions regions = startStandby();
+    RecordingReader reader = regions.standby.startClient("b").openReader(stream, 0);
+    primary.runFor(Duration.ofSeconds(1));
+    ServerHost owner = primary.getOwner(stream);
+    owner.kill();
+    primary.runFor(Duration.ofSeconds(1));
+    Cancellable redirect =
+        primary
+            .getNetwork()
+            .redirectAddress(owner.getAddress(), primary.getOwner(stream).getAddress());
+    primary.runFor(Duration.ofSeconds(2));
+    redirect.cancel();
+    owner.start();
+    primary.runFor(Duration.ofSeconds(2));
+
+    waitForResult(
+        primary.startClient("a").getClient().getAdmin().moveStreamAsync(NAME, owner.getName()));
+    primary.runFor(Duration.ofSeconds(2));
+
+    verifyEnd(regions, reader);
+  }
+
+  @Test
   void answersSeeksAndEndOffsetLikePrimary() {
     Regions regions = startStandby();
     primary.runFor(Duration.ofSeconds(2));
