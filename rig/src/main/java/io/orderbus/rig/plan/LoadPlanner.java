@@ -148,7 +148,7 @@ final class LoadPlanner {
         for (int i = 0; i < set.readerCounts().getOrDefault(zone, 0); i++) {
           WorkerPlan worker =
               getWorker(
-                  set.hasOwnClients() ? WorkerPlan.MANY_READERS_KIND : SHARED_WORKER, stream, zone);
+                  set.hasOwnClients() ? WorkerPlan.MANY_CLIENTS_KIND : SHARED_WORKER, stream, zone);
           String name = "reader-" + readers.size();
           readers.add(
               new ReaderPlan(

@@ -8,15 +8,9 @@ public record WorkerPlan(int index, String name, Zone zone) {
   public static final int MAX_ORDINARY_CLIENT_COUNT = 64;
 
   static final String MANY_CLIENTS_KIND = "many-clients";
-  static final String MANY_READERS_KIND = "many-readers";
 
   /** Returns whether its clients stand for as many machines. */
   public boolean hasManyClients() {
     return name.startsWith(MANY_CLIENTS_KIND);
-  }
-
-  /** The same, for readers, whose latency is measured. */
-  public boolean hasManyReaders() {
-    return name.startsWith(MANY_READERS_KIND);
   }
 }

@@ -1,7 +1,6 @@
 package io.orderbus.rig.runner;
 
 import io.orderbus.rig.environment.CoreSet;
-import io.orderbus.rig.plan.WorkerPlan;
 import io.orderbus.rig.system.ServerPlan;
 import io.orderbus.rig.workload.Zone;
 import java.util.List;
@@ -40,15 +39,6 @@ record CoreAssignment(CoreSet cores, int delayLineCoreCount) {
     return getRange(fromIndex, fromIndex + countPerZone);
   }
 
-  /** Returns the cores of {@code worker} during the traffic. */
-  CoreSet getWorkerCores(WorkerPlan worker, List<ServerPlan> servers) {
-    CoreSet zoneCores = getZoneCores(worker.zone()).sortByNumber();
-    if (worker.hasManyReaders() && isDivided()) {
-      return zoneCores.getRange(countReservedCores(worker.zone(), servers), zoneCores.getCount());
-    }
-    return worker.hasManyClients() ? zoneCores : getClientCores(worker.zone(), servers);
-  }
-
   /** Returns the cores that the client processes of {@code zone} share during the traffic. */
   CoreSet getClientCores(Zone zone, List<ServerPlan> servers) {
     CoreSet zoneCores = getZoneCores(zone).sortByNumber();
@@ -69,18 +59,13 @@ record CoreAssignment(CoreSet cores, int delayLineCoreCount) {
     CoreSet zoneCores = getZoneCores(server.zone()).sortByNumber();
     int coreCount = getServerCoreCount(server.zone(), servers);
     List<ServerPlan> dataServers = getDataServers(server.zone(), servers);
-    int reservedCount = countReservedCores(server.zone(), servers);
+    int reservedCount =
+        dataServers.size() <= coreCount - MIN_SHARED_CORE_COUNT ? dataServers.size() : 0;
     return new CoreSet(
         IntStream.range(0, coreCount)
             .filter(index -> index >= reservedCount || index == dataServers.indexOf(server))
             .mapToObj(zoneCores.numbers()::get)
             .toList());
-  }
-
-  /** Returns the number of the zone's first cores, which each belong to one broker or target. */
-  private int countReservedCores(Zone zone, List<ServerPlan> servers) {
-    int count = getDataServers(zone, servers).size();
-    return count <= getServerCoreCount(zone, servers) - MIN_SHARED_CORE_COUNT ? count : 0;
   }
 
   /** Returns half of the zone's cores, or up to two thirds if the reserved ones need that. */

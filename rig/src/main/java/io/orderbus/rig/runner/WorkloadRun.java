@@ -69,7 +69,6 @@ final class WorkloadRun {
   private static final long HEAP_BYTES_PER_CLIENT = 1024 << 10;
 
   private static final List<String> IDLE_PRIORITY_COMMAND = List.of("chrt", "--idle", "0");
-  private static final List<String> LOW_PRIORITY_COMMAND = List.of("nice", "-n", "10");
   private static final List<String> OBJECT_STORE_JVM_OPTIONS =
       List.of("-XX:+UseParallelGC", "-XX:ParallelGCThreads=2", "-Xmx1g");
   private static final List<String> WORKER_JVM_OPTIONS =
@@ -332,7 +331,9 @@ final class WorkloadRun {
       jvmOptions.addAll(chooseHeapOptions(load.getPlan(), worker));
       jvmOptions.addAll(system.getClientJvmOptions(deployment));
       List<String> arguments = load.getWorkerArguments(worker, bootstrapAddresses);
-      List<String> command = new ArrayList<>(choosePriorityCommand(worker));
+      // Hundreds of clients' threads stand for other machines, so the other processes go first.
+      List<String> command =
+          new ArrayList<>(worker.hasManyClients() ? IDLE_PRIORITY_COMMAND : List.of());
       command.addAll(JavaCommand.buildCommand(jvmOptions, arguments));
       testbed.getMachine(worker.name()).startProcess(command);
     }
@@ -346,18 +347,6 @@ final class WorkloadRun {
     load.waitUntilReady(
         STARTUP_TIMEOUT.plusMillis(
             producerCount * OPEN_MILLIS_PER_PRODUCER + clientCount * START_MILLIS_PER_CLIENT));
-  }
-
-  /**
-   * Hundreds of clients' threads stand for other machines, so the other processes go first. Linux
-   * wakes a thread of the idle class on a core that runs others of that class, even while other
-   * cores are free. Readers would wait there for hundreds of milliseconds.
-   */
-  private static List<String> choosePriorityCommand(WorkerPlan worker) {
-    if (worker.hasManyReaders()) {
-      return LOW_PRIORITY_COMMAND;
-    }
-    return worker.hasManyClients() ? IDLE_PRIORITY_COMMAND : List.of();
   }
 
   /** The collector would run all the time in a heap that the live objects fill. */
@@ -408,7 +397,12 @@ final class WorkloadRun {
     MemoryBallast.start(estimateMemoryBytes());
     assignment.getZoneCores(null).confineProcess(ProcessHandle.current().pid());
     for (WorkerPlan worker : load.getWorkers()) {
-      testbed.getMachine(worker.name()).setCores(assignment.getWorkerCores(worker, servers));
+      testbed
+          .getMachine(worker.name())
+          .setCores(
+              worker.hasManyClients()
+                  ? assignment.getZoneCores(worker.zone())
+                  : assignment.getClientCores(worker.zone(), servers));
     }
     long timeZeroNanos =
         load.startTraffic(allServers.stream().collect(toMap(ServerPlan::name, ServerPlan::zone)));
