@@ -11,6 +11,9 @@ public final class Limits {
   /** Largest batch, including its header and the length prefix of each record. */
   public static final int MAX_BATCH_BYTES = 2 << 20;
 
+  /** A producer sends no further batch while this much is unacknowledged. */
+  public static final int MAX_SEND_WINDOW_BYTES = 8 << 20;
+
   public static final int MAX_BATCH_RECORDS = 65_535;
 
   /** Largest log entry, including its header. */

@@ -1,5 +1,6 @@
 package io.orderbus.client.internal.write;
 
+import io.orderbus.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.Queue;
 import java.util.concurrent.TimeUnit;
@@ -33,7 +34,7 @@ public final class SendWindow {
   /** A fast producer's window holds the writes of this time, up to {@link #MAX_BYTES}. */
   private static final long COVERED_NANOS = TimeUnit.MILLISECONDS.toNanos(60);
 
-  private static final int MAX_BYTES = 8 << 20;
+  private static final int MAX_BYTES = Limits.MAX_SEND_WINDOW_BYTES;
 
   private static final int MIN_SLOW_START_BYTES = 32 << 10;
 
