@@ -1,6 +1,7 @@
 package io.orderbus.simulation.overload;
 
 import static io.orderbus.simulation.overload.OverloadCluster.RECORD_BYTES;
+import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
@@ -132,6 +133,25 @@ final class QuotaTest {
       assertThat(writes.backpressureCount()).isGreaterThan(writes.rejectedCount());
     }
     assertThat(WriteStatistics.of(others).maxLatencyMillis()).isLessThan(PROMPT_LATENCY_MILLIS);
+  }
+
+  /** About 6 MB are on their way to the broker when it suspends the producer. */
+  @Test
+  void admitsTheWholeWindowOfAFastProducer() {
+    ClientHost client = startClient("a", 3);
+    RecordingProducer producer = client.openProducer(streams.getFirst(), "matcher");
+    cluster.waitUntil("the producer opens", ofSeconds(5), producer::isOpen);
+    OverloadCluster.setRate(producer, 130_000_000);
+    cluster.runFor(ofMillis(700));
+    cluster.getNetworkFaults().addDelay(client::equals, _ -> true, () -> 50_000_000);
+    cluster.runFor(ofMillis(100));
+
+    setAppendQuota(QUOTA);
+    cluster.runFor(ofMillis(100));
+    producer.stopLoad();
+    cluster.runFor(ofSeconds(2));
+
+    assertThat(WriteStatistics.of(List.of(producer)).unknownCount()).isZero();
   }
 
   @Test
