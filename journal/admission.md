@@ -109,3 +109,22 @@ A run at 0.4 of that load on a starved development machine collapsed, with nine 
 - A producer with fewer than five acknowledgements a second sees every wait as a stall, and its rate is overestimated.
 - Clients of 0.3.0 took the early drop as their sign of an overload. They now get it later, and that is not measured.
 - Quotas need a token bucket, because a limit on the backlog does not cap the rate of a fast stream.
+
+## A capacity that varies
+
+**Problem.** On the benchmark machine, `peak-overload` left 10,000 to 111,000 orders unknown. Traces showed brokers with iterations of 10 to 100 ms, and producers whose commit rate fell from 12 to 3 MB/s within a second.
+A backlog of 0.6 s then takes over 1.5 s. Producers also left their limit whenever the queue was short for 150 ms, and so approached the deadline several times in one overload.
+
+`PeakCluster` has a constant capacity, and so showed neither. `VaryingCapacityTest` runs four times the peak, and gives each broker a random cost of 1 to 3 times the usual one every 250 ms. Cells are unknown writes, and the longest latency in ms.
+
+| Version | Seed 1 | Seed 2 |
+|---|---|---|
+| Before | 127; 1,745 | 96; 1,761 |
+| A surge triggers at a backlog of 375 ms or a delay of 500 ms, not 600 and 750 | 128; 1,537 | 32; 1,497 |
+| The limit ends after 1.5 s below its half, not 150 ms | 127; 1,706 | 0; 1,436 |
+| **Both** | 0; 902 | 0; 1,247 |
+
+The cost is that a surge is refused sooner, and that a stall within 1.5 s of an overload meets the overload's limit. A steady producer's triggers are unchanged.
+
+**Tried and removed: 1 MiB from a follower in each iteration.** A follower's connection carries the appends of all its clients, and has the read limit of one. In the traces, the hot stream's producers in the other zones were the first to time out.
+With the larger limit, one quiet run had 20,368 unknown orders against 10,082, and two seeded tests failed. It is a patch in the commit "Record two rejected changes for overload and the drain", which the next commit removes.

@@ -78,3 +78,18 @@ Then, in the product, with whole runs of 12 or 15 s. Each row is one run, so the
   rule against polling on fewer than 4 cores now follows a change of the affinity.
 - Short slices showed a gain only under steal time. The client library runs on Java 17, which cannot set them.
 - In quiet runs, up to half of the seconds had one quarter with a p99 of 15 to 35 ms; [hop-trace.md](hop-trace.md) explains those, and adds pinning.
+
+## The drain after an outage of the object store
+
+**Problem.** In `peak-maintenance`, the drain has an ack p99 of 79 ms and a stall of 274. The earlier figures of 40 and 70 were from a second drain in one run, with compiled code and a lower rate, so they show no regression.
+
+A quiet run logged each safepoint and each thread's wait. A zone's four servers and its controller share two cores for their background threads, which the drain fills: spill 0.45 cores, reads 0.3, uploads 0.5, the compilers 0.3 and the controller 0.2.
+Those threads waited for about 12 cores. The brokers' longest iterations were 50 to 140 ms. About half of them coincided with a safepoint that took up to 72 ms to reach, which fits a Java thread that waits for a core. The others are not explained.
+
+| Tried | Result |
+|---|---|
+| Spill stays off the target's first core (the patch in "Record two rejected changes for overload and the drain") | That was the run above, with a p99 of up to 220 ms. An earlier, noisy run without it had writes of at most 69 ms. It adds to the cores that are short, so it is not kept. |
+| A broker's transfers keep nice 0 | Four drains in one run at 1.3 cores of steal time. The worst second had a p99 of 397 and 236 ms with it, and 161 without. |
+| That, and a limit of 1.4 times the append rate instead of 2 | 237 ms, in the same run |
+
+**The drain is not improved.** It needs less CPU time for each drained byte. A second cursor for the tail would halve the reads, since a drain now reads the new entries back too. That is not built.

@@ -143,7 +143,7 @@ public final class AdmissionControl {
     if (overloaded ? backlogBytes >= getOverloadLimit() / 2 : isOverload(backlogBytes)) {
       overloaded = true;
       limitUsedNanos = nowNanos;
-    } else if (nowNanos - limitUsedNanos >= writeTimeoutNanos / 10) {
+    } else if (hasOverloadEnded(nowNanos, backlogBytes)) {
       overloaded = false;
     }
     droppedSinceTick = false;
@@ -192,11 +192,20 @@ public final class AdmissionControl {
     }
     boolean isNearLimit =
         surging
-            ? queueDelayNanos >= writeTimeoutNanos / 10 && backlogBytes > countDrainableBytes(0.4)
+            ? queueDelayNanos >= writeTimeoutNanos / 10 && backlogBytes > countDrainableBytes(0.25)
             : queueDelayNanos >= writeTimeoutNanos / 5 && backlogBytes > countDrainableBytes(0.6);
     // All producers behind one queue see the same delay, so none of them stays without a limit.
-    return (isNearLimit || queueDelayNanos >= writeTimeoutNanos / 2)
+    return (isNearLimit || queueDelayNanos >= writeTimeoutNanos / (surging ? 3 : 2))
         && backlogBytes >= shareRate * ageNanos;
+  }
+
+  /**
+   * The capacity of a saturated broker varies, so a short queue does not show the end. A producer
+   * that left the limit each time would approach its deadline again and again.
+   */
+  private boolean hasOverloadEnded(long nowNanos, long backlogBytes) {
+    boolean isIdle = backlogBytes == 0 && nowNanos - lastAckNanos >= writeTimeoutNanos / 10;
+    return isIdle || nowNanos - limitUsedNanos >= writeTimeoutNanos;
   }
 
   private long countDrainableBytes(double timeoutFraction) {
