@@ -14,7 +14,8 @@ import java.util.concurrent.TimeUnit;
  */
 final class AppendThrottle {
   /** A send window, and the batch that exceeds it. */
-  private static final long MAX_IN_FLIGHT_BYTES = Limits.MAX_SEND_WINDOW_BYTES + Limits.MAX_BATCH_BYTES;
+  private static final long MAX_IN_FLIGHT_BYTES =
+      Limits.MAX_SEND_WINDOW_BYTES + Limits.MAX_BATCH_BYTES;
 
   /**
    * The debt that such a client may have, as time at the quota's rate. Each process of one name
