@@ -26,6 +26,9 @@ The first design was a compare-and-set, which the standby would copy. But a stan
 So the grants are a last-writer-wins register, and the revocations a set that only grows. Retries, delayed copies, the standby, a switchover and a failback then need no case of their own.
 The price is that two operators can overwrite each other, as with the file, and that a revocation cannot be undone.
 
+At first the time of a change came from the operator's machine. A reviewing model showed two effects in the simulation. With that clock an hour off, an old primary that returned undid a removal at the promoted cluster.
+And a stolen administrator's key could store the latest allowed time, after which no `rights apply` worked again. The time is now the cluster's, and a broker refuses a later one.
+
 A revocation names a serial number. A cutoff on the certificate's start time would also cover the certificates that nobody has recorded, but its meaning would depend on the issuer's clock.
 So the operator's directory now keeps each certificate that it replaces.
 

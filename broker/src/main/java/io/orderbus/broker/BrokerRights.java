@@ -125,6 +125,7 @@ final class BrokerRights {
         ? new RightsRead(
             broker.metadata().getVersion(),
             broker.metadata().getFeatureLevel(),
+            broker.controllers().getClock().getTimeMicros() / 1000,
             stored.computeFingerprint() == command.knownFingerprint() ? RightsTable.NONE : stored)
         : createUnknownRightsFailure();
   }
@@ -177,6 +178,15 @@ final class BrokerRights {
     }
     if (sender.getPeer().role() != Role.CLIENT) {
       return Optional.empty();
+    }
+    // A future time would override the other cluster's later changes, or leave no later time. It
+    // can also mean that this broker lags, so the client tries the others.
+    long timeMillis = command.rights().grants().changeTimeMillis();
+    if (timeMillis > stored.grants().changeTimeMillis() + 1
+        && broker.controllers().getClock().isInFuture(timeMillis * 1000)) {
+      return Optional.of(
+          Failure.createUnavailable(
+              "changeTimeMillis=%d is after the cluster time".formatted(timeMillis)));
     }
     for (Revocation revocation : command.rights().revocations()) {
       if (isOnlyANode(revocation.clientName())) {

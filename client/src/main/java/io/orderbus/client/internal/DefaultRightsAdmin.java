@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
+import java.util.function.Function;
 
 /** The {@link RightsAdmin}. Thread-safe. */
 final class DefaultRightsAdmin implements RightsAdmin {
@@ -63,11 +63,9 @@ final class DefaultRightsAdmin implements RightsAdmin {
     List<ClientGrants> grants = clients.stream().map(DefaultRightsAdmin::toClientGrants).toList();
     new RightsTable(new RightsTable.Grants(0, 0, grants), List.of(), 0).checkLimits();
     return changeRights(
-        current -> {
+        read -> {
           long timeMillis =
-              Math.max(
-                  current.grants().changeTimeMillis() + 1,
-                  context.getEventLoop().getWallTimeMicros() / 1000);
+              Math.max(read.rights().grants().changeTimeMillis() + 1, read.timeMillis());
           long nonce = context.getEventLoop().getRandom().nextLong();
           return new RightsTable(new RightsTable.Grants(timeMillis, nonce, grants), List.of(), 0);
         });
@@ -86,7 +84,7 @@ final class DefaultRightsAdmin implements RightsAdmin {
             .toList();
     var change = new RightsTable(RightsTable.Grants.NONE, revocations, 0);
     change.checkLimits();
-    return changeRights(current -> change);
+    return changeRights(read -> change);
   }
 
   private void completePoll(Operation<Rights> operation, Result result) {
@@ -107,7 +105,8 @@ final class DefaultRightsAdmin implements RightsAdmin {
   }
 
   /** Merges the table that {@code createChange} returns for the current one. */
-  private CompletableFuture<Confirmation> changeRights(UnaryOperator<RightsTable> createChange) {
+  private CompletableFuture<Confirmation> changeRights(
+      Function<RightsRead, RightsTable> createChange) {
     return operations.submitToCluster(
         operation ->
             readRights(
@@ -119,7 +118,7 @@ final class DefaultRightsAdmin implements RightsAdmin {
                             "stored rights", RightsTable.FEATURE_LEVEL));
                     return;
                   }
-                  RightsTable change = createChange.apply(read.rights());
+                  RightsTable change = createChange.apply(read);
                   operation.call(
                       context.getBrokers()::getBrokers,
                       new StoreRights(read.metadataVersion(), change),

@@ -68,10 +68,15 @@ public sealed interface Result {
   @TypeId(210)
   record QuotasListed(long metadataVersion, List<ClientQuota> quotas) implements Result {}
 
-  /** The stored rights, or {@code NONE} if there are none or the sender knows them. */
+  /**
+   * The stored rights, or {@code NONE} if there are none or the sender knows them.
+   *
+   * @param timeMillis the cluster time, which a change of the grants takes as its own
+   */
   @Since(5)
   @TypeId(122)
-  record RightsRead(long metadataVersion, int featureLevel, RightsTable rights) implements Result {}
+  record RightsRead(long metadataVersion, int featureLevel, long timeMillis, RightsTable rights)
+      implements Result {}
 
   /** One page of a broker's clients. */
   @Since(4)

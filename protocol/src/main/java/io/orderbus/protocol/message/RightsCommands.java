@@ -12,7 +12,8 @@ public final class RightsCommands {
 
   /**
    * Merges {@code rights}, whose version is ignored, into the cluster's. A broker refuses it if its
-   * sender would lose the right to send it.
+   * sender would lose the right to send it, or if its time is after both the cluster time and the
+   * millisecond that follows the stored grants.
    */
   @Since(5)
   @TypeId(121)

@@ -50,7 +50,14 @@ record RightsCluster(SimulatedCluster cluster) {
   }
 
   Confirmation applyRights(Grants... clients) {
-    return waitForResult(startAdmin().getRightsAdmin().replaceRightsAsync(List.of(clients)));
+    return applyRights(Duration.ZERO, clients);
+  }
+
+  /** Applies them from a machine whose clock is {@code clockOffset} ahead. */
+  Confirmation applyRights(Duration clockOffset, Grants... clients) {
+    ClientHost admin = startClient("admin");
+    admin.setClockOffset(clockOffset);
+    return waitForResult(admin.getClient().getRightsAdmin().replaceRightsAsync(List.of(clients)));
   }
 
   RightsAdmin.Rights getRights() {

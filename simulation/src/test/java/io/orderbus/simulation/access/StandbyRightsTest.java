@@ -7,12 +7,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.orderbus.client.RightsAdmin.Certificate;
+import io.orderbus.client.RightsAdmin.Grants;
+import io.orderbus.protocol.Limits;
+import io.orderbus.simulation.cluster.Host;
 import io.orderbus.simulation.standby.Regions;
 import io.orderbus.transport.Cancellable;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class StandbyRightsTest {
   private final RightsCluster primary = RightsCluster.start(_ -> {});
@@ -60,6 +67,49 @@ final class StandbyRightsTest {
     assertThat(standby.getRights().clients()).containsExactly(ADMIN);
     assertThat(standby.getRights().revoked()).containsExactly(first, second);
     assertThat(primary.getRights()).isEqualTo(standby.getRights());
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1, 0", "0, -1"})
+  void oldPrimaryDoesNotRestoreAGatewayThroughAnOperatorsClock(
+      int firstOffsetHours, int secondOffsetHours) {
+    Cancellable cut = regions.cutLink();
+    primary.applyRights(Duration.ofHours(firstOffsetHours), ADMIN, GATEWAY);
+    promoteStandby();
+    standby.applyRights(Duration.ofHours(secondOffsetHours), ADMIN);
+
+    cut.cancel();
+    primary.cluster().runFor(Duration.ofSeconds(15));
+
+    standby.verifyGatewayIsDenied();
+  }
+
+  @Test
+  void copiesATableAtItsLimitsThroughARestartOfEverything() {
+    String padding = "x".repeat(Limits.MAX_NAME_LENGTH - 8);
+    List<Certificate> certificates =
+        IntStream.range(0, Limits.MAX_REVOCATIONS)
+            .mapToObj(index -> new Certificate(padding, "f%039x".formatted(index)))
+            .toList();
+    Grants[] clients =
+        new Grants[Limits.MAX_GRANT_BYTES / (Limits.MAX_NAME_LENGTH + Integer.BYTES)];
+    Arrays.setAll(
+        clients,
+        index ->
+            new Grants(padding + "%08d".formatted(index), List.of(), List.of(), List.of(), true));
+    clients[0] = ADMIN;
+    primary.waitForResult(
+        primary.startAdmin().getRightsAdmin().revokeCertificatesAsync(certificates));
+    assertThatThrownBy(() -> revokeCertificate(primary, new Certificate("gateway", "1")))
+        .hasMessageContaining("remove the client's rights instead");
+    primary.applyRights(clients);
+
+    primary.cluster().getServers().forEach(Host::powerOff);
+    primary.cluster().getServers().forEach(Host::start);
+
+    primary.verifyGatewayIsDenied();
+    assertThat(standby.getRights().clients()).hasSameSizeAs(clients);
+    assertThat(standby.getRights().revoked()).hasSameSizeAs(certificates);
   }
 
   @Test

@@ -12,9 +12,12 @@ import io.orderbus.client.Producer;
 import io.orderbus.client.RightsAdmin;
 import io.orderbus.client.RightsAdmin.Confirmation;
 import io.orderbus.client.RightsAdmin.Grants;
+import io.orderbus.protocol.Limits;
 import io.orderbus.protocol.WireVersions;
 import io.orderbus.protocol.message.Command;
 import io.orderbus.protocol.message.Message;
+import io.orderbus.protocol.message.RightsCommands.StoreRights;
+import io.orderbus.protocol.metadata.RightsTable;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.simulation.cluster.ClientHost;
 import io.orderbus.simulation.cluster.Host;
@@ -22,7 +25,9 @@ import io.orderbus.simulation.cluster.NetworkFaults;
 import io.orderbus.simulation.cluster.ServerHost;
 import io.orderbus.simulation.cluster.SimulatedCluster;
 import io.orderbus.simulation.fixture.StoredFormats;
+import io.orderbus.simulation.scenario.RawConnection;
 import io.orderbus.transport.Cancellable;
+import io.orderbus.transport.Identity;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -216,6 +221,22 @@ final class StoredRightsTest {
         .hasMessageContaining("expected STREAM/PRODUCER");
 
     assertThat(rights.getRights().changeTime()).isEmpty();
+  }
+
+  @Test
+  void changeWithTheLatestTimeDoesNotBlockLaterChanges() {
+    var onlyAdmin = new RightsTable.ClientGrants("admin", List.of(), List.of(), List.of("*"), true);
+    var latest = new RightsTable.Grants(Limits.MAX_GRANT_TIME_MILLIS, 0, List.of(onlyAdmin));
+    var command =
+        new StoreRights(cluster.getMetadata().getVersion(), new RightsTable(latest, List.of(), 0));
+    var identity = new Identity(cluster.getClusterId(), Role.CLIENT, "admin");
+    new RawConnection(cluster, rights.startClient("admin"), identity, findFollower())
+        .send(new Message.Request(1, command));
+    cluster.runFor(Duration.ofSeconds(1));
+
+    rights.applyRights(ADMIN, GATEWAY);
+
+    assertThat(rights.getRights().clients()).containsExactly(ADMIN, GATEWAY);
   }
 
   @Test
