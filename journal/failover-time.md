@@ -167,3 +167,14 @@ timeout, which is when the controllers replace it. It stays if all brokers are s
 
 A kill at venue peak stalled for 190 to 285 ms. In the run with 285 ms, the clients saw the reset after 23 ms, the controllers assigned the stream at 30 ms, and its new segment
 was in the chain at 61 ms. The rest is probably the backlog: the zone's other broker then follows every stream, and is saturated.
+
+## A graceful stop at the venue's peak
+
+One trace with TLS, in ms after the new owner had its epoch: fence answered at 4, tail read at 6, new segment synced at 10, chain committed at about 18, and the first clients ready at 22.
+No step waited for a timer. The longest stall was 59 ms, and the rest belonged to the stopping broker's clients. Their loops spent 14 to 30 ms in their first disconnect, linking lambdas and codecs.
+So the client's warm-up now plays two stops. Its gain is not measured by itself. The stop of another owner stalled for 63 ms in a quiet run before that change.
+
+With one group and 48 streams, a trace showed a second stall. The stopping broker applies an update to 32 streams in an iteration, and checked only at the next update or tick whether it was drained.
+By then it served its clients again as a follower, and they retransmitted twice. It now decides from the metadata.
+
+A kill still loses 60 ms before the kernel closes the sockets. Writing the new segment before the old owner stops would save about 15 ms of a handover, and is not built.

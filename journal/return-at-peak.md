@@ -153,3 +153,19 @@ A target's postponed warm-up then made it miss its heartbeats once, which caused
 | Broker | 7.0 to 7.5 | 5.1 to 6.2 |
 
 A quarter of the 2.8 s above would leave the last producer at about 5.2 s. The cache is valid only for one JDK and one set of jars, so each machine would have to create it after an installation or an upgrade.
+
+## The heal's second and third seconds
+
+A trace of one quiet run had an ack p99 of 70 to 110 ms from 1 to 2.5 s after the heal, and under 30 ms before. The majority's brokers then had iterations of 40 to 80 ms, many of them in their first downloads:
+the loop clears each new chunk of the download pool. They read objects for the healed zone's clients, whose readers and ended epochs all need some at once. There were three causes.
+
+| Cause | Change |
+|---|---|
+| The local broker's queue of downloads took longer than the client's 600 ms. | The timeout is 1.8 s just after a reconnection, unless writes wait. |
+| A subscription that had waited through the cut never said that it was fetching, since it was not cold at its start. | The broker decides that each time. |
+| The zone's broker of the other group was ready first, and the client then attached to every better one, in all zones. | It skips those that have just reconnected, and stops at one that is reading. |
+
+In `PeakRecoveryTest`, the other zones' brokers now read no object for the healed zone. **No gain is shown on real processes.** One run afterwards had a p99 of 30 to 120 ms from 1 to 4.5 s after the heal,
+but also of 12 to 130 ms before the cut, with 17 cores of run-queue wait. The healed zone still reads about 400 MB/s from the other zones' targets, and both of its brokers follow all streams for a second or more.
+
+**A wrong turn.** The first version waited 1.8 s for every reader. One whose broker is cut off from the object store then missed its 2 s in `ReaderProgressTest`.

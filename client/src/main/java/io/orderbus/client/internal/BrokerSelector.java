@@ -95,10 +95,10 @@ final class BrokerSelector {
   private static final long READ_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
   /**
-   * The same behind the downloads for other sessions. After a heal, all sessions of a zone need
-   * objects, and the other zones' brokers would repeat those downloads while they own all streams.
+   * The same after a reconnection. After a heal, all sessions of a zone need objects at once, and
+   * the other zones' brokers would repeat those downloads while they own all streams.
    */
-  private static final long QUEUED_READ_TIMEOUT_NANOS = 3 * READ_TIMEOUT_NANOS;
+  private static final long HEAL_READ_TIMEOUT_NANOS = 3 * READ_TIMEOUT_NANOS;
 
   private static final long DEMOTION_NANOS = TimeUnit.SECONDS.toNanos(3);
 
@@ -487,8 +487,15 @@ final class BrokerSelector {
   }
 
   private boolean isReadingInTime(@Nullable Session session, long nowNanos) {
-    long timeoutNanos = owner.delaysWrites() ? READ_TIMEOUT_NANOS : QUEUED_READ_TIMEOUT_NANOS;
-    return session != null && session.reading && nowNanos - session.readStartNanos < timeoutNanos;
+    if (session == null || !session.reading) {
+      return false;
+    }
+    long elapsedNanos = nowNanos - session.readStartNanos;
+    return elapsedNanos < READ_TIMEOUT_NANOS
+        || (elapsedNanos < HEAL_READ_TIMEOUT_NANOS
+            && !owner.delaysWrites()
+            && owner.getLinks(route).stream()
+                .anyMatch(broker -> broker.hasJustReconnected(session.readStartNanos)));
   }
 
   private void detachUnranked(List<BrokerLink> ranked) {
