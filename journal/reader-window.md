@@ -125,3 +125,6 @@ A fixed number of steps is too many for a short iteration, or too few for a long
 
 One quiet run on the benchmark machine had the variant with 8 steps, and the larger window. It rejected nothing, and had an ack p99 of 91 ms and a **read p99 of 0.68 s**, or 0.25 s from the fifth second on.
 No reader left the cache in that run, so it does not show the return. **The output p99 was still 12.4 s.** The hot owner had 200 to 300 iterations a second, and each reads 256 KiB from the matcher: 50 to 75 MB/s of the 85 that it needs.
+
+That change broke `BackgroundWorkTest.replaysStreamThroughOwner`, with an ack p99 of 6.3 ms against its limit of 6. A reader counted as a tail reader once it had come within four times the cached records, so the end of each replay was no longer paced.
+It must now have started within that distance, or have reached the cache.

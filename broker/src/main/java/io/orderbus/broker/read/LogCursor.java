@@ -49,7 +49,7 @@ public final class LogCursor implements Cancellable {
   private static final int REPLAY_LAG_FACTOR = 32;
 
   /**
-   * A reader that comes within this multiple is a tail reader. The factor exceeds 1, because one
+   * A reader that starts within this multiple is a tail reader. The factor exceeds 1, because one
    * that lags subscribes again on another connection, and a client of wire version 3 does not mark
    * it.
    */
@@ -64,6 +64,7 @@ public final class LogCursor implements Cancellable {
   private final Visitor visitor;
   private final Runnable onExpired;
   private final Consumer<UnreadableRange> onUnreadable;
+  private final long startLagRecordCount;
   private LogPosition position;
   private ByteBuf fetchedEntries = Unpooled.EMPTY_BUFFER;
   private Cancellable fetch = Cancellable.NONE;
@@ -110,6 +111,7 @@ public final class LogCursor implements Cancellable {
     this.onExpired = onExpired;
     this.onUnreadable = onUnreadable;
     this.budgetOffset = log.getCommitOffset();
+    this.startLagRecordCount = log.getCommitOffset() - position.offset();
   }
 
   /**
@@ -192,7 +194,7 @@ public final class LogCursor implements Cancellable {
     }
     long lagRecordCount = log.getCommitOffset() - position.offset();
     long cachedRecordCount = log.getCommitOffset() - log.getFirstCachedOffset();
-    isTailReader |= lagRecordCount <= TAIL_LAG_FACTOR * cachedRecordCount;
+    isTailReader |= startLagRecordCount <= TAIL_LAG_FACTOR * cachedRecordCount;
     if (lagRecordCount <= cachedRecordCount) {
       return WorkClass.TAIL_READ;
     }
