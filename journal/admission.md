@@ -128,3 +128,6 @@ The cost is that a surge is refused sooner, and that a stall within 1.5 s of an 
 
 **Tried and removed: 1 MiB from a follower in each iteration.** A follower's connection carries the appends of all its clients, and has the read limit of one. In the traces, the hot stream's producers in the other zones were the first to time out.
 With the larger limit, one quiet run had 20,368 unknown orders against 10,082, and two seeded tests failed. It is a patch in the commit "Record two rejected changes for overload and the drain", which the next commit removes.
+
+One run of the chosen thresholds on the benchmark machine met 10.7 cores of steal time. It left no order unknown, but rejected 14 million, so it does not show the gain on a quiet host.
+At twice the peak, it rejected 10.9 million at 7.6 cores of steal time, against 3.3 million at 5.3 before the change. That pair cannot separate the cost from the host.

@@ -128,3 +128,9 @@ No reader left the cache in that run, so it does not show the return. **The outp
 
 That change broke `BackgroundWorkTest.replaysStreamThroughOwner`, with an ack p99 of 6.3 ms against its limit of 6. A reader counted as a tail reader once it had come within four times the cached records, so the end of each replay was no longer paced.
 It must now have started within that distance, or have reached the cache.
+
+### After an overload
+
+In two quiet runs of `peak-overload` with these changes, the read p99 from 2 s after the overload was 4.5 and 5.8 s, against 12 before. The hot stream's readers were at the tail about 12 s after it. **The limit of 2 s is missed.**
+They leave the cache because the clients are saturated: the tail client's loop and its polling thread each get half of a core, and the generators are up to 1 s late.
+I did not build admission that waits for readers. A broker cannot tell such a client from a slow application, which must not slow the producers.
