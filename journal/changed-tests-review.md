@@ -75,3 +75,20 @@ while it is down, or before an upgrade is finalized. The sentence now says so.
 Two later commits, 8c5f239c and f3533694, **loosened** tests that are themselves newer than 6385c03d. `WritePacerTest` now allows refusals of 25% of the accepted writes at a server's limit, instead of 5%,
 and 200 writes in 10 s while all are refused, instead of 130. `S3UploadTest` needs 40 refusals to start the pacing, instead of one. That is the price of a changed design, which keeps its rate
 if a server refuses a fixed share of the writes, and has a new case for that. The lower bound of the throughput is the same.
+
+## The tests that changed after 5a7a8a68
+
+A model that wrote none of these changes read each removed or changed line of the existing tests and workloads, up to ca61bb3f. It ran no old form except the one that it restored.
+It read the new simulation tests of rights, restarts, late routes, many producers and the empty standby for assertions that cannot fail, and found none. `docs/guarantees.md` is unchanged.
+
+| Test | Change | Verdict |
+|---|---|---|
+| `RandomUpgradeTest`, `UpgradeDriver` | With schema version 5, the previous level became 4, and the setup of level 3 was deleted. | **Weaker, and restored.** An upgrade from 0.3.0 is still supported, and no random run covered it, while CI ran level 4 twice. The test again starts at level 3, with its 12 seeds and assertions. `--level previous` covers level 4. |
+| `UpgradeTest` | Its first case runs on both releases' data. Two cases moved from level 3 to 4. | As strict. The two cases depend on no level, and level 3 keeps every other assertion. |
+| `RarePath` | Decodes an update of the previous version if the current one fails. | As strict. It only counts paths, and an update of neither version still fails. |
+| `HandshakeTest`, `FormatVersionTest`, `OperatorCommandTest` | New version numbers | As strict or stricter: version 4 is now frozen, and a finalization from 3 to 5 has a case. |
+| `BackgroundSchedulerTest` | A tail reader's fetch now runs while the rate is in debt. | Follows the [intended change](reader-window.md#the-lag-at-twice-the-peak-was-a-threshold-effect). The list is still exact, and `TailReaderTest` keeps its limit for appends. |
+| `PinningPolicyTest` | A thread is released at its tenth contended sample, instead of its first. | Follows the intended change, and is as exact. |
+| `SchemaTest`, `SlowBrokerTest`, `WarmUpScheduleTest`, `SyncObserver`, `TargetFixture`, `ClientHost`, `TlsCluster` | New signatures, pages and extracted methods | As strict. |
+
+The random runs have no rights file, so their brokers never wait for the stored rights, as every broker with TLS does.

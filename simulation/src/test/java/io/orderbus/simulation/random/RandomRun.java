@@ -90,7 +90,7 @@ final class RandomRun {
   private final Set<RarePath> rarePaths = EnumSet.noneOf(RarePath.class);
   private final Set<String> targetsAtSpillLimit = new HashSet<>();
   private final int sendQueueBytes;
-  private final boolean upgrades;
+  private final StartLevel level;
   private long traceHash;
 
   /** Whether a target has been at its spill limit since the previous recovery. */
@@ -98,12 +98,16 @@ final class RandomRun {
 
   private Cancellable expiryChecks = Cancellable.NONE;
 
-  private RandomRun(long seed, boolean upgrades) {
-    this.upgrades = upgrades;
+  private RandomRun(long seed, StartLevel level) {
+    this.level = level;
     sampler = new Sampler(new SplittableRandom(seed).split());
     cluster =
         new SimulatedCluster(
-            seed, sampler.drawClusterConfig(), upgrades ? UpgradeDriver::prepareCluster : _ -> {});
+            seed,
+            sampler.drawClusterConfig(),
+            level == StartLevel.CURRENT
+                ? _ -> {}
+                : created -> UpgradeDriver.prepareCluster(created, level.featureLevel));
     LOG.info("seed={}, {}", seed, cluster.getConfig());
     cluster.getNetwork().addObserver(this::recordMessage);
     sendQueueBytes = sampler.drawLogUniform(1 << 10, 256 << 10);
@@ -122,17 +126,17 @@ final class RandomRun {
 
   /** Runs {@code seed}. The message of a failure has the command that replays it. */
   static Summary runSeed(long seed) {
-    return runSeed(seed, /* upgrades= */ false);
+    return runSeed(seed, StartLevel.CURRENT);
   }
 
-  /** With {@code upgrades}, the cluster starts at the previous feature level, and is finalized. */
-  static Summary runSeed(long seed, boolean upgrades) {
+  /** A cluster that starts at an earlier {@code level} is finalized. */
+  static Summary runSeed(long seed, StartLevel level) {
     try {
-      return new RandomRun(seed, upgrades).run();
+      return new RandomRun(seed, level).run();
     } catch (RuntimeException | Error e) {
       throw new AssertionError(
           "seed %d failed %s%n  replay: ./scripts/simulate --log INFO %s%d"
-              .formatted(seed, e.getMessage(), upgrades ? "--level previous " : "", seed),
+              .formatted(seed, e.getMessage(), level.formatOption(), seed),
           e);
     }
   }
@@ -143,7 +147,9 @@ final class RandomRun {
             ? Optional.of(new OperatorDriver(cluster, sampler, injector.getDiskDamage()))
             : Optional.empty();
     Optional<UpgradeDriver> upgrade =
-        upgrades ? Optional.of(new UpgradeDriver(cluster, sampler)) : Optional.empty();
+        level == StartLevel.CURRENT
+            ? Optional.empty()
+            : Optional.of(new UpgradeDriver(cluster, sampler, level.featureLevel));
     FaultSchedule faults = new FaultSchedule(cluster, sampler, injector, hosts);
     cluster.runFor(Duration.ofSeconds(sampler.drawInt(3, 9)));
     workload.stopProducerChanges();

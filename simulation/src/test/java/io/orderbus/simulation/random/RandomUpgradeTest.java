@@ -9,6 +9,6 @@ final class RandomUpgradeTest {
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
   void keepsGuaranteesAcrossTheFinalization(long seed) {
-    assertThat(RandomRun.runSeed(seed, /* upgrades= */ true).recordCount()).isPositive();
+    assertThat(RandomRun.runSeed(seed, StartLevel.OLDEST).recordCount()).isPositive();
   }
 }

@@ -20,7 +20,8 @@ public final class SeedRunner {
   private final Map<RarePath, Long> runCountsByPath = new ConcurrentSkipListMap<>();
   private final long maxFailureCount = Long.getLong("simulation.maxFailures", Long.MAX_VALUE);
 
-  private final boolean upgrades = "previous".equals(System.getProperty("simulation.level"));
+  private final StartLevel level =
+      StartLevel.parse(System.getProperty("simulation.level", "current"));
 
   private final String clusters = System.getProperty("simulation.clusters", "1");
 
@@ -74,7 +75,7 @@ public final class SeedRunner {
           switch (clusters) {
             case "2" -> StandbyRun.runSeed(seed);
             case "switchover" -> SwitchoverRun.runSeed(seed);
-            default -> RandomRun.runSeed(seed, upgrades);
+            default -> RandomRun.runSeed(seed, level);
           };
       simulatedNanos.add(summary.simulatedNanos());
       recordCount.add(summary.recordCount());
