@@ -42,10 +42,14 @@ The loop allocates less instead:
 | Views of cached entries | 11 | |
 | Decoded and encoded messages | 15 | |
 
+With these changes, a broker allocated about 48 MB/s instead of 75 to 95, and collected every 6 to 7 s instead of every 3 to 4.5. A target collected every 4 s instead of every 2 to 2.6.
+Those are two runs with the trace, and the second had 14% fewer iterations. **A lower p99 is not shown:** the second run had 0.18 cores of steal time and a p99 of 9.3 ms, with the same 0.45 ms from six brokers' collections that four had caused before.
+A tenuring threshold of 1 made a collection no cheaper. Without proactive collections, old garbage takes the young generation's space, so there were about as many.
+
 ## The history scan
 
 Once a second, a broker lists a page of up to 1,000 keys of one stream, and parsed each key twice with a regular expression. On the hottest stream's owner, that callback grew to 4 ms as the stream got objects, about every 2 s.
-The other streams have too few objects in a run of a minute, but **in a long run every broker would have stalled so once a second.** `ObjectKey` now parses the digits itself.
+The other streams have too few objects in a run of a minute, but **in a long run every broker would have stalled so once a second.** `ObjectKey` now parses the digits itself, and that callback takes about 1 ms.
 
 ## Variants that were not adopted
 
@@ -66,17 +70,17 @@ Cells are ack p50 and p99 in ms, each beside its baseline in the same run. A var
 **Socket threads do not engage,** because the rig gives each broker three cores. One that is forced onto a shared core is harmful. On the slow machine, which was saturated, the ack p50 was 37 ms without it,
 46 with the clients' sockets on it, 58 with the targets', and 64 with all but the targets'. It used 0.3 to 0.4 cores in each broker, and the targets waited for theirs.
 
-On the fast machine, the ack p50 was 4.8 ms and the p99 13 to 15. Two of the six brokers had the G1 and Shenandoah of the table above, and the controller had moved G1's streams. This is what is left, by thread, from that run and from a profile of a contended one:
+On the fast machine, for 24 s with the changes above, the ack p50 was 5.1 ms, the p99 17 ms, and the read p99 32 to 47 ms. This is what is left, by thread. The percentages are from a profile of an earlier, contended run.
 
 | Threads | Cores | Waiting for a core | What they do | Roofline |
 |---|---|---|---|---|
-| 6 broker loops | 5.0 | 0 | Kernel 37%, of which half is the rig's routing and the receiver's TCP input. TLS 17%. Copies and checksums 9%. The walk over committed batches 7%. The rest is flat. | 2.7 cores for the bytes |
-| 6 target loops | 3.6 | 0.6 | Kernel 48% at the peak | 1.5 |
-| 15 client loops | 4.6 | 3.0 | In a reader's loop: kernel 29%, TLS 16%, the copy for the polling thread 12%, checksums and framing 11% | 0.9 |
-| The rig's senders, readers and matchers | 3.0 | 2.7 | Over half of the readers' thread creates and checks payloads. | |
+| 6 broker loops | 5.8 | 0 | Kernel 37%, of which half is the rig's routing and the receiver's TCP input. TLS 17%. Copies and checksums 9%. The walk over committed batches 7%. The rest is flat. | 2.7 cores for the bytes |
+| 6 target loops | 3.9 | 0.7 | Kernel 48% at the peak | 1.5 |
+| 15 client loops | 4.7 | 3.5 | In a reader's loop: kernel 29%, TLS 16%, the copy for the polling thread 12%, checksums and framing 11% | 0.9 |
+| The rig's senders, readers and matchers | 3.1 | 3.1 | Over half of the readers' thread creates and checks payloads. | |
 
-The roofline is the [floor for each record](loop-cost.md#the-roofline), without any cost for packets. **Both the brokers and the clients' cores are the limit.** A burst triples the work of a zone's clients, which use 2.5 of their 3 cores.
-So near p99, a read waited 9 ms for the client's loop and 22 ms for the polling thread. No item of the library is over 12% of its thread, and removing all of them would leave the rig's own 3 cores.
+The roofline is the [floor for each record](loop-cost.md#the-roofline), without any cost for packets. **Both the brokers and the clients' cores are the limit.** A burst triples the work of a zone's clients, which use 2.6 of their 3 cores.
+So near p99, a read waited 21 ms for the client's loop and 25 ms for the polling thread. No item of the library is over 12% of its thread, and removing all of them would leave the rig's own 3 cores.
 
-The brokers are not equally loaded. An iteration took 1.2 ms on the two that owned many small streams, and 0.6 ms on the hottest stream's owner, with about the same bytes. A balance by entries instead of bytes is untried.
-The step to twice the peak also deoptimized about 30 methods in a broker, and its next two seconds had half of the run's slowest orders.
+Half of that run's slowest orders were in three episodes of about 0.1 s, in which a target's iterations took 10 to 17 ms. The largest came as the targets began to spill, and deoptimized; I did not find out why offload lagged.
+In an earlier run, the step to twice the peak was followed by about 30 deoptimizations in one broker, and two seconds had over half of the slowest orders.

@@ -12,18 +12,21 @@ final class Checksums {
   /** A copy of this length stays in the L1 cache. A longer range amortizes its view. */
   static final int MAX_COPY_BYTES = 8 << 10;
 
-  private static final ThreadLocal<byte[]> COPIES =
-      ThreadLocal.withInitial(() -> new byte[MAX_COPY_BYTES]);
+  private static final ThreadLocal<Checksums> INSTANCES = ThreadLocal.withInitial(Checksums::new);
+
+  private final CRC32C checksum = new CRC32C();
+  private final byte[] copy = new byte[MAX_COPY_BYTES];
 
   private Checksums() {}
 
   /** Returns the CRC32C of {@code length} bytes from {@code index}. Moves no index. */
   static int computeChecksum(ByteBuf bytes, int index, int length) {
-    CRC32C checksum = new CRC32C();
+    Checksums instance = INSTANCES.get();
+    CRC32C checksum = instance.checksum;
+    checksum.reset();
     if (length <= MAX_COPY_BYTES) {
-      byte[] copy = COPIES.get();
-      bytes.getBytes(index, copy, 0, length);
-      checksum.update(copy, 0, length);
+      bytes.getBytes(index, instance.copy, 0, length);
+      checksum.update(instance.copy, 0, length);
     } else {
       checksum.update(bytes.nioBuffer(index, length));
     }
