@@ -82,5 +82,5 @@ On the fast machine, for 24 s with the changes above, the ack p50 was 5.1 ms, th
 The roofline is the [floor for each record](loop-cost.md#the-roofline), without any cost for packets. **Both the brokers and the clients' cores are the limit.** A burst triples the work of a zone's clients, which use 2.6 of their 3 cores.
 So near p99, a read waited 21 ms for the client's loop and 25 ms for the polling thread. No item of the library is over 12% of its thread, and removing all of them would leave the rig's own 3 cores.
 
-Half of that run's slowest orders were in three episodes of about 0.1 s, in which a target's iterations took 10 to 17 ms. The largest came as the targets began to spill, and deoptimized; I did not find out why offload lagged.
+Half of that run's slowest orders were in three episodes of about 0.1 s, in which a target's iterations took 10 to 17 ms. The largest came with deoptimizations in the index, probably because the targets began to spill.
 In an earlier run, the step to twice the peak was followed by about 30 deoptimizations in one broker, and two seconds had over half of the slowest orders.
