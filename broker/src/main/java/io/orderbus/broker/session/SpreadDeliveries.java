@@ -1,5 +1,6 @@
 package io.orderbus.broker.session;
 
+import io.orderbus.broker.role.SliceBudget;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -10,12 +11,13 @@ import java.util.concurrent.TimeUnit;
  * hundreds in one iteration would delay the acknowledgements by milliseconds.
  */
 final class SpreadDeliveries {
-  /** A step takes about a third of its interval. */
+  /** A step takes about a third of its interval. It grows if the loop's other work delays it. */
   private static final int SUBSCRIPTIONS_PER_STEP = 16;
 
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final EventLoop eventLoop;
+  private final SliceBudget budget;
 
   /** In the order of their next turns. */
   private final SequencedSet<Subscription> subscriptions = new LinkedHashSet<>();
@@ -27,6 +29,7 @@ final class SpreadDeliveries {
 
   SpreadDeliveries(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
+    this.budget = new SliceBudget(eventLoop, SUBSCRIPTIONS_PER_STEP);
   }
 
   void addSubscription(Subscription subscription) {
@@ -50,11 +53,12 @@ final class SpreadDeliveries {
     if (stepScheduled) {
       eventLoop.schedule(STEP_INTERVAL_NANOS, this::runStep);
     }
-    for (int count = 0; count < SUBSCRIPTIONS_PER_STEP && dueCount > 0; count++) {
+    while (dueCount > 0 && budget.tryTakeItem()) {
       dueCount--;
       Subscription subscription = subscriptions.removeFirst();
       subscriptions.addLast(subscription);
       subscription.handleCommit();
     }
+    budget.endSlice();
   }
 }
