@@ -1,6 +1,5 @@
 package io.orderbus.broker.session;
 
-import io.orderbus.broker.role.SliceBudget;
 import io.orderbus.transport.EventLoop;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
@@ -11,13 +10,12 @@ import java.util.concurrent.TimeUnit;
  * hundreds in one iteration would delay the acknowledgements by milliseconds.
  */
 final class SpreadDeliveries {
-  /** A step takes about a third of its interval. It grows if the loop's other work delays it. */
+  /** A step takes about a third of its interval. */
   private static final int SUBSCRIPTIONS_PER_STEP = 16;
 
   private static final long STEP_INTERVAL_NANOS = TimeUnit.MILLISECONDS.toNanos(1);
 
   private final EventLoop eventLoop;
-  private final SliceBudget budget;
 
   /** In the order of their next turns. */
   private final SequencedSet<Subscription> subscriptions = new LinkedHashSet<>();
@@ -29,7 +27,6 @@ final class SpreadDeliveries {
 
   SpreadDeliveries(EventLoop eventLoop) {
     this.eventLoop = eventLoop;
-    this.budget = new SliceBudget(eventLoop, SUBSCRIPTIONS_PER_STEP);
   }
 
   void addSubscription(Subscription subscription) {
@@ -53,12 +50,11 @@ final class SpreadDeliveries {
     if (stepScheduled) {
       eventLoop.schedule(STEP_INTERVAL_NANOS, this::runStep);
     }
-    while (dueCount > 0 && budget.tryTakeItem()) {
+    for (int count = 0; count < SUBSCRIPTIONS_PER_STEP && dueCount > 0; count++) {
       dueCount--;
       Subscription subscription = subscriptions.removeFirst();
       subscriptions.addLast(subscription);
       subscription.handleCommit();
     }
-    budget.endSlice();
   }
 }
