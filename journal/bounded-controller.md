@@ -105,3 +105,15 @@ On a machine without steal time that ran twelve such processes at once, three ru
 
 **So 1 s is met in three of six runs, and 20 ms in one.** Detection takes 0.2 s, and the 27 entries take 25 to 40 ms each, of which heartbeats are over a third. The longest iteration is the first plan, which builds the load model and lists 6,667 streams.
 C2 gained about 0.2 s in one run. It stays off, because its compilations would compete with the append path on shared machines, and that was not measured.
+
+## A third pass
+
+Two runs of each variant, on a machine with a load average of over 100. "Shorten a controller's iterations in a zone's loss" has all changes, and the next commit removes those without a gain.
+
+| Version | Time, s | Longest iteration, ms |
+|---|---|---|
+| Before | 1.26, 1.29 | 32, 37 |
+| A first plan of 32 streams after a long list; health reports reused between the entries; strings through arrays | 1.31, 1.27 | 27, 26 |
+
+The time did not change, so the reuse of reports is gone. By itself, decoding a stream's metadata with C1 fell from 7.0 to 4.2 µs, which stays: decoding is 15% of a real controller's loop while 20,000 streams roll. Encoding gained nothing.
+**1 s and 20 ms are still missed.** The leader is 0.92 cores busy throughout. Only fewer heartbeats or C2 would free a third of that.

@@ -50,7 +50,8 @@ final class ThousandReadersTest {
     long maxLagMillis = 0;
     for (int sample = 0; sample < 100; sample++) {
       cluster.runFor(ofMillis(7));
-      long minOffset = readers.stream().mapToLong(RecordingReader::getNextOffset).min().orElseThrow();
+      long minOffset =
+          readers.stream().mapToLong(RecordingReader::getNextOffset).min().orElseThrow();
       long lagMillis = (producer.getWrites().size() - minOffset) * WRITE_INTERVAL_MILLIS;
       maxLagMillis = Math.max(maxLagMillis, lagMillis);
     }
