@@ -26,7 +26,7 @@ I first made every producer without a write dormant in an outage. `ManyBrokersTe
 ## The feedback loop
 
 A profiled run with those changes recovered 7 s after the heal. Its logs showed what the counts could not: the controller assigned all streams within 1.7 s, but each broker started only 400 takeovers a second, for 5 s.
-Takeovers were under 3% of its samples. A broker passed on 32 changes of metadata in each iteration, and the appends, which batch, had stretched its iterations to about 20 ms.
+Takeovers were under 3% of its samples. A broker passed on 32 changes of metadata in each iteration, and the appends, which batch, had stretched its iterations to about 20 ms, which I infer from that rate.
 So the higher the load, the slower the failover, the more writes timed out, and the more closes, opens and lookups waited for their own 128 slots.
 
 | Option | Verdict |
@@ -51,7 +51,7 @@ Their final reads were cut short, so their histories are not checked.
 The third row shows how little margin there is: its p50 was 90 ms before the cut. The fourth run used the rig's two senders for a heavy load, and had a quarter of the rate before and the full rate at its end, so it is not quite comparable with the second.
 At a quarter of the rate, p50 was 9 ms. At the full rate, all orders of the last 8 s committed with a p50 of 34 to 123 ms, but the matchers wrote only 300,000 of their 365,000 outputs a second.
 
-The controller now sets the pace of the takeovers: it shares two cores with the collectors, compilers and uploads of four servers, and waited for them longer than it ran. Its leadership changed five times in the 15 s after the heal.
+The controller now sets the pace of the takeovers: it shares two cores with the collectors, compilers and uploads of four servers, and waited for them longer than it ran. Its leadership changed three times in the 15 s after the heal.
 
 ## What remains, and shared logs
 
