@@ -63,11 +63,20 @@
         <include>NOTICE</include>
         <include>docs/**</include>
         <include>journal/**</include>
-        <!-- The manual links to these. -->
-        <include>benchmark/src/main/resources/**/*.properties</include>
+        <!-- The manual links to these. A directory that is not listed would get its mode from the umask. -->
+        <include>benchmark</include>
+        <include>benchmark/src</include>
+        <include>benchmark/src/main</include>
+        <include>benchmark/src/main/resources/**</include>
+        <include>distribution</include>
+        <include>distribution/client-project</include>
         <include>distribution/client-project/pom.xml</include>
         <include>distribution/client-project/src/**</include>
+        <include>examples</include>
+        <include>examples/src</include>
+        <include>examples/src/main</include>
         <include>examples/src/main/java/**</include>
+        <include>spec</include>
         <include>spec/*.md</include>
         <include>spec/*.pml</include>
         <include>workloads/**</include>
