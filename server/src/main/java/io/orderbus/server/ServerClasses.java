@@ -1,6 +1,5 @@
 package io.orderbus.server;
 
-import io.orderbus.client.internal.warmup.TemporaryDirectory;
 import io.orderbus.protocol.metadata.Role;
 import io.orderbus.server.config.ConfigFiles;
 import io.orderbus.server.process.HugePages;
@@ -31,9 +30,11 @@ public final class ServerClasses {
 
   /** Blocks for some seconds. Its traffic stays within this process, on loopback sockets. */
   public static void loadClasses() throws IOException {
-    try (TemporaryDirectory directory = new TemporaryDirectory()) {
-      Path file = Files.writeString(directory.getPath().resolve("node.yaml"), CONFIGURATION);
-      ConfigFiles.readController(file, /* nodeId= */ null);
+    Path file = Files.createTempFile("orderbus-", ".yaml");
+    try {
+      ConfigFiles.readController(Files.writeString(file, CONFIGURATION), /* nodeId= */ null);
+    } finally {
+      Files.delete(file);
     }
     SchedulerCalls.find().ifPresent(SchedulerCalls::getCurrentThreadId);
     CompilerExclusions.excludeUnusedCode(Role.BROKER);
