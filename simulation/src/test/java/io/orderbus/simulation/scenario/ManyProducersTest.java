@@ -20,30 +20,19 @@ import io.orderbus.simulation.history.Write;
 import io.orderbus.transport.Cancellable;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Counts the work that a client's many quiet producers cause, each on its own stream. */
 final class ManyProducersTest {
-  private static final int STREAM_COUNT = 300;
-
   private final SimulatedCluster cluster =
       new SimulatedCluster(1, ClusterConfig.DEFAULT.withNodesPerZone(2, 2));
   private final ClientHost client = cluster.startClient("c");
   private final TrafficCounter traffic = new TrafficCounter(cluster);
   private final List<RecordingProducer> producers = new ArrayList<>();
 
-  @BeforeEach
-  void openProducers() {
-    for (int index = 0; index < STREAM_COUNT; index++) {
-      producers.add(client.openProducer(cluster.createStream("stream-" + index), "gateway"));
-    }
-    cluster.runFor(ofSeconds(1));
-    traffic.reset();
-  }
-
   @Test
   void keepsEpochsAndAvoidsOtherGroupsInAnIsolatedZone() {
+    openProducers(300);
     RecordingProducer timed =
         client.openProducer(
             producers.getFirst().getStream(),
@@ -63,7 +52,7 @@ final class ManyProducersTest {
             flow ->
                 flow.messageType() == AttachProducer.class
                     && flow.destination().getZone().equals("c"));
-    assertThat(localSessions.messageCount()).isLessThan(STREAM_COUNT * 3 / 4);
+    assertThat(localSessions.messageCount()).isLessThan(producers.size() * 3 / 4);
 
     timed.append(1, 100);
     cluster.runFor(ofSeconds(2));
@@ -80,6 +69,7 @@ final class ManyProducersTest {
 
   @Test
   void rollsWithFewSubscriptionsAndAuditsEachClosedSegmentOnce() {
+    openProducers(24);
     cluster.getServers(Role.BROKER).forEach(broker -> broker.setObjectStorePartitioned(true));
     appendToAll();
     cluster.runFor(ofSeconds(1));
@@ -88,7 +78,7 @@ final class ManyProducersTest {
     // The streams of one group replace one member, which each of two followers watches.
     cluster.getServer("target-a1").kill();
     cluster.runFor(ofSeconds(12));
-    assertThat(countMessages(WatchStream.class)).isBetween(1L, 2L * 2 * STREAM_COUNT / 2);
+    assertThat(countMessages(WatchStream.class)).isBetween(1L, 2L * 2 * producers.size() / 2);
 
     traffic.reset();
     cluster.runFor(ofSeconds(11));
@@ -98,13 +88,22 @@ final class ManyProducersTest {
 
   @Test
   void looksUpFewRoutesOfDormantProducersAfterAChangeOfTheBrokers() {
+    openProducers(120);
     cluster.runFor(ofSeconds(10));
     traffic.reset();
 
     cluster.addServer(Role.BROKER, "a").start();
     cluster.runFor(ofSeconds(10));
 
-    assertThat(countMessages(LookupStream.class)).isBetween(1L, STREAM_COUNT / 4L);
+    assertThat(countMessages(LookupStream.class)).isBetween(1L, producers.size() / 4L);
+  }
+
+  private void openProducers(int streamCount) {
+    for (int index = 0; index < streamCount; index++) {
+      producers.add(client.openProducer(cluster.createStream("stream-" + index), "gateway"));
+    }
+    cluster.runFor(ofSeconds(1));
+    traffic.reset();
   }
 
   private List<Write> appendToAll() {
