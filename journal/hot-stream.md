@@ -86,6 +86,9 @@ One run on a slower, idle machine compared the rules, for 3 s at a time, at 0.5 
 Two servers with the same cores need the release. Their collision shows in the first sample, so that one still releases a thread, and later it takes ten in a row. That rule itself was not in this run.
 Step 4 still misses 10 ms on that machine: near p99, an entry takes 3.7 ms to the second target, and 2.8 ms from its notice to the acknowledgement, while the zone's 5 cores run four pinned threads and the uploads.
 
+With that rule, one whole run of `hot-steps.yaml` with TLS on the faster machine passed step 5, at 0.13 cores of steal time and with a checked history. Its ack p99 was 3.5, 8.1, 7.4, 7.4, 8.5, 11.0 and 16.4 ms at steps 1 to 6 and 8.
+A sample in each second found no released thread. The previous rule did not run beside it, so **the rule's own gain is not shown.**
+
 ## What is left
 
 Step 8 without TLS needs about 3 cores in the owner's zone, of which the uploads take 0.85, and three times that in a burst. On 5 cores, the slowest orders wait 9 ms for the owner's saturated loop.
