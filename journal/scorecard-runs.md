@@ -151,7 +151,7 @@ Without TLS, [Aeron Cluster](../docs/peers.md) and the baseline both stayed unde
 
 ## The round after 1573fadb
 
-The pairs of venue peak and the runs of `hot-steps` are in [the manual](../docs/performance.md). Their builds also had the change that became `2503aaef`, which does not touch the append path.
+The pairs of venue peak and the runs of `hot-steps` are [below](#the-scorecard-of-040). Their builds also had the change that became `2503aaef`, which does not touch the append path.
 
 The first runs of 1573fadb met a contended host, so they are no baseline. A probe of 2 s before each run had shown under 0.5 cores of steal time.
 
@@ -178,3 +178,92 @@ The last runs, of `aee0ee4f`, had no baseline beside them, so these are suspicio
 | `double-peak` | Read p99 16,622, at 0.82 cores of steal time | 323 on `f839c275`, at 0.39 |
 | `peak-overload` | 111,499 unknown, and ack p99 134 afterwards, on a quiet host | None, and 52, on `1573fadb` at 2.0 |
 | `peak-maintenance` | Ack p99 79 and a stall of 274 in the drain, on a quiet host | About 40 and 70 on an earlier development build |
+
+## The scorecard of 0.4.0
+
+These were the manual's figures at that release. Their *baseline* is `1573fadb`.
+
+### Venue peak
+
+`venue-peak.yaml` sends 1.5 million records/s to 48 streams for 60 s. The builds ran in alternation, and the current one is commit `f17313a2`.
+
+| Build | Steal, cores | Rejected | Ack p50 | Ack p99 | Read p99 | Hottest stream's read p99 | Longest stall | Server cores |
+|---|---|---|---|---|---|---|---|---|
+| Current | 0.01 | 0 | 4.7 | 9.0 | 9.7 | 10.6 | 46 | 13.2 |
+| Current | 0.11 | 0 | 4.9 | 9.7 | 11.0 | 12.7 | 32 | 13.4 |
+| Current | 0.33 | 0 | 5.1 | 10.6 | 12.5 | 15.1 | 38 | 13.3 |
+| Baseline | 0.02 | 0 | 5.1 | 10.1 | 10.6 | 11.8 | 35 | 13.5 |
+| Baseline | 0.01 | 0 | 5.0 | 9.9 | 10.2 | 11.1 | 37 | 13.4 |
+| Baseline | 0.19 | 0 | 5.6 | 11.7 | 12.2 | 13.7 | 34 | 13.4 |
+| Limit | | 0 | | 10 | 10 | 10 | 500 | |
+
+In each pair, the current build's ack p99 is 0.2 to 1.1 ms lower, but the ranges overlap. Reads are no faster. The first run met 12 of the file's 13 limits.
+[Two passes](two-passes.md) has each phase of an order, and [where the time goes](where-the-time-goes.md) has the hardware's limit.
+
+### Faults and overload at the peak
+
+These are single runs of commit `aee0ee4f`. The baseline did not run beside them.
+
+| Workload | Steal, cores | Rejected | Unknown | Ack p50 | Ack p99 | Read p99 | Longest stall | Server cores |
+|---|---|---|---|---|---|---|---|---|
+| `peak-broker-loss` | 0.11 | 0 | 0 | 5.5 | 15.0 | 25 | 129 | 13.5 |
+| `peak-zone-loss` | 0.16 | 0 | 104,329 | 5.3 | 33 | 47 | 300 | 13.2 |
+| `peak-maintenance` | 0.02 | 0 | 0 | 6.2 | 53 | 84 | 293 | 14.6 |
+| `double-peak` | 0.82 | 0 | 0 | 14.0 | 40 | **16,622** | 137 | 15.3 |
+| `peak-overload` | 0.06 | 3,629,937 | **111,499** | 45 | Infinite | Infinite | 2,469 | 15.3 |
+
+- `peak-broker-loss` kills the hottest stream's owner, and restarts it 12 s later. The ack p99 is 14.9 while it is down, and 12.5 afterwards, with stalls under 40.
+- `peak-zone-loss` cuts off that owner's zone for 12 s. The table omits the rejections of the isolated producers. The ack p99 is 10.8 on two zones, and 29 from 2 s after the heal, with a stall of 137.
+- `peak-maintenance` makes the object store hang for 10 s, and then restarts a target and an owner gracefully. The ack p99 is 79 while the backlog drains, with a stall of 274.
+- `double-peak` sends 3 million records/s. The orders commit, but readers fall 17 s behind.
+- `peak-overload` sends four times the peak for 6 s. Rejections are expected then, but unknown outcomes are not. From 2 s after it, the ack p99 is 134, and the read p99 is 12 s.
+
+### One hot stream
+
+`hot-steps.yaml` sends a multiple of 200,000 orders/s to one stream, and one output for each. The cells are ack p50 and p99, in single runs of commit `9c98d473`. No order was rejected.
+
+| | Steal, cores | Step 1 | 2 | 3 | 4 | 5 | 6 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| TLS | 0.23 | 2.8, 6.0 | 4.1, 10.0 | 4.1, 9.8 | 5.7, 19.3 | 8.5, 18.2 | 9.9, 30.2 | 17.0, 48.6 |
+| No TLS | 0.01 | 2.3, 4.3 | 2.4, 4.2 | 2.7, 6.3 | 2.9, 6.6 | 3.2, 6.6 | 3.7, 9.8 | 4.9, 12.0 |
+
+One pair with TLS ran on another, faster host. There commit `aee0ee4f` held the limit up to step 5, and the baseline up to step 4. The cells are ack p99.
+
+| Build | Steal, cores | Step 1 | 2 | 3 | 4 | 5 | 6 | 8 |
+|---|---|---|---|---|---|---|---|---|
+| `aee0ee4f`, partly beside a light test | 0.02 | 4.9 | 6.3 | 7.7 | 7.2 | 7.9 | 12.3 | 13.3 |
+| Baseline | 0.08 | 3.5 | 6.5 | 7.5 | 9.6 | 12.9 | 20.2 | 27.0 |
+
+Without TLS, [Aeron Cluster](../docs/peers.md) stayed under 10 ms up to step 4, in one run on an earlier rig and a contended host.
+
+## The readers' lag at twice the peak
+
+**The question.** Which change after `1573fadb` raised the read p99 of `double-peak` from 0.3 s to over 10 s? The suspects were the drain of a slow broker, the tail readers' class and the loop's two passes. No run rejected an order.
+
+| Build, oldest first | Steal | Ack p50, p99 | Read p99 | Output p99 | Moves under load |
+|---|---|---|---|---|---|
+| `1573fadb` | 0.63 | 15.7, 54 | 310 | 8,864 | 0 |
+| `290f972a`, before all suspects | 0.24 | 14.2, 55 | 13,009 | 13,418 | 0 |
+| `4cc1dc2c`, with the tail readers' class | 0.03 | 15.4, 51 | 5,308 | 10,346 | 0 |
+| `c4cf0598`, before the two passes | 0.70 | 14.9, 43 | 15,565 | 16,089 | 1 |
+| `6a5989f0`, just after them | 0.11 | 13.2, 90 | 15,311 | 15,925 | 0 |
+| `5a7a8a68` without the drain | 1.49 | 15.8, 72 | 11,092 | 13,861 | 0 |
+
+**None of the suspects caused it.** The outputs of `1573fadb` were already 9 s late, which the scorecard's columns did not show. The lag begins within 3 s of the start, and the worst stream is always the hottest. [The reader's window](reader-window.md) has the cause and the fix.
+The four commits between the first two rows were not separated.
+
+## Contended runs of 0.5.0
+
+A probe of 6 s on 28 cores preceded most groups of runs. One host failed it and was not used, and two passed it and became contended later. No history below had a violation.
+
+| Workload | Build | Steal | Result |
+|---|---|---|---|
+| `double-peak` | A candidate of the readers' fix | 16.3 | 32 million orders rejected, and 683,122 unknown |
+| `double-peak` | `c2bb79c7` | 5.3 | 3.3 million rejected, and none unknown |
+| `double-peak` | The same with a candidate of the earlier admission limit | 7.6 | 10.9 million rejected, and none unknown |
+| `double-peak` | `5a7a8a68` | 9.9 | 21 million rejected, and none unknown |
+| `peak-overload` | That candidate | 10.7 | 14 million rejected, also outside the overload, and none unknown |
+
+## Separate machines
+
+[That entry](separate-machines.md#with-tls-and-forwarding) has the runs of `1573fadb` that the manual used to show.
