@@ -47,3 +47,8 @@ only used the late broker as a follower, and kept 47% of its rate. It left 0.9 s
 
 An earlier run had rejected 27,000 orders when the hot owner was paused. That did not recur in two runs of 5a7a8a68, which stalled for 304 and 298 ms, or in the simulation.
 In a trace, the controllers assigned the stream 220 ms after the pause, the new owner served 35 ms later, and the backlog took 25 ms more.
+
+## The drain's duration
+
+Seed 10 of the mixed-version simulation drained a broker 0.2 s before its fault healed, and the status was still degraded 28 s later. The first drain for late routes now lasts 10 s instead of 30.
+Ending it when the routes are prompt again was rejected on paper: an idle broker does not report a delay of 70 ms, so it would return with the fault.

@@ -35,6 +35,10 @@ final class SlowBrokerDrain {
   private static final long SETTLING_NANOS = Duration.ofSeconds(20).toNanos();
 
   private static final Duration MIN_DRAIN = Duration.ofSeconds(30);
+
+  /** An early return costs less: late routes are detected again before a write is refused. */
+  private static final Duration MIN_LATE_ROUTE_DRAIN = Duration.ofSeconds(10);
+
   private static final Duration MAX_DRAIN = Duration.ofMinutes(16);
 
   /** About the time in which the streams' weights follow a falling load. */
@@ -42,6 +46,7 @@ final class SlowBrokerDrain {
 
   private static final class History {
     final Backoff holdDown = new Backoff(MIN_DRAIN, MAX_DRAIN);
+    final Backoff lateRouteHoldDown = new Backoff(MIN_LATE_ROUTE_DRAIN, MAX_DRAIN);
     double peakBytesPerSecond;
     long keptUpNanos;
     long saturatedNanos = -SETTLING_NANOS;
@@ -103,14 +108,14 @@ final class SlowBrokerDrain {
   void planDrain(ClusterHealth health, BrokerStability stability, Supplier<LoadModel> loadSource) {
     for (NodeHealth broker : health.getUpBrokers()) {
       History history = historiesByRun.get(broker.info());
-      if (drain != null || history == null || history.holdDown.isHeldDown(nowNanos)) {
+      if (drain != null || history == null || history.holdDown.isHeldDown(nowNanos) || history.lateRouteHoldDown.isHeldDown(nowNanos)) {
         continue;
       }
       if (broker.getPathStatus().lateRoutes() == PathStatus.LateRoutes.ALL
           && stability.findFailedDuty(broker, BrokerDuty.SEND::equals).isPresent()) {
         List<String> peerIds = loadSource.get().getFollowerIds(broker);
         if (!peerIds.isEmpty() && areAllUp(health, peerIds, BrokerDuty.SEND::isWorking)) {
-          startDrain(broker, history, peerIds, "its packets are late on all routes");
+          startDrain(broker, history.lateRouteHoldDown, peerIds, "its packets are late on all routes");
         }
       } else if (nowNanos - statusChangeNanos >= SETTLING_NANOS
           && isBackloggedFor(broker, GRACE_PERIOD_NANOS)) {
@@ -122,7 +127,7 @@ final class SlowBrokerDrain {
                 .anyMatch(other -> outperforms(other, broker, loads))) {
           startDrain(
               broker,
-              history,
+              history.holdDown,
               peerIds,
               "it cannot keep up with less load than another broker carries");
         }
@@ -130,14 +135,14 @@ final class SlowBrokerDrain {
     }
   }
 
-  private void startDrain(NodeHealth broker, History history, List<String> peerIds, String cause) {
-    history.holdDown.startHoldDown(nowNanos);
+  private void startDrain(NodeHealth broker, Backoff holdDown, List<String> peerIds, String cause) {
+    holdDown.startHoldDown(nowNanos);
     lastDrainedId = broker.getNodeId();
-    drain = new Drain(broker.info(), peerIds, history.holdDown);
+    drain = new Drain(broker.info(), peerIds, holdDown);
     LOG.warn(
         "Draining broker {} for {} s: {}",
         broker.getNodeId(),
-        Duration.ofNanos(history.holdDown.getDelayNanos()).toSeconds(),
+        Duration.ofNanos(holdDown.getDelayNanos()).toSeconds(),
         cause);
   }
 
