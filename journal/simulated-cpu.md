@@ -36,3 +36,9 @@ constants, such as the clients' windows, are not scaled.
 
 The simulated brokers are 47 to 77% busy at the peak, and the hot owner's `LoopMonitor` shows 0.12 ms. At three times the peak it
 reports saturation. The real owner of one hot stream saturates at 2.45 times.
+
+## The time limit of a read
+
+A real loop stops reading a connection after 15 ms. The simulation did not, so a broker that was five times slower had an iteration that outlasted its heartbeats' timeout, and was declared down.
+After unrelated changes had shifted the traces, that failed `SlowBrokerTest.drainsNoBrokerSoonAfterAnotherNodeHasFailed`, and `PeakFailureTest` with all servers slow had 64 unknown writes.
+The simulated connection now has the same limit, and both tests pass with their seeds and limits unchanged. The second test was marginal across seeds before, and its other seeds were not run with the limit.

@@ -108,14 +108,18 @@ final class SlowBrokerDrain {
   void planDrain(ClusterHealth health, BrokerStability stability, Supplier<LoadModel> loadSource) {
     for (NodeHealth broker : health.getUpBrokers()) {
       History history = historiesByRun.get(broker.info());
-      if (drain != null || history == null || history.holdDown.isHeldDown(nowNanos) || history.lateRouteHoldDown.isHeldDown(nowNanos)) {
+      if (drain != null
+          || history == null
+          || history.holdDown.isHeldDown(nowNanos)
+          || history.lateRouteHoldDown.isHeldDown(nowNanos)) {
         continue;
       }
       if (broker.getPathStatus().lateRoutes() == PathStatus.LateRoutes.ALL
           && stability.findFailedDuty(broker, BrokerDuty.SEND::equals).isPresent()) {
         List<String> peerIds = loadSource.get().getFollowerIds(broker);
         if (!peerIds.isEmpty() && areAllUp(health, peerIds, BrokerDuty.SEND::isWorking)) {
-          startDrain(broker, history.lateRouteHoldDown, peerIds, "its packets are late on all routes");
+          startDrain(
+              broker, history.lateRouteHoldDown, peerIds, "its packets are late on all routes");
         }
       } else if (nowNanos - statusChangeNanos >= SETTLING_NANOS
           && isBackloggedFor(broker, GRACE_PERIOD_NANOS)) {

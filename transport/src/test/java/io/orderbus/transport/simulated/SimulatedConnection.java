@@ -411,7 +411,11 @@ final class SimulatedConnection implements Connection {
             + (long) eventLoop.getCpuCost().maxReadBytes()
                 * getReadLimitBytes()
                 / ReadLimits.DEFAULT_BYTES;
-    while (!unreadInput.isEmpty() && receivedBytes < endBytes && !eventLoop.isStopped()) {
+    long endNanos = eventLoop.getTimeNanos() + ReadLimits.MAX_READ_NANOS;
+    while (!unreadInput.isEmpty()
+        && receivedBytes < endBytes
+        && eventLoop.getTimeNanos() < endNanos
+        && !eventLoop.isStopped()) {
       unreadInput.remove().run();
     }
     if (!unreadInput.isEmpty()) {
