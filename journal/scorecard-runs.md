@@ -250,7 +250,7 @@ Without TLS, [Aeron Cluster](../docs/peers.md) stayed under 10 ms up to step 4, 
 | `5a7a8a68` without the drain | 1.49 | 15.8, 72 | 11,092 | 13,861 | 0 |
 
 **None of the suspects caused it.** The outputs of `1573fadb` were already 9 s late, which the scorecard's columns did not show. The lag begins within 3 s of the start, and the worst stream is always the hottest. [The reader's window](reader-window.md) has the cause and the fix.
-The four commits between the first two rows were not separated.
+The five commits from the first row to the second were not separated.
 
 ## Contended runs of 0.5.0
 
