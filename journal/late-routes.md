@@ -52,3 +52,18 @@ In a trace, the controllers assigned the stream 220 ms after the pause, the new 
 
 Seed 10 of the mixed-version simulation drained a broker 0.2 s before its fault healed, and the status was still degraded 28 s later. The first drain for late routes now lasts 10 s instead of 30.
 Ending it when the routes are prompt again was rejected on paper: an idle broker does not report a delay of 70 ms, so it would return with the fault.
+
+## The margin of admission when all servers are slow
+
+The changed traces made `PeakFailureTest` fail with all servers four times slower: 64 writes were unknown. Reverting each change of this entry left the counts equal, and 3 of 5 seeds failed.
+Only the hottest stream's producer was affected. It judges its backlog by its commit rate, which is still far above its fair share, and falls to that share once the others queue too. So its limit starts about 0.4 s too late.
+
+| The backlog's 0.9 s are counted at | Failing seeds of 1, 3 and 6; longest latency | `refusesNoLargeProducerWhileAllSyncsAreSlow` |
+|---|---|---|
+| The higher of the commit rate and the share, as now | 3; 1,719 ms | Passes |
+| The same, with 0.68 s | 1, and seed 4 newly; 1,511 ms | Not run |
+| The share | 0; 1,109 ms | Fails with 2,512 refusals: slow syncs make the share noisy |
+| As now, but at most twice the share | 0; 1,262 ms | Passes |
+
+The last row is one line in `AdmissionControl.isOverload`, and looks right. **It is not in the product:** those seeds were chosen because they failed, and no time was left for the other tests.
+These runs precede the simulation's limit on the time of one read, with which the test passes unchanged.
