@@ -178,3 +178,17 @@ With one group and 48 streams, a trace showed a second stall. The stopping broke
 By then it served its clients again as a follower, and they retransmitted twice. It now decides from the metadata.
 
 A kill still loses 60 ms before the kernel closes the sockets. Writing the new segment before the old owner stops would save about 15 ms of a handover, and is not built.
+
+## An upgrade from 0.4.0 under load
+
+One run of `scripts/test-upgrade --from` 0.4.0 had `upgrade.yaml` at 30,000 records/s on 48 streams, TLS, emulated syncs and no warm-up. **It failed:** the host lost 5.5 cores to steal time, and only 24 of the 27 restarts fit in its 130 s.
+No order was rejected, no error reported an ended epoch, and the history had no violation. Cells are the longest ack latency during each node's restart, in ms.
+
+| Step | Controllers | Targets | Brokers |
+|---|---|---|---|
+| Upgrade | 105, 107, 246 | 117, 129, 194 | 149, 255, 308 |
+| Rollback | 183, 67, 62 | 131, 104, 64 | 88, 198, 269 |
+| Second upgrade | 145, 77, 66 | 88, 85, 57 | Not reached |
+
+Even a controller's restart, which is off the append path, exceeded 100 ms, so the run mostly measures the host and cold JVMs. The last broker of each step was the worst: its successors had just started without a warm-up.
+The only rate at which the limit has held is that of [`upgrade-small.yaml`](schema-versions.md). A run with warm-up on a quiet host, and one with both builds new, were not made.
