@@ -78,7 +78,7 @@ if a server refuses a fixed share of the writes, and has a new case for that. Th
 
 ## The tests that changed after 5a7a8a68
 
-A model that wrote none of these changes read each removed or changed line of the existing tests and workloads, up to ca61bb3f. It ran no old form except the one that it restored.
+A model that wrote none of these changes read each removed or changed line of the existing tests and workloads, up to 3526edb4. It ran no old form except the one that it restored.
 It read the new simulation tests of rights, restarts, late routes, many producers and the empty standby for assertions that cannot fail, and found none. `docs/guarantees.md` is unchanged.
 
 | Test | Change | Verdict |
@@ -89,6 +89,7 @@ It read the new simulation tests of rights, restarts, late routes, many producer
 | `HandshakeTest`, `FormatVersionTest`, `OperatorCommandTest` | New version numbers | As strict or stricter: version 4 is now frozen, and a finalization from 3 to 5 has a case. |
 | `BackgroundSchedulerTest` | A tail reader's fetch now runs while the rate is in debt. | Follows the [intended change](reader-window.md#the-lag-at-twice-the-peak-was-a-threshold-effect). The list is still exact, and `TailReaderTest` keeps its limit for appends. |
 | `PinningPolicyTest` | A thread is released at its tenth contended sample, instead of its first. | Follows the intended change, and is as exact. |
+| `SimulatedConnection` | A read ends after 15 ms of simulated CPU time. It was [added](simulated-cpu.md#the-time-limit-of-a-read) after two overload tests had failed. | Accepted, with a caveat. The real transport has had that limit since 6f0d6448, and the tests keep their seeds and limits. But it checks the time after each buffer of up to 256 KiB, and the simulation after each message, so the simulated limit is the more exact. Before the change, the two tests failed on 2 and 3 of 8 seeds, according to the model that ran them. Other seeds were not run after it. |
 | `SchemaTest`, `SlowBrokerTest`, `WarmUpScheduleTest`, `SyncObserver`, `TargetFixture`, `ClientHost`, `TlsCluster` | New signatures, pages and extracted methods | As strict. |
 
-The random runs have no rights file, so their brokers never wait for the stored rights, as every broker with TLS does.
+The random runs have no rights file, so their brokers never wait for the stored rights, as every broker with TLS does. With a temporary rights file, seeds 1 to 9 passed; mixed versions and a standby were not run that way.
