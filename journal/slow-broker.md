@@ -46,3 +46,6 @@ At that load, each broker's delay moves between 1 and 17 ms within seconds, so t
 The peers, and the broker that serves as the comparison, must now have been unsaturated for the 20 s that already follow a change of status. `SlowBrokerTest.drainsNoBrokerWhileAllAreNearTheirCapacity` failed before.
 
 The cost is that a slow broker is not drained within 20 s of a peer's saturation. The drain was not the cause of the [readers' lag](reader-window.md) at that load: that remained with the drain turned off.
+
+**That is not complete.** On a quiet host, 76dfcb26 drained a healthy broker within the first 2 s of the workload's ramp, when no peer had been saturated yet. A run of ee139735 had no drain.
+The comparison needs a steady load, so a rule could wait 2 s after a rise of the peers' traffic. That is not built.
