@@ -131,3 +131,6 @@ With the larger limit, one quiet run had 20,368 unknown orders against 10,082, a
 
 One run of the chosen thresholds on the benchmark machine met 10.7 cores of steal time. It left no order unknown, but rejected 14 million, so it does not show the gain on a quiet host.
 At twice the peak, it rejected 10.9 million at 7.6 cores of steal time, against 3.3 million at 5.3 before the change. That pair cannot separate the cost from the host.
+
+A quiet run of ee139735 then had **no unknown order** in `peak-overload`, with 2.3 to 2.6 million committed orders a second and a longest stall of 1,226 ms. Its `double-peak` rejected nothing.
+A run on a starved machine, with 49 cores of run-queue wait, also had none unknown, and showed the cost. It refused 8% of the orders at twice the peak, and a few at the peak after the overload, at latencies of 200 to 500 ms. The limit renews itself while such delays recur. The old rule was not run beside it.
