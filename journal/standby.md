@@ -101,3 +101,6 @@ The primary's ack p99 was 34.9 ms, against 23.4 ms in one run without the standb
 
 The cause is not known. The standby's cores are the first suspect, but two others remain: a feed is background work of the primary, and one TCP connection must carry the hottest stream's 44 MB/s over 60 ms, which is 2.6 MB in flight (calculated). The send buffer of Linux is at most 4 MiB by default, and the rig does not raise it.
 The next run should report the lag of each stream, and give each region a machine of its own.
+
+**With buffers of 32 MiB,** which the rig now sets, one run of `5a7a8a68` had a lag of 66 ms at p50, 1.8 s at p99 and at most 3.2 s. Another cluster ran on the machine, and the primary rejected 2% of the orders.
+So the run neither confirms nor excludes the send buffer as the cause. It had no safety violation.
