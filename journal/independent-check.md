@@ -92,3 +92,40 @@ write stalls were 561 and 507 ms.
 It passed again with seed 31 for 2 minutes on `042c984`, with a longest write stall of 507 ms.
 With `--tls`, it passed with seed 42 for 2 minutes on `f3fd10d`, with a longest write stall of 742 ms. It does not exercise the operators' commands, retention or tags.
 It passed with `--tls` and seed 53 for 2 minutes on `9a491de`, with a longest write stall of 549 ms.
+
+## The check of 0.5.0
+
+A model that had written none of the product read each change as it landed, and then built cases on real processes with TLS. Its clients
+recorded each write with its send time, and each read. The record was compared with the final log. The machine was shared, at load averages of 50 to 480.
+
+| Promise | Case | Commit | Result |
+|---|---|---|---|
+| Nothing that a client sends after `rights revoke` or `rights apply` is served | Producers, readers, stream creations and Kafka clients, while a broker or zone is cut off, paused, cut from the controllers, or restarts first with old rights | 55b1d5f0, as it was before a rebase | **Failed** for Kafka clients. Held on 6b9a9adf. |
+| An upgrade is rolling, and old clients work | 0.4.0 to 0.5.0, with crashes and a rollback in the mixed state, and clients of 0.3.0, 0.4.0 and 0.5.0 | The same | Held: 344,647 records, stalls of at most 428 ms |
+| A client of two clusters gets no stale answer | The primary under another name, paused or unreachable; a standby that has not joined | 55b1d5f0 | **Failed** for the empty standby. On de60e80e, a starved run gave no wrong answer, but three of its commands timed out, and it did not finish. |
+| Revocations survive a change of roles, and a failback exports what it discards | Two switchovers, a promotion beside a running primary, and a failback | 55b1d5f0 | Held: every acknowledged record was in the log or the export |
+| A Kafka batch is stored once, and earlier epochs are fenced | 1,200 new, repeated, delayed and gapped batches at two endpoints, with 8 crashes, against a model | 55b1d5f0 | Held |
+| Spread readers see the log, a replay quota holds, and a restart can rely on `/ready` | 41 readers through crashes, a pause, a cut, an added group and a restart of the controllers and targets | 55b1d5f0 | Held: stalls under 1 s; 4 MB at 200 kB/s took 27 s |
+| A deleted stream stays deleted | 5,600 deletions while the owner's zone and the standby are away, then a restart | de60e80e, a6b8eafa | Held after the heal. That run was cut short before the restart. In the earlier run, the lists, outcomes and `verify` held after it too, and the check of the successor's records was itself wrong. Neither run proved that a tombstone was dropped. |
+| `restore` has the records of quiet streams | 900 streams, a broker's crash, then the loss of the cluster; a corrupt bundle | a6b8eafa, de60e80e | Held: all 31,500 writes were accounted for. `verify` of the corrupt bundle ran only on the second commit, and reported it. |
+| P1 to P5 at the venue's peak | Seven faults in 70 s: an owner's crash, pause and stop, a target's power loss, an object store outage, the leader's crash and a zone's cut | f845fc24 | No safety violation in 50 million orders. **A stall of 6.7 s missed the limit of 5 s**; see below. |
+| The audit's checks | `scripts/audit --tls` | de60e80e | Passed with seed 9173 for 2 minutes: 225,540 commits, and a longest write stall of 132 ms |
+
+Three of the four bugs came from reading, and all four are fixed:
+
+1. A Kafka endpoint renewed its lease at a broker that was cut off, and appended through another. So a revoked client traded until the heal.
+2. [An empty standby posed as a primary](bugs/empty-standby-poses-as-primary.md).
+3. [A standby's feed stayed at the wrong broker](bugs/feed-at-reused-address.md). The random simulation found this one.
+4. The quota's allowance for batches in flight had not grown with the send window.
+
+The same model fixed the second and third, so those two fixes have had no independent tester.
+
+**The stall at the peak.** The killed controller was started 5.4 s before the zone's cut, but under that load it accepted connections only 1 s after it.
+So the two faults overlapped, and a controller that has crashed [needs both others](../docs/guarantees.md#conditions). No owner changed until the heal, and the majority side had about 870,000 orders rejected.
+The other six faults rejected nothing. The run was not repeated with other times, so this check has not shown P3 for a zone's cut alone at the peak. Steal time was 0.29 cores, and disks were emulated.
+An earlier run, on 76dfcb26, shows nothing: it had 11 cores of steal time and two other test clusters beside it, rejected orders before any fault, and did not finish its final read.
+
+**The earlier reproductions.** Only 27 of the 109 scripts ran, on a6b8eafa, 55b1d5f0 and 6b9a9adf, and all 27 passed: all of producers and histories, and some of failover and restore.
+The harness of recorded histories timed out in its setup on the starved machine. A model also read this release's changes to existing tests, up to ca61bb3f, and found no weaker limit.
+
+Not checked on real processes: overload and admission, the drain of a broker with late routes, thousands of producers, and containers.
