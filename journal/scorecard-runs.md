@@ -267,3 +267,9 @@ A probe of 6 s on 28 cores preceded most groups of runs. One host failed it and 
 ## Separate machines
 
 [That entry](separate-machines.md#with-tls-and-forwarding) has the runs of `1573fadb` that the manual used to show.
+
+## One hot stream became slower in 0.5.0
+
+[The manual](../docs/performance.md#one-hot-stream) has the runs. Right after those of 0.4.0 and `717ddb6e`, the same host ran `717ddb6e` without "Keep a thread pinned through short contention", at 0.22 cores of steal time.
+Its ack p99 was 4.7, 8.1, 9.1, 25, 23 and 70 at steps 1 to 6. At step 8, it rejected 856,560 orders, and 41,808 were unknown; the history had no violation.
+So the pinning rule may explain steps 3 and 5, but not 6 and 8, and it stayed. The producer's larger window and the earlier admission limit are suspects, and neither was timed by itself on this workload.
