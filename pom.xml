@@ -6,7 +6,7 @@
 
   <groupId>io.orderbus</groupId>
   <artifactId>orderbus-parent</artifactId>
-  <version>0.5.0</version>
+  <version>0.6.0</version>
   <packaging>pom</packaging>
   <description>A strictly ordered, durable order bus for a trading venue.</description>
 

@@ -7,7 +7,7 @@
   <parent>
     <groupId>io.orderbus</groupId>
     <artifactId>orderbus-parent</artifactId>
-    <version>0.5.0</version>
+    <version>0.6.0</version>
   </parent>
 
   <artifactId>orderbus-server</artifactId>

@@ -7,7 +7,7 @@ import java.util.List;
  * The connections of one client name from one address, summed over the brokers.
  *
  * @param name the name in its certificate, or empty without TLS
- * @param wireVersion 3 for release 0.3.0, 4 for 0.4.0, and 5 for 0.5.0
+ * @param wireVersion 3 for release 0.3.0, 4 for 0.4.0, and so on
  * @param producerNames some of its producers' names
  * @param appendBytesPerSecond in about the last second, like {@code readBytesPerSecond}
  * @param throttleCount how often a broker has suspended one of its producers, in an overload or for

@@ -9,7 +9,7 @@ public final class SchemaVersions {
   public static final int OLDEST = 3;
 
   /** The newest version. The first change of the schema after a release raises it. */
-  public static final int CURRENT = 5;
+  public static final int CURRENT = 6;
 
   private SchemaVersions() {}
 }

@@ -46,7 +46,7 @@ class HandshakeTest extends LoopbackTestBase {
 
       byte[] expected =
           RawPeer.parseHex(
-              "4f425553 00020005 0000001c 00 00000005 76656e7565 01 00000009 62726f6b65722d6131"
+              "4f425553 00030006 0000001c 00 00000005 76656e7565 01 00000009 62726f6b65722d6131"
                   + "00000005 02");
       assertThat(peer.readBytes(expected.length)).isEqualTo(expected);
     }
@@ -71,7 +71,7 @@ class HandshakeTest extends LoopbackTestBase {
       delimiter = '|',
       textBlock =
           """
-          4f425553 00000001             | wire version mismatch: local=3-5, peer=1
+          4f425553 00000001             | wire version mismatch: local=3-6, peer=1
           48545450 2f312e31             | does not use the orderbus protocol: magic=0x48545450
           4f425553 00000003 00000401    | frame length=1025 is outside 5 to 1024
           4f425553 00000003 00000005 01 | unexpected frame type=1
@@ -90,7 +90,7 @@ class HandshakeTest extends LoopbackTestBase {
       peer.writeHex(hex);
       // The server's handshake states its version, and then the socket closes.
       assertThat(peer.readBytes(1000))
-          .startsWith(RawPeer.parseHex("4f425553 00020005"))
+          .startsWith(RawPeer.parseHex("4f425553 00030006"))
           .hasSize(36);
     }
     assertThat(serverHandler.events).isEmpty();
